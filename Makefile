@@ -1,0 +1,27 @@
+TOOLS := $(CURDIR)/.tools
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
+LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
+
+.PHONY: build test lint generate
+
+build:
+	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+
+test: lint
+	go test -race -timeout 60m ./...
+
+lint: $(TOOLS)/golangci-lint
+	go build ./...
+	go vet ./...
+	$(TOOLS)/golangci-lint run ./...
+
+generate: $(TOOLS)/buf
+	cd api && PATH="$(TOOLS):$$PATH" buf generate
+
+$(TOOLS)/golangci-lint:
+	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+$(TOOLS)/buf:
+	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+	GOBIN=$(TOOLS) go install connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@v1.75.0

@@ -1,0 +1,59 @@
+package model
+
+import "net/netip"
+
+// Epoch counts the ownership changes of a VM. Only the VM's current owner increments it.
+type Epoch uint64
+
+// State is the run state of a VM at a Location. Within one epoch, a greater State is newer.
+type State uint8
+
+// The states of a Location. The values are part of the wire protocols.
+const (
+	StatePaused  State = 1
+	StateRunning State = 2
+	StateDeleted State = 3
+)
+
+func (state State) String() string {
+	switch state {
+	case StatePaused:
+		return "paused"
+	case StateRunning:
+		return "running"
+	case StateDeleted:
+		return "deleted"
+	}
+	return "unknown"
+}
+
+// Host names a host agent and its tunnel endpoint. Both stay the same across agent restarts.
+type Host struct {
+	Name     string
+	Endpoint netip.AddrPort
+}
+
+// Location states where a VM runs or is about to run.
+//
+// A migration from host A to host B at epoch e produces (e+1, paused, B) and then
+// (e+1, running, B). An abort after the pause produces (e+2, running, A) instead of the latter.
+type Location struct {
+	VM    VMID
+	Epoch Epoch
+	State State
+	Host  Host
+}
+
+// Supersedes reports whether location is newer than other, which describes the same VM.
+// Deletion outranks every epoch. Every valid location supersedes the zero Location.
+func (location Location) Supersedes(other Location) bool {
+	switch {
+	case other.State == StateDeleted:
+		return false
+	case location.State == StateDeleted:
+		return true
+	case location.Epoch != other.Epoch:
+		return location.Epoch > other.Epoch
+	}
+	return location.State > other.State
+}
