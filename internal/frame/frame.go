@@ -1,0 +1,139 @@
+// Package frame defines the client leg: frames inside TLS 1.3, and the UDP verdict query.
+//
+// A frame is a type byte, a 24-bit big-endian payload length and the payload. A receiver skips
+// frames of an unknown type, so later versions can add some under the same ALPN name.
+//
+// The client sends Open. The gateway answers Opened once the guest has accepted the connection,
+// or Reset. It may send Heartbeat and Witnesses at any time. After Opened, each side sends Data
+// within its credit, and ends its stream with Fin. Since no side can send more than its peer
+// granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
+//
+// The session ends in order when both sides have sent Fin. The gateway closes the connection once
+// the guest has acknowledged every byte, or sends Reset if that fails. A client that closes its
+// socket earlier than that risks losing the bytes that its kernel has not yet delivered.
+// A connection that ends before the peer's Fin is a reset of that stream.
+package frame
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Protocol constants.
+const (
+	// ALPN names version 1 of the protocol.
+	ALPN = "ovgate/1"
+	// HeaderSize is the size of a frame without its payload.
+	HeaderSize = 4
+	// MaxDataSize is the largest payload of a Data frame.
+	MaxDataSize = 1 << 20
+	// MaxControlSize is the largest payload of any other frame.
+	MaxControlSize = 8 << 10
+	// InitialCredit is the number of Data payload bytes that each side may send before any Credit frame.
+	InitialCredit = 64 << 10
+	// HeartbeatInterval is the longest time for which a gateway sends nothing.
+	HeartbeatInterval = 2 * time.Second
+)
+
+// Type identifies the meaning of a frame's payload.
+type Type uint8
+
+// The frame types. Open, Opened, Reset and Witnesses carry the protobuf messages Open, Opened,
+// Failure and Witnesses. Credit carries a 32-bit big-endian increment.
+const (
+	TypeOpen Type = iota + 1
+	TypeOpened
+	TypeData
+	TypeFin
+	TypeReset
+	TypeHeartbeat
+	TypeCredit
+	TypeWitnesses
+)
+
+// AppendHeader appends the header of a frame with payloadSize bytes.
+func AppendHeader(buffer []byte, frameType Type, payloadSize int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(frameType)<<24|uint32(payloadSize))
+}
+
+// AppendCredit appends a Credit frame.
+func AppendCredit(buffer []byte, increment int) []byte {
+	return binary.BigEndian.AppendUint32(AppendHeader(buffer, TypeCredit, 4), uint32(increment))
+}
+
+// AppendMessage appends a frame whose payload is message.
+func AppendMessage(buffer []byte, frameType Type, message proto.Message) ([]byte, error) {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		return buffer, fmt.Errorf("encode frame of type %d: %w", frameType, err)
+	}
+	if len(payload) > MaxControlSize {
+		return buffer, newSizeError(frameType, len(payload), MaxControlSize)
+	}
+	return append(AppendHeader(buffer, frameType, len(payload)), payload...), nil
+}
+
+// ParseCredit returns the increment in the payload of a Credit frame.
+func ParseCredit(payload []byte) (int, error) {
+	if len(payload) != 4 || payload[0] >= 0x80 {
+		return 0, fmt.Errorf("credit frame has payload %x, expected a 31-bit number", payload)
+	}
+	return int(binary.BigEndian.Uint32(payload)), nil
+}
+
+func newSizeError(frameType Type, size, limit int) error {
+	return fmt.Errorf("frame of type %d has %d payload bytes, the limit is %d", frameType, size, limit)
+}
+
+// Frame is a whole control frame, or a part of a Data frame's payload. The zero Type means none.
+type Frame struct {
+	Type    Type
+	Payload []byte
+}
+
+// Decoder splits a byte stream into frames. It buffers only a control frame that arrives in parts.
+type Decoder struct {
+	header     [HeaderSize]byte
+	headerSize uint8
+	remaining  int32
+	partial    []byte
+}
+
+// Next consumes input up to the end of one frame, and returns it with the rest of input.
+// The payload may alias input. If input ends before a frame is available, its Type is zero.
+func (decoder *Decoder) Next(input []byte) (Frame, []byte, error) {
+	if decoder.headerSize < HeaderSize {
+		count := copy(decoder.header[decoder.headerSize:], input)
+		decoder.headerSize += uint8(count)
+		input = input[count:]
+		if decoder.headerSize < HeaderSize {
+			return Frame{}, input, nil
+		}
+		decoder.remaining = int32(binary.BigEndian.Uint32(decoder.header[:]) & (1<<24 - 1))
+	}
+	frameType, limit := Type(decoder.header[0]), MaxControlSize
+	if frameType == TypeData {
+		limit = MaxDataSize
+	}
+	if int(decoder.remaining) > limit {
+		return Frame{}, nil, newSizeError(frameType, int(decoder.remaining), limit)
+	}
+	count := min(len(input), int(decoder.remaining))
+	payload, rest := input[:count], input[count:]
+	if decoder.remaining -= int32(count); decoder.remaining == 0 {
+		decoder.headerSize = 0
+	}
+	switch {
+	case frameType == TypeData && count == 0:
+		return Frame{}, rest, nil
+	case frameType != TypeData && decoder.remaining > 0:
+		decoder.partial = append(decoder.partial, payload...)
+		return Frame{}, rest, nil
+	case decoder.partial != nil:
+		payload, decoder.partial = append(decoder.partial, payload...), nil
+	}
+	return Frame{Type: frameType, Payload: payload}, rest, nil
+}

@@ -1,0 +1,64 @@
+package frame
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxWindow sustains 1.3 Gbit/s over a path with a round trip of 100 ms.
+	MaxWindow = 16 << 20
+	// growthPeriod is the longest round trip for which a window grows: one that takes longer to
+	// consume is limited by the sender or the consumer, not by credit.
+	growthPeriod = 500 * time.Millisecond
+)
+
+// Window is the receiver's side of the credit for one direction. The zero value holds InitialCredit.
+type Window struct {
+	growth      int32 // the size minus InitialCredit
+	buffered    int32 // received and not yet consumed
+	unreturned  int32 // consumed and not yet granted again
+	periodBytes int32
+	periodStart time.Duration
+}
+
+// Size returns the most bytes that can be in transit or buffered.
+func (window *Window) Size() int { return InitialCredit + int(window.growth) }
+
+// Buffered returns the number of bytes that were received and not yet consumed.
+func (window *Window) Buffered() int { return int(window.buffered) }
+
+// Receive accounts for size bytes of Data. It fails if the peer exceeded its credit.
+func (window *Window) Receive(size int) error {
+	if credit := window.Size() - int(window.buffered+window.unreturned); size > credit {
+		return fmt.Errorf("received %d data bytes with a credit of %d", size, credit)
+	}
+	window.buffered += int32(size)
+	return nil
+}
+
+// Consume accounts for size bytes that left the buffer at the monotonic time now, and returns the
+// increment to send in a Credit frame, or zero. The window doubles, up to maxSize, each time that
+// a whole window passes quickly while the consumer keeps up.
+func (window *Window) Consume(size int, now time.Duration, maxSize int) int {
+	if window.periodBytes == 0 {
+		window.periodStart = now
+	}
+	window.buffered -= int32(size)
+	window.unreturned += int32(size)
+	window.periodBytes += int32(size)
+	if current := window.Size(); int(window.periodBytes) >= current {
+		if now-window.periodStart < growthPeriod && int(window.buffered) < current/2 {
+			extra := int32(max(0, min(current, maxSize-current)))
+			window.growth += extra
+			window.unreturned += extra
+		}
+		window.periodBytes = 0
+	}
+	if int(window.unreturned) < window.Size()/4 {
+		return 0
+	}
+	increment := int(window.unreturned)
+	window.unreturned = 0
+	return increment
+}

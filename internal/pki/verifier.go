@@ -1,0 +1,122 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// maxCachedSigners bounds the cache of verified certificates. A full cache is emptied.
+const maxCachedSigners = 16384
+
+// Identity is the subject of a node certificate.
+type Identity struct {
+	Role ovgatev1.Role
+	Name string
+}
+
+// GetIdentity returns the subject of a certificate, without verifying it.
+func GetIdentity(certificate *x509.Certificate) Identity {
+	identity := Identity{Name: certificate.Subject.CommonName}
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		identity.Role = wire.ParseRole(units[0])
+	}
+	return identity
+}
+
+// Verifier checks certificates and signed documents against the trusted authorities.
+// It is safe for concurrent use.
+type Verifier struct {
+	trust atomic.Pointer[trustStore]
+}
+
+type trustStore struct {
+	roots *x509.CertPool
+
+	mutex   sync.RWMutex
+	signers map[string]signer // by DER certificate
+}
+
+type signer struct {
+	Identity
+	key       ed25519.PublicKey
+	expiresAt time.Time
+}
+
+// NewVerifier trusts every certificate in caPEM.
+func NewVerifier(caPEM []byte) (*Verifier, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(caPEM) {
+		return nil, errors.New("parse CA: no PEM certificate found")
+	}
+	verifier := &Verifier{}
+	verifier.trust.Store(&trustStore{roots: roots, signers: map[string]signer{}})
+	return verifier, nil
+}
+
+// NewClientTLS returns the configuration for connections to nodes with the given role.
+// The caller may prefix ServerName with an admission hint.
+func (verifier *Verifier) NewClientTLS(role ovgatev1.Role) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: GetServerName(role),
+		// VerifyConnection replaces the default check, so that it follows a reload of the authorities.
+		InsecureSkipVerify: true,
+		VerifyConnection:   verifier.newPeerCheck([]ovgatev1.Role{role}),
+	}
+}
+
+func (verifier *Verifier) newPeerCheck(roles []ovgatev1.Role) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return errors.New("verify certificate: the peer sent none")
+		}
+		_, err := verifier.verifyRole(state.PeerCertificates[0].Raw, roles)
+		return err
+	}
+}
+
+func (verifier *Verifier) verifyRole(der []byte, roles []ovgatev1.Role) (signer, error) {
+	found, err := verifier.verifyCertificate(der)
+	if err == nil && !slices.Contains(roles, found.Role) {
+		err = fmt.Errorf("verify certificate of %q: role is %s, expected one of %v", found.Name, found.Role, roles)
+	}
+	return found, err
+}
+
+func (verifier *Verifier) verifyCertificate(der []byte) (signer, error) {
+	trust := verifier.trust.Load()
+	trust.mutex.RLock()
+	found, ok := trust.signers[string(der)]
+	trust.mutex.RUnlock()
+	if ok && time.Now().Before(found.expiresAt) {
+		return found, nil
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return signer{}, fmt.Errorf("verify certificate: %w", err)
+	}
+	found = signer{Identity: GetIdentity(certificate), expiresAt: certificate.NotAfter}
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: trust.roots}); err != nil {
+		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, err)
+	}
+	if found.key, ok = certificate.PublicKey.(ed25519.PublicKey); !ok {
+		return signer{}, fmt.Errorf("verify certificate of %q: key is %s, expected Ed25519", found.Name, certificate.PublicKeyAlgorithm)
+	}
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	if len(trust.signers) >= maxCachedSigners {
+		clear(trust.signers)
+	}
+	trust.signers[string(der)] = found
+	return found, nil
+}

@@ -1,0 +1,163 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxMessageSize and maxSegmentCount are the kernel's limits for one UDP_SEGMENT message.
+	maxMessageSize  = 65507
+	maxSegmentCount = 64
+
+	sendBatchSize = 64
+	sendArenaSize = 256 << 10
+)
+
+var sendErrorCount atomic.Uint64
+
+// GetSendErrorCount returns the number of messages that the kernel refused to send, for all sockets.
+func GetSendErrorCount() uint64 { return sendErrorCount.Load() }
+
+// messageHeader is the kernel's struct mmsghdr.
+type messageHeader struct {
+	header unix.Msghdr
+	length uint32
+}
+
+// messageSlot holds what one messageHeader points to.
+type messageSlot struct {
+	address unix.RawSockaddrInet4
+	vector  unix.Iovec
+	control unix.Cmsghdr
+	// segmentSize is the data of control: a uint16 for UDP_SEGMENT, an int32 for UDP_GRO.
+	segmentSize [8]byte
+}
+
+const controlSize = int(unsafe.Sizeof(unix.Cmsghdr{})) + len(messageSlot{}.segmentSize)
+
+func linkSlot(message *messageHeader, slot *messageSlot) {
+	message.header = unix.Msghdr{
+		Name:    (*byte)(unsafe.Pointer(&slot.address)),
+		Namelen: unix.SizeofSockaddrInet4,
+		Iov:     &slot.vector,
+		Iovlen:  1,
+		Control: (*byte)(unsafe.Pointer(&slot.control)),
+	}
+}
+
+// getPortBytes returns the port of address, which is in network byte order.
+func getPortBytes(address *unix.RawSockaddrInet4) []byte {
+	return (*[2]byte)(unsafe.Pointer(&address.Port))[:]
+}
+
+// pendingMessage is a run of datagrams of equal size for one destination.
+type pendingMessage struct {
+	destination       netip.AddrPort
+	start, end        int
+	segmentSize       int
+	segmentCount      int
+	endsWithShortTail bool
+}
+
+// Sender batches the datagrams of one goroutine. Consecutive datagrams of equal size for one
+// destination become a single message, which the kernel or the NIC segments.
+type Sender struct {
+	socket   *Socket
+	arena    []byte
+	pending  []pendingMessage
+	headers  [sendBatchSize]messageHeader
+	slots    [sendBatchSize]messageSlot
+	ready    []messageHeader
+	transmit func(uintptr)
+}
+
+// NewSender returns a Sender for socket. A socket may have several.
+func (socket *Socket) NewSender() *Sender {
+	sender := &Sender{socket: socket, arena: make([]byte, 0, sendArenaSize), pending: make([]pendingMessage, 0, sendBatchSize)}
+	for index := range sender.headers {
+		linkSlot(&sender.headers[index], &sender.slots[index])
+		sender.slots[index].control = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
+		sender.slots[index].control.SetLen(unix.CmsgLen(2))
+	}
+	sender.transmit = sender.transmitReady
+	return sender
+}
+
+// Reserve queues a datagram of size bytes, from 1 to 65,507, for an IPv4 destination. The caller
+// must overwrite the whole returned slice before its next call of Reserve or Flush.
+func (sender *Sender) Reserve(destination netip.AddrPort, size int) []byte {
+	if len(sender.arena)+size > cap(sender.arena) {
+		sender.Flush()
+	}
+	if !sender.extendLastMessage(destination, size) {
+		if len(sender.pending) == sendBatchSize {
+			sender.Flush()
+		}
+		start := len(sender.arena)
+		sender.pending = append(sender.pending, pendingMessage{destination: destination, start: start, end: start + size, segmentSize: size, segmentCount: 1})
+	}
+	start := len(sender.arena)
+	sender.arena = sender.arena[:start+size]
+	return sender.arena[start : start+size : start+size]
+}
+
+func (sender *Sender) extendLastMessage(destination netip.AddrPort, size int) bool {
+	if len(sender.pending) == 0 {
+		return false
+	}
+	last := &sender.pending[len(sender.pending)-1]
+	if last.destination != destination || size > last.segmentSize || last.endsWithShortTail ||
+		last.segmentCount == maxSegmentCount || last.end-last.start+size > maxMessageSize {
+		return false
+	}
+	last.end += size
+	last.segmentCount++
+	last.endsWithShortTail = size < last.segmentSize
+	return true
+}
+
+// Flush transmits the queued datagrams.
+func (sender *Sender) Flush() {
+	socket, count := sender.socket, 0
+	for index := range sender.pending {
+		message := &sender.pending[index]
+		data := sender.arena[message.start:message.end]
+		if !message.destination.Addr().Is4() ||
+			socket.interceptor != nil && socket.interceptor.Intercept(message.destination, data, message.segmentSize, socket.send) {
+			continue
+		}
+		slot, header := &sender.slots[count], &sender.headers[count].header
+		slot.address = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: message.destination.Addr().As4()}
+		binary.BigEndian.PutUint16(getPortBytes(&slot.address), message.destination.Port())
+		slot.vector.Base = &data[0]
+		slot.vector.SetLen(len(data))
+		header.SetControllen(0)
+		if message.segmentCount > 1 {
+			binary.NativeEndian.PutUint16(slot.segmentSize[:], uint16(message.segmentSize))
+			header.SetControllen(controlSize)
+		}
+		count++
+	}
+	if count > 0 {
+		sender.ready = sender.headers[:count]
+		_ = socket.raw.Control(sender.transmit)
+	}
+	sender.arena, sender.pending = sender.arena[:0], sender.pending[:0]
+}
+
+func (sender *Sender) transmitReady(descriptor uintptr) {
+	for ready := sender.ready; len(ready) > 0; {
+		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&ready[0])), uintptr(len(ready)), unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			// The error belongs to the first message. The others may have other destinations.
+			sendErrorCount.Add(1)
+			count = 1
+		}
+		ready = ready[count:]
+	}
+}

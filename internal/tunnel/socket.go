@@ -1,0 +1,120 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// socketBufferSize holds the burst that follows the resume of a VM with thousands of sessions.
+const socketBufferSize = 16 << 20
+
+// Interceptor sees every outgoing message of a Socket. Only the simulator provides one.
+type Interceptor interface {
+	// Intercept reports whether it took over message, which holds consecutive datagrams of
+	// segmentSize bytes, the last of which may be shorter. It may be called concurrently and must
+	// not retain message. It may call send at any time, from any goroutine, with one datagram.
+	Intercept(destination netip.AddrPort, message []byte, segmentSize int, send SendFunc) bool
+}
+
+// SendFunc transmits one datagram without interception.
+type SendFunc func(destination netip.AddrPort, datagram []byte)
+
+// SocketOptions configure Listen.
+type SocketOptions struct {
+	Interceptor Interceptor
+	// ExternalPoll keeps the descriptor out of the Go network poller, for a caller that has its
+	// own epoll loop. Such a socket does not support Receiver.Run.
+	ExternalPoll bool
+}
+
+// Socket is an IPv4 UDP socket with segmentation offload in both directions. Its methods are
+// safe for concurrent use. No send blocks: as on any network, an overflow is a lost datagram.
+type Socket struct {
+	file        *os.File
+	raw         syscall.RawConn
+	descriptor  int
+	endpoint    netip.AddrPort
+	interceptor Interceptor
+	send        SendFunc
+}
+
+// Listen opens a socket at endpoint. Port 0 selects a free port.
+func Listen(endpoint netip.AddrPort, options SocketOptions) (*Socket, error) {
+	if !endpoint.Addr().Is4() {
+		return nil, fmt.Errorf("listen on UDP %s: the underlay needs an IPv4 address", endpoint)
+	}
+	flags := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
+	if !options.ExternalPoll {
+		flags |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors with the poller.
+	}
+	descriptor, err := unix.Socket(unix.AF_INET, flags, 0)
+	if err != nil {
+		return nil, fmt.Errorf("listen on UDP %s: %w", endpoint, err)
+	}
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), "tunnel"), descriptor: descriptor, interceptor: options.Interceptor}
+	socket.send = socket.sendDirectly
+	if err := socket.bind(endpoint); err != nil {
+		socket.Close()
+		return nil, fmt.Errorf("listen on UDP %s: %w", endpoint, err)
+	}
+	return socket, nil
+}
+
+func (socket *Socket) bind(endpoint netip.AddrPort) (err error) {
+	descriptor := socket.descriptor
+	if socket.raw, err = socket.file.SyscallConn(); err != nil {
+		return err
+	}
+	err = errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize),
+		unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1),
+		// Setting the DF bit avoids fragmentation (RFC 8926, section 4.4.1) and the allocation of an IP ID.
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
+	)
+	if err != nil {
+		return err
+	}
+	// With CAP_NET_ADMIN, the buffer may exceed net.core.rmem_max. Without it, the limited size stays.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
+	bound, err := unix.Getsockname(descriptor)
+	if err != nil {
+		return err
+	}
+	socket.endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
+	return nil
+}
+
+// Endpoint returns the bound address.
+func (socket *Socket) Endpoint() netip.AddrPort { return socket.endpoint }
+
+// Descriptor returns the file descriptor, for registration with epoll.
+func (socket *Socket) Descriptor() int { return socket.descriptor }
+
+// Close closes the socket and ends Receiver.Run.
+func (socket *Socket) Close() error { return socket.file.Close() }
+
+// Send transmits one datagram and does not retain it.
+func (socket *Socket) Send(destination netip.AddrPort, datagram []byte) {
+	if socket.interceptor == nil || !socket.interceptor.Intercept(destination, datagram, len(datagram), socket.send) {
+		socket.sendDirectly(destination, datagram)
+	}
+}
+
+func (socket *Socket) sendDirectly(destination netip.AddrPort, datagram []byte) {
+	if !destination.Addr().Is4() {
+		return
+	}
+	address := unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())}
+	_ = socket.raw.Control(func(descriptor uintptr) {
+		if unix.Sendto(int(descriptor), datagram, unix.MSG_DONTWAIT, &address) != nil {
+			sendErrorCount.Add(1)
+		}
+	})
+}
