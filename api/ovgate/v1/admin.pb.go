@@ -2697,6 +2697,86 @@ func (x *ListHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type DeleteHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHostRequest) Reset() {
+	*x = DeleteHostRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHostRequest) ProtoMessage() {}
+
+func (x *DeleteHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHostRequest.ProtoReflect.Descriptor instead.
+func (*DeleteHostRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *DeleteHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHostResponse) Reset() {
+	*x = DeleteHostResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHostResponse) ProtoMessage() {}
+
+func (x *DeleteHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHostResponse.ProtoReflect.Descriptor instead.
+func (*DeleteHostResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 hexadecimal digits.
@@ -2725,7 +2805,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2817,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2830,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Session) GetId() string {
@@ -2886,7 +2966,7 @@ type SessionLeg struct {
 
 func (x *SessionLeg) Reset() {
 	*x = SessionLeg{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2978,7 @@ func (x *SessionLeg) String() string {
 func (*SessionLeg) ProtoMessage() {}
 
 func (x *SessionLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2991,7 @@ func (x *SessionLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLeg.ProtoReflect.Descriptor instead.
 func (*SessionLeg) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SessionLeg) GetByteCount() uint64 {
@@ -2964,7 +3044,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3056,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3069,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListSessionsRequest) GetTenant() string {
@@ -3045,7 +3125,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3150,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*Session {
@@ -3098,7 +3178,7 @@ type DeleteSessionRequest struct {
 
 func (x *DeleteSessionRequest) Reset() {
 	*x = DeleteSessionRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3190,7 @@ func (x *DeleteSessionRequest) String() string {
 func (*DeleteSessionRequest) ProtoMessage() {}
 
 func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3203,7 @@ func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSessionRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeleteSessionRequest) GetId() string {
@@ -3148,7 +3228,7 @@ type DeleteSessionResponse struct {
 
 func (x *DeleteSessionResponse) Reset() {
 	*x = DeleteSessionResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3240,7 @@ func (x *DeleteSessionResponse) String() string {
 func (*DeleteSessionResponse) ProtoMessage() {}
 
 func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3253,87 @@ func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSessionResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
+}
+
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
+}
+
+type BackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *BackupResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 var File_ovgate_v1_admin_proto protoreflect.FileDescriptor
@@ -3334,7 +3494,10 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\"\x12\n" +
 	"\x10ListHostsRequest\":\n" +
 	"\x11ListHostsResponse\x12%\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0f.ovgate.v1.HostR\x05hosts\"\xfa\x03\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0f.ovgate.v1.HostR\x05hosts\"'\n" +
+	"\x11DeleteHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12DeleteHostResponse\"\xfa\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x0e\n" +
@@ -3375,7 +3538,10 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x14DeleteSessionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x17\n" +
-	"\x15DeleteSessionResponse2\x94\x0f\n" +
+	"\x15DeleteSessionResponse\"\x0f\n" +
+	"\rBackupRequest\"$\n" +
+	"\x0eBackupResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xa0\x10\n" +
 	"\fAdminService\x12O\n" +
 	"\fCreateTenant\x12\x1e.ovgate.v1.CreateTenantRequest\x1a\x1f.ovgate.v1.CreateTenantResponse\x12L\n" +
 	"\vListTenants\x12\x1d.ovgate.v1.ListTenantsRequest\x1a\x1e.ovgate.v1.ListTenantsResponse\x12O\n" +
@@ -3400,9 +3566,12 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x0eUndrainGateway\x12 .ovgate.v1.UndrainGatewayRequest\x1a!.ovgate.v1.UndrainGatewayResponse\x12I\n" +
 	"\n" +
 	"ListLeases\x12\x1c.ovgate.v1.ListLeasesRequest\x1a\x1d.ovgate.v1.ListLeasesResponse\x12F\n" +
-	"\tListHosts\x12\x1b.ovgate.v1.ListHostsRequest\x1a\x1c.ovgate.v1.ListHostsResponse\x12O\n" +
+	"\tListHosts\x12\x1b.ovgate.v1.ListHostsRequest\x1a\x1c.ovgate.v1.ListHostsResponse\x12I\n" +
+	"\n" +
+	"DeleteHost\x12\x1c.ovgate.v1.DeleteHostRequest\x1a\x1d.ovgate.v1.DeleteHostResponse\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
-	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12?\n" +
+	"\x06Backup\x12\x18.ovgate.v1.BackupRequest\x1a\x19.ovgate.v1.BackupResponse0\x01B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_admin_proto_rawDescOnce sync.Once
@@ -3416,7 +3585,7 @@ func file_ovgate_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_admin_proto_rawDescData
 }
 
-var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Tenant)(nil),                        // 0: ovgate.v1.Tenant
 	(*CreateTenantRequest)(nil),           // 1: ovgate.v1.CreateTenantRequest
@@ -3470,15 +3639,19 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Host)(nil),                          // 49: ovgate.v1.Host
 	(*ListHostsRequest)(nil),              // 50: ovgate.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),             // 51: ovgate.v1.ListHostsResponse
-	(*Session)(nil),                       // 52: ovgate.v1.Session
-	(*SessionLeg)(nil),                    // 53: ovgate.v1.SessionLeg
-	(*ListSessionsRequest)(nil),           // 54: ovgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),          // 55: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionRequest)(nil),          // 56: ovgate.v1.DeleteSessionRequest
-	(*DeleteSessionResponse)(nil),         // 57: ovgate.v1.DeleteSessionResponse
-	(*timestamppb.Timestamp)(nil),         // 58: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 59: google.protobuf.Duration
-	(State)(0),                            // 60: ovgate.v1.State
+	(*DeleteHostRequest)(nil),             // 52: ovgate.v1.DeleteHostRequest
+	(*DeleteHostResponse)(nil),            // 53: ovgate.v1.DeleteHostResponse
+	(*Session)(nil),                       // 54: ovgate.v1.Session
+	(*SessionLeg)(nil),                    // 55: ovgate.v1.SessionLeg
+	(*ListSessionsRequest)(nil),           // 56: ovgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),          // 57: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionRequest)(nil),          // 58: ovgate.v1.DeleteSessionRequest
+	(*DeleteSessionResponse)(nil),         // 59: ovgate.v1.DeleteSessionResponse
+	(*BackupRequest)(nil),                 // 60: ovgate.v1.BackupRequest
+	(*BackupResponse)(nil),                // 61: ovgate.v1.BackupResponse
+	(*timestamppb.Timestamp)(nil),         // 62: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 63: google.protobuf.Duration
+	(State)(0),                            // 64: ovgate.v1.State
 }
 var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.CreateTenantResponse.tenant:type_name -> ovgate.v1.Tenant
@@ -3486,12 +3659,12 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: ovgate.v1.CreateOverlayRequest.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 3: ovgate.v1.CreateOverlayResponse.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 4: ovgate.v1.ListOverlaysResponse.overlays:type_name -> ovgate.v1.Overlay
-	58, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	59, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	62, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	63, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	14, // 7: ovgate.v1.CreateTokenResponse.token:type_name -> ovgate.v1.Token
 	14, // 8: ovgate.v1.ListTokensResponse.tokens:type_name -> ovgate.v1.Token
 	14, // 9: ovgate.v1.GetIdentityResponse.token:type_name -> ovgate.v1.Token
-	60, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
+	64, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
 	23, // 11: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
 	23, // 12: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
 	23, // 13: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
@@ -3500,13 +3673,13 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	30, // 16: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
 	30, // 17: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
 	39, // 18: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
-	59, // 19: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
-	58, // 20: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
+	63, // 19: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
+	62, // 20: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
 	46, // 21: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
 	49, // 22: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
-	53, // 23: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
-	53, // 24: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
-	52, // 25: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
+	55, // 23: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
+	55, // 24: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
+	54, // 25: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
 	1,  // 26: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
 	3,  // 27: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
 	5,  // 28: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
@@ -3529,34 +3702,38 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	44, // 45: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
 	47, // 46: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
 	50, // 47: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
-	54, // 48: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	56, // 49: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	2,  // 50: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
-	4,  // 51: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
-	6,  // 52: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
-	9,  // 53: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
-	11, // 54: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
-	13, // 55: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
-	16, // 56: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
-	18, // 57: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
-	20, // 58: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
-	22, // 59: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
-	25, // 60: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
-	27, // 61: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
-	29, // 62: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
-	32, // 63: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
-	34, // 64: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
-	36, // 65: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
-	38, // 66: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
-	41, // 67: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
-	43, // 68: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
-	45, // 69: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
-	48, // 70: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
-	51, // 71: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
-	55, // 72: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	57, // 73: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	50, // [50:74] is the sub-list for method output_type
-	26, // [26:50] is the sub-list for method input_type
+	52, // 48: ovgate.v1.AdminService.DeleteHost:input_type -> ovgate.v1.DeleteHostRequest
+	56, // 49: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	58, // 50: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	60, // 51: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
+	2,  // 52: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
+	4,  // 53: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
+	6,  // 54: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
+	9,  // 55: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
+	11, // 56: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
+	13, // 57: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
+	16, // 58: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
+	18, // 59: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
+	20, // 60: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
+	22, // 61: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
+	25, // 62: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
+	27, // 63: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
+	29, // 64: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
+	32, // 65: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
+	34, // 66: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
+	36, // 67: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
+	38, // 68: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
+	41, // 69: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
+	43, // 70: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
+	45, // 71: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
+	48, // 72: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
+	51, // 73: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
+	53, // 74: ovgate.v1.AdminService.DeleteHost:output_type -> ovgate.v1.DeleteHostResponse
+	57, // 75: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	59, // 76: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	61, // 77: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
+	52, // [52:78] is the sub-list for method output_type
+	26, // [26:52] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3574,7 +3751,7 @@ func file_ovgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_admin_proto_rawDesc), len(file_ovgate_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -539,7 +539,9 @@ func (x *ReportLocationsRequest) GetLocations() []*Location {
 type ReportLocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory's location of each VM for which the report was outdated, such as a deleted one.
-	Newer         []*Location `protobuf:"bytes,1,rep,name=newer,proto3" json:"newer,omitempty"`
+	Newer []*Location `protobuf:"bytes,1,rep,name=newer,proto3" json:"newer,omitempty"`
+	// VMs that are not registered. The host reports them again, since a running VM can be imported later.
+	UnknownVmIds  [][]byte `protobuf:"bytes,2,rep,name=unknown_vm_ids,json=unknownVmIds,proto3" json:"unknown_vm_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
 func (x *ReportLocationsResponse) GetNewer() []*Location {
 	if x != nil {
 		return x.Newer
+	}
+	return nil
+}
+
+func (x *ReportLocationsResponse) GetUnknownVmIds() [][]byte {
+	if x != nil {
+		return x.UnknownVmIds
 	}
 	return nil
 }
@@ -670,6 +679,86 @@ func (x *LookupLocationsResponse) GetLocations() []*Location {
 	return nil
 }
 
+type ReportVerdictRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdict       *Signed                `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportVerdictRequest) Reset() {
+	*x = ReportVerdictRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportVerdictRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportVerdictRequest) ProtoMessage() {}
+
+func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
+func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportVerdictRequest) GetVerdict() *Signed {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+type ReportVerdictResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportVerdictResponse) Reset() {
+	*x = ReportVerdictResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportVerdictResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportVerdictResponse) ProtoMessage() {}
+
+func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
+func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
 var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
@@ -708,19 +797,24 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\"K\n" +
 	"\x16ReportLocationsRequest\x121\n" +
-	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"D\n" +
+	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"j\n" +
 	"\x17ReportLocationsResponse\x12)\n" +
-	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\"/\n" +
+	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
+	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\"/\n" +
 	"\x16LookupLocationsRequest\x12\x15\n" +
 	"\x06vm_ids\x18\x01 \x03(\fR\x05vmIds\"L\n" +
 	"\x17LookupLocationsResponse\x121\n" +
-	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations2\xc0\x03\n" +
+	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"C\n" +
+	"\x14ReportVerdictRequest\x12+\n" +
+	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"\x17\n" +
+	"\x15ReportVerdictResponse2\x94\x04\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
 	"\rReportGateway\x12\x1f.ovgate.v1.ReportGatewayRequest\x1a .ovgate.v1.ReportGatewayResponse\x12X\n" +
 	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12X\n" +
-	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse2\xb5\x01\n" +
+	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
+	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse2\xb5\x01\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
@@ -737,7 +831,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),  // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
@@ -751,41 +845,46 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportLocationsResponse)(nil), // 9: ovgate.v1.ReportLocationsResponse
 	(*LookupLocationsRequest)(nil),  // 10: ovgate.v1.LookupLocationsRequest
 	(*LookupLocationsResponse)(nil), // 11: ovgate.v1.LookupLocationsResponse
-	(*Registration)(nil),            // 12: ovgate.v1.Registration
-	(*Signed)(nil),                  // 13: ovgate.v1.Signed
-	(*Location)(nil),                // 14: ovgate.v1.Location
-	(*ListSessionsRequest)(nil),     // 15: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),    // 16: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),    // 17: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),   // 18: ovgate.v1.DeleteSessionResponse
+	(*ReportVerdictRequest)(nil),    // 12: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),   // 13: ovgate.v1.ReportVerdictResponse
+	(*Registration)(nil),            // 14: ovgate.v1.Registration
+	(*Signed)(nil),                  // 15: ovgate.v1.Signed
+	(*Location)(nil),                // 16: ovgate.v1.Location
+	(*ListSessionsRequest)(nil),     // 17: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),    // 18: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),    // 19: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),   // 20: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	12, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	13, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	13, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	14, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	15, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	15, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	6,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	14, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	14, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	14, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	0,  // 7: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 8: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 9: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	8,  // 10: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	10, // 11: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	15, // 12: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	16, // 13: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	1,  // 14: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 15: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	7,  // 16: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	9,  // 17: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	11, // 18: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	17, // 19: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	18, // 20: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	16, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	16, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	15, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	0,  // 8: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 9: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 10: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	8,  // 11: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	10, // 12: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	12, // 13: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	17, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	18, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	1,  // 16: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 17: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	7,  // 18: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	9,  // 19: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	11, // 20: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	13, // 21: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	19, // 22: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	20, // 23: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -801,7 +900,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -93,12 +93,16 @@ const (
 	AdminServiceListLeasesProcedure = "/ovgate.v1.AdminService/ListLeases"
 	// AdminServiceListHostsProcedure is the fully-qualified name of the AdminService's ListHosts RPC.
 	AdminServiceListHostsProcedure = "/ovgate.v1.AdminService/ListHosts"
+	// AdminServiceDeleteHostProcedure is the fully-qualified name of the AdminService's DeleteHost RPC.
+	AdminServiceDeleteHostProcedure = "/ovgate.v1.AdminService/DeleteHost"
 	// AdminServiceListSessionsProcedure is the fully-qualified name of the AdminService's ListSessions
 	// RPC.
 	AdminServiceListSessionsProcedure = "/ovgate.v1.AdminService/ListSessions"
 	// AdminServiceDeleteSessionProcedure is the fully-qualified name of the AdminService's
 	// DeleteSession RPC.
 	AdminServiceDeleteSessionProcedure = "/ovgate.v1.AdminService/DeleteSession"
+	// AdminServiceBackupProcedure is the fully-qualified name of the AdminService's Backup RPC.
+	AdminServiceBackupProcedure = "/ovgate.v1.AdminService/Backup"
 )
 
 // AdminServiceClient is a client for the ovgate.v1.AdminService service.
@@ -114,7 +118,7 @@ type AdminServiceClient interface {
 	DeleteToken(context.Context, *v1.DeleteTokenRequest) (*v1.DeleteTokenResponse, error)
 	// GetIdentity describes the caller's token.
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
-	// CreateVMs registers VMs. It is idempotent by provider_id.
+	// CreateVMs registers VMs. It is idempotent by provider_id, and by id.
 	CreateVMs(context.Context, *v1.CreateVMsRequest) (*v1.CreateVMsResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// DeleteVMs removes VMs that were deleted or lost, and resets their sessions with vm_gone.
@@ -129,8 +133,12 @@ type AdminServiceClient interface {
 	UndrainGateway(context.Context, *v1.UndrainGatewayRequest) (*v1.UndrainGatewayResponse, error)
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
+	// DeleteHost removes the registration of a host that has no VMs.
+	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// Backup streams a consistent copy of the store, for "ovgated restore".
+	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the ovgate.v1.AdminService service. By default, it
@@ -276,6 +284,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteHost: connect.NewClient[v1.DeleteHostRequest, v1.DeleteHostResponse](
+			httpClient,
+			baseURL+AdminServiceDeleteHostProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DeleteHost")),
+			connect.WithClientOptions(opts...),
+		),
 		listSessions: connect.NewClient[v1.ListSessionsRequest, v1.ListSessionsResponse](
 			httpClient,
 			baseURL+AdminServiceListSessionsProcedure,
@@ -286,6 +300,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceDeleteSessionProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("DeleteSession")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
+			httpClient,
+			baseURL+AdminServiceBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -315,8 +335,10 @@ type adminServiceClient struct {
 	undrainGateway        *connect.Client[v1.UndrainGatewayRequest, v1.UndrainGatewayResponse]
 	listLeases            *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
+	deleteHost            *connect.Client[v1.DeleteHostRequest, v1.DeleteHostResponse]
 	listSessions          *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	deleteSession         *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
+	backup                *connect.Client[v1.BackupRequest, v1.BackupResponse]
 }
 
 // CreateTenant calls ovgate.v1.AdminService.CreateTenant.
@@ -517,6 +539,15 @@ func (c *adminServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsReq
 	return nil, err
 }
 
+// DeleteHost calls ovgate.v1.AdminService.DeleteHost.
+func (c *adminServiceClient) DeleteHost(ctx context.Context, req *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {
+	response, err := c.deleteHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListSessions calls ovgate.v1.AdminService.ListSessions.
 func (c *adminServiceClient) ListSessions(ctx context.Context, req *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error) {
 	response, err := c.listSessions.CallUnary(ctx, connect.NewRequest(req))
@@ -535,6 +566,11 @@ func (c *adminServiceClient) DeleteSession(ctx context.Context, req *v1.DeleteSe
 	return nil, err
 }
 
+// Backup calls ovgate.v1.AdminService.Backup.
+func (c *adminServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // AdminServiceHandler is an implementation of the ovgate.v1.AdminService service.
 type AdminServiceHandler interface {
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
@@ -548,7 +584,7 @@ type AdminServiceHandler interface {
 	DeleteToken(context.Context, *v1.DeleteTokenRequest) (*v1.DeleteTokenResponse, error)
 	// GetIdentity describes the caller's token.
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
-	// CreateVMs registers VMs. It is idempotent by provider_id.
+	// CreateVMs registers VMs. It is idempotent by provider_id, and by id.
 	CreateVMs(context.Context, *v1.CreateVMsRequest) (*v1.CreateVMsResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// DeleteVMs removes VMs that were deleted or lost, and resets their sessions with vm_gone.
@@ -563,8 +599,12 @@ type AdminServiceHandler interface {
 	UndrainGateway(context.Context, *v1.UndrainGatewayRequest) (*v1.UndrainGatewayResponse, error)
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
+	// DeleteHost removes the registration of a host that has no VMs.
+	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// Backup streams a consistent copy of the store, for "ovgated restore".
+	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -706,6 +746,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceDeleteHostHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDeleteHostProcedure,
+		svc.DeleteHost,
+		connect.WithSchema(adminServiceMethods.ByName("DeleteHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListSessionsHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListSessionsProcedure,
 		svc.ListSessions,
@@ -716,6 +762,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceDeleteSessionProcedure,
 		svc.DeleteSession,
 		connect.WithSchema(adminServiceMethods.ByName("DeleteSession")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceBackupHandler := connect.NewServerStreamHandlerSimple(
+		AdminServiceBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(adminServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/ovgate.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -764,10 +816,14 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListLeasesHandler.ServeHTTP(w, r)
 		case AdminServiceListHostsProcedure:
 			adminServiceListHostsHandler.ServeHTTP(w, r)
+		case AdminServiceDeleteHostProcedure:
+			adminServiceDeleteHostHandler.ServeHTTP(w, r)
 		case AdminServiceListSessionsProcedure:
 			adminServiceListSessionsHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteSessionProcedure:
 			adminServiceDeleteSessionHandler.ServeHTTP(w, r)
+		case AdminServiceBackupProcedure:
+			adminServiceBackupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -865,10 +921,18 @@ func (UnimplementedAdminServiceHandler) ListHosts(context.Context, *v1.ListHosts
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.ListHosts is not implemented"))
 }
 
+func (UnimplementedAdminServiceHandler) DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.DeleteHost is not implemented"))
+}
+
 func (UnimplementedAdminServiceHandler) ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.ListSessions is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.DeleteSession is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.Backup is not implemented"))
 }

@@ -50,6 +50,9 @@ const (
 	// NodeServiceLookupLocationsProcedure is the fully-qualified name of the NodeService's
 	// LookupLocations RPC.
 	NodeServiceLookupLocationsProcedure = "/ovgate.v1.NodeService/LookupLocations"
+	// NodeServiceReportVerdictProcedure is the fully-qualified name of the NodeService's ReportVerdict
+	// RPC.
+	NodeServiceReportVerdictProcedure = "/ovgate.v1.NodeService/ReportVerdict"
 	// GatewayServiceListSessionsProcedure is the fully-qualified name of the GatewayService's
 	// ListSessions RPC.
 	GatewayServiceListSessionsProcedure = "/ovgate.v1.GatewayService/ListSessions"
@@ -70,6 +73,8 @@ type NodeServiceClient interface {
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
+	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
+	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the ovgate.v1.NodeService service. By default, it
@@ -113,6 +118,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("LookupLocations")),
 			connect.WithClientOptions(opts...),
 		),
+		reportVerdict: connect.NewClient[v1.ReportVerdictRequest, v1.ReportVerdictResponse](
+			httpClient,
+			baseURL+NodeServiceReportVerdictProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportVerdict")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -123,6 +134,7 @@ type nodeServiceClient struct {
 	reportGateway   *connect.Client[v1.ReportGatewayRequest, v1.ReportGatewayResponse]
 	reportLocations *connect.Client[v1.ReportLocationsRequest, v1.ReportLocationsResponse]
 	lookupLocations *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
+	reportVerdict   *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
 }
 
 // RegisterGateway calls ovgate.v1.NodeService.RegisterGateway.
@@ -170,6 +182,15 @@ func (c *nodeServiceClient) LookupLocations(ctx context.Context, req *v1.LookupL
 	return nil, err
 }
 
+// ReportVerdict calls ovgate.v1.NodeService.ReportVerdict.
+func (c *nodeServiceClient) ReportVerdict(ctx context.Context, req *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error) {
+	response, err := c.reportVerdict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the ovgate.v1.NodeService service.
 type NodeServiceHandler interface {
 	// RegisterGateway leases an ingress address to a new incarnation. It is idempotent.
@@ -182,6 +203,8 @@ type NodeServiceHandler interface {
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
+	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
+	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -221,6 +244,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("LookupLocations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReportVerdictHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReportVerdictProcedure,
+		svc.ReportVerdict,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportVerdict")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceRegisterGatewayProcedure:
@@ -233,6 +262,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceReportLocationsHandler.ServeHTTP(w, r)
 		case NodeServiceLookupLocationsProcedure:
 			nodeServiceLookupLocationsHandler.ServeHTTP(w, r)
+		case NodeServiceReportVerdictProcedure:
+			nodeServiceReportVerdictHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -260,6 +291,10 @@ func (UnimplementedNodeServiceHandler) ReportLocations(context.Context, *v1.Repo
 
 func (UnimplementedNodeServiceHandler) LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.LookupLocations is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportVerdict is not implemented"))
 }
 
 // GatewayServiceClient is a client for the ovgate.v1.GatewayService service.
