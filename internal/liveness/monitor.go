@@ -1,0 +1,273 @@
+// Package liveness decides, without I/O, when to send heartbeats and when a gateway incarnation is dead.
+//
+// A gateway or control node issues a verdict when it has not heard an incarnation for
+// SilenceThreshold and a majority of all known hosts confirms the same silence.
+package liveness
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// Protocol constants.
+const (
+	// PeerInterval is the heartbeat period among gateways and control nodes.
+	PeerInterval = 250 * time.Millisecond
+	// HostInterval is the heartbeat period between a gateway and a host.
+	HostInterval = time.Second
+	// SilenceThreshold is the silence after which an observer suspects, and a host confirms.
+	SilenceThreshold = 3 * time.Second
+	// ConfirmationLifetime counts from the query that a confirmation answers.
+	ConfirmationLifetime = time.Second
+	// HeardThreshold is the silence after which a peer no longer counts as heard.
+	HeardThreshold = 2500 * time.Millisecond
+	// IsolationThreshold is the silence of all peers after which a gateway ends its incarnation.
+	IsolationThreshold = 4 * time.Second
+)
+
+const (
+	observerTick = 50 * time.Millisecond
+	// querySampleSize is the number of hosts that are asked about a suspect until one of them confirms.
+	// It keeps a partition among gateways from multiplying the load on all hosts.
+	querySampleSize = 8
+	// verdictSourceCount is the number of peers that a host asks for the verdict on a silent gateway.
+	verdictSourceCount = 3
+)
+
+// ActionKind names a message that the owner of a Monitor must send.
+type ActionKind uint8
+
+// The kinds of Action.
+const (
+	SendHeartbeat ActionKind = iota + 1
+	// SendHeartbeatRequest is a heartbeat that the receiver answers with one.
+	SendHeartbeatRequest
+	SendSilenceQuery
+	SendVerdictQuery
+)
+
+// Action is a message for the peer To. Queries ask about Subject.
+type Action struct {
+	Kind    ActionKind
+	To      model.IncarnationID
+	Subject model.IncarnationID
+}
+
+type peer struct {
+	id          model.IncarnationID
+	role        ovgatev1.Role
+	hasSpoken   bool
+	silentSince time.Duration // running time
+	lastSent    time.Duration // running time
+	suspicion   *suspicion
+}
+
+type suspicion struct {
+	lastQuery     time.Duration                         // running time
+	nextBroadcast time.Duration                         // running time
+	confirmations map[model.IncarnationID]time.Duration // host to the monotonic time of the query
+}
+
+// Monitor tracks the peers of one node. Every method takes the monotonic time. It is not safe for concurrent use.
+type Monitor struct {
+	role   ovgatev1.Role
+	random *rand.Rand
+	clock  Clock
+
+	peers map[model.IncarnationID]*peer
+	// hosts and observers (gateways and control nodes) give the peers a deterministic order.
+	hosts, observers []*peer
+	knowsAllHosts    bool
+	lastContact      time.Duration // running time
+}
+
+// NewMonitor returns the Monitor of a node with the given role.
+func NewMonitor(role ovgatev1.Role, random *rand.Rand, now time.Duration) *Monitor {
+	monitor := &Monitor{role: role, random: random, peers: map[model.IncarnationID]*peer{}}
+	monitor.clock = NewClock(now, monitor.TickInterval()+PeerInterval)
+	return monitor
+}
+
+// TickInterval returns the period at which the owner must call Tick.
+func (monitor *Monitor) TickInterval() time.Duration {
+	if monitor.role == ovgatev1.Role_ROLE_HOST {
+		return HostInterval
+	}
+	return observerTick
+}
+
+func (monitor *Monitor) getList(role ovgatev1.Role) *[]*peer {
+	if role == ovgatev1.Role_ROLE_HOST {
+		return &monitor.hosts
+	}
+	return &monitor.observers
+}
+
+// Add starts tracking a peer. Its silence counts from now.
+func (monitor *Monitor) Add(id model.IncarnationID, role ovgatev1.Role, now time.Duration) {
+	if monitor.peers[id] != nil {
+		return
+	}
+	running := monitor.clock.Read(now)
+	added := &peer{id: id, role: role, silentSince: running, lastSent: running - HostInterval}
+	monitor.peers[id] = added
+	list := monitor.getList(role)
+	*list = append(*list, added)
+}
+
+// Remove stops tracking a peer.
+func (monitor *Monitor) Remove(id model.IncarnationID) {
+	if removed := monitor.peers[id]; removed != nil {
+		delete(monitor.peers, id)
+		list := monitor.getList(removed.role)
+		*list = slices.DeleteFunc(*list, func(other *peer) bool { return other == removed })
+	}
+}
+
+// SetKnowsAllHosts records that every registered host has been added. Before that, a majority is
+// undefined and the Monitor reaches no verdict.
+func (monitor *Monitor) SetKnowsAllHosts() { monitor.knowsAllHosts = true }
+
+// Hear records an authenticated message from a peer, and reports whether it was not heard before.
+func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
+	sender := monitor.peers[id]
+	if sender == nil {
+		return false
+	}
+	wasHeard := monitor.IsHeard(id, now)
+	running := monitor.clock.Read(now)
+	if !sender.hasSpoken && sender.role == ovgatev1.Role_ROLE_HOST {
+		// A random phase spreads the heartbeats for hosts that were added together.
+		sender.lastSent = running - time.Duration(monitor.random.Int64N(int64(HostInterval)))
+	}
+	sender.hasSpoken, sender.silentSince, sender.suspicion = true, running, nil
+	monitor.lastContact = running
+	return !wasHeard
+}
+
+// IsHeard reports whether a message from the peer arrived within HeardThreshold.
+func (monitor *Monitor) IsHeard(id model.IncarnationID, now time.Duration) bool {
+	found := monitor.peers[id]
+	return found != nil && found.hasSpoken && monitor.clock.Read(now)-found.silentSince < HeardThreshold
+}
+
+// IsIsolated reports whether no peer at all was heard within IsolationThreshold.
+func (monitor *Monitor) IsIsolated(now time.Duration) bool {
+	return monitor.clock.Read(now)-monitor.lastContact >= IsolationThreshold
+}
+
+// ConfirmsSilence is a host's answer to a silence query. A host that has never learned of the
+// subject has not heard it since the host started.
+func (monitor *Monitor) ConfirmsSilence(subject model.IncarnationID, now time.Duration) bool {
+	silence := monitor.clock.Read(now)
+	if found := monitor.peers[subject]; found != nil {
+		silence -= found.silentSince
+	}
+	return silence >= SilenceThreshold
+}
+
+// Confirm records a host's confirmation of the query about subject that was sent at askedAt.
+// It returns further queries, and whether the subject is now dead.
+func (monitor *Monitor) Confirm(host, subject model.IncarnationID, askedAt, now time.Duration) (actions []Action, isDead bool) {
+	witness, suspect := monitor.peers[host], monitor.peers[subject]
+	if witness == nil || witness.role != ovgatev1.Role_ROLE_HOST || suspect == nil || suspect.suspicion == nil || askedAt > now {
+		return nil, false
+	}
+	state := suspect.suspicion
+	state.confirmations[host] = max(askedAt, state.confirmations[host])
+	if len(state.confirmations) > len(monitor.hosts)/2 {
+		for id, confirmedAt := range state.confirmations {
+			if now-confirmedAt > ConfirmationLifetime || monitor.peers[id] == nil {
+				delete(state.confirmations, id)
+			}
+		}
+		if len(state.confirmations) > len(monitor.hosts)/2 {
+			return nil, true
+		}
+	}
+	if running := monitor.clock.Read(now); running >= state.nextBroadcast && len(monitor.hosts) > querySampleSize {
+		state.nextBroadcast = running + PeerInterval
+		actions = monitor.appendQueries(nil, SendSilenceQuery, subject, monitor.hosts, len(monitor.hosts))
+	}
+	return actions, false
+}
+
+// Tick appends the messages that are due to actions.
+func (monitor *Monitor) Tick(actions []Action, now time.Duration) []Action {
+	monitor.clock.Advance(now)
+	running := monitor.clock.Read(now)
+	if monitor.role == ovgatev1.Role_ROLE_HOST {
+		return monitor.tickHost(actions, running)
+	}
+	for _, other := range monitor.observers {
+		isGateway := other.role == ovgatev1.Role_ROLE_GATEWAY
+		if (isGateway || monitor.role == ovgatev1.Role_ROLE_GATEWAY) && isDue(&other.lastSent, running, PeerInterval) {
+			actions = append(actions, Action{Kind: SendHeartbeat, To: other.id})
+		}
+		if isGateway && monitor.knowsAllHosts && running-other.silentSince >= SilenceThreshold {
+			if other.suspicion == nil {
+				other.suspicion = &suspicion{confirmations: map[model.IncarnationID]time.Duration{}}
+			}
+			if isDue(&other.suspicion.lastQuery, running, PeerInterval) {
+				actions = monitor.appendQueries(actions, SendSilenceQuery, other.id, monitor.hosts, querySampleSize)
+				actions = monitor.appendQueries(actions, SendVerdictQuery, other.id, monitor.observers, 1)
+			}
+		}
+	}
+	if monitor.role == ovgatev1.Role_ROLE_GATEWAY {
+		for _, host := range monitor.hosts {
+			interval := HostInterval
+			// Repeating an unanswered heartbeat keeps random loss from looking like silence.
+			if host.silentSince <= host.lastSent && running-host.silentSince < SilenceThreshold {
+				interval = PeerInterval
+			}
+			if isDue(&host.lastSent, running, interval) {
+				actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.id})
+			}
+		}
+	}
+	return actions
+}
+
+func (monitor *Monitor) tickHost(actions []Action, running time.Duration) []Action {
+	for _, other := range monitor.observers {
+		if other.role != ovgatev1.Role_ROLE_GATEWAY {
+			continue
+		}
+		silence := running - other.silentSince
+		if !other.hasSpoken || silence >= HostInterval+PeerInterval {
+			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: other.id})
+		}
+		if silence >= SilenceThreshold {
+			actions = monitor.appendQueries(actions, SendVerdictQuery, other.id, monitor.observers, verdictSourceCount)
+		}
+	}
+	return actions
+}
+
+// appendQueries addresses count consecutive candidates from a random index, or all if there are fewer.
+func (monitor *Monitor) appendQueries(actions []Action, kind ActionKind, subject model.IncarnationID, candidates []*peer, count int) []Action {
+	if len(candidates) == 0 {
+		return actions
+	}
+	start := monitor.random.IntN(len(candidates))
+	for offset := range min(count, len(candidates)) {
+		if to := candidates[(start+offset)%len(candidates)].id; to != subject {
+			actions = append(actions, Action{Kind: kind, To: to, Subject: subject})
+		}
+	}
+	return actions
+}
+
+// isDue reports whether interval has passed since *last, to the nearest tick, and then restarts it.
+func isDue(last *time.Duration, now, interval time.Duration) bool {
+	if now-*last < interval-observerTick/2 {
+		return false
+	}
+	*last = now
+	return true
+}

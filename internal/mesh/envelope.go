@@ -1,0 +1,126 @@
+package mesh
+
+import (
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// The payload of a Geneve control message starts with the protocol version and a kind.
+//
+//	kindHello:   a Hello
+//	kindMessage: sender incarnation (8), counter (8), a MeshMessage, HMAC-SHA-256 of all that (16)
+const (
+	protocolVersion = 1
+	kindHello       = 1
+	kindMessage     = 2
+
+	prefixSize       = 2
+	envelopeSize     = prefixSize + 8 + 8
+	macSize          = 16
+	replayWindowSize = 64
+)
+
+var (
+	errMalformed = errors.New("malformed")
+	errBadMAC    = errors.New("bad_mac")
+	errReplayed  = errors.New("replayed")
+)
+
+func isEnvelope(payload []byte) bool {
+	return len(payload) >= envelopeSize+macSize && payload[0] == protocolVersion && payload[1] == kindMessage
+}
+
+// ParseMessage decodes the payload of a Geneve control message without authenticating it.
+// It fails for a Hello.
+func ParseMessage(payload []byte) (*ovgatev1.MeshMessage, error) {
+	message := &ovgatev1.MeshMessage{}
+	if !isEnvelope(payload) || proto.Unmarshal(payload[envelopeSize:len(payload)-macSize], message) != nil {
+		return nil, errMalformed
+	}
+	return message, nil
+}
+
+// channel authenticates the messages between two incarnations. Each direction has its own key.
+type channel struct {
+	mutex           sync.Mutex
+	send, receive   hash.Hash
+	sendCounter     uint64
+	highestReceived uint64
+	receivedBitmap  uint64 // bit n stands for the counter highestReceived-n
+	sum             [sha256.Size]byte
+}
+
+// newChannel derives the keys. firstCounter must exceed every counter that an earlier channel
+// between the same incarnations has sent.
+func newChannel(self *Identity, peer model.IncarnationID, peerKey []byte, firstCounter uint64) (*channel, error) {
+	publicKey, err := ecdh.X25519().NewPublicKey(peerKey)
+	if err != nil {
+		return nil, fmt.Errorf("parse public key: %w", err)
+	}
+	secret, err := self.key.ECDH(publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("derive shared secret: %w", err)
+	}
+	deriveKey := func(from, to model.IncarnationID) ([]byte, error) {
+		return hkdf.Key(sha256.New, secret, nil, fmt.Sprintf("ovgate mesh 1 %s %s", from, to), sha256.Size)
+	}
+	sendKey, sendErr := deriveKey(self.Incarnation, peer)
+	receiveKey, receiveErr := deriveKey(peer, self.Incarnation)
+	if err := errors.Join(sendErr, receiveErr); err != nil {
+		return nil, fmt.Errorf("derive keys: %w", err)
+	}
+	return &channel{send: hmac.New(sha256.New, sendKey), receive: hmac.New(sha256.New, receiveKey), sendCounter: firstCounter}, nil
+}
+
+// seal returns the whole datagram for an encoded MeshMessage.
+func (c *channel) seal(sender model.IncarnationID, body []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendCounter++
+	datagram := tunnel.AppendControlHeader(make([]byte, 0, tunnel.ControlHeaderSize+envelopeSize+len(body)+macSize))
+	datagram = append(datagram, protocolVersion, kindMessage)
+	datagram = binary.BigEndian.AppendUint64(datagram, uint64(sender))
+	datagram = binary.BigEndian.AppendUint64(datagram, c.sendCounter)
+	datagram = append(datagram, body...)
+	return append(datagram, c.computeMAC(c.send, datagram[tunnel.ControlHeaderSize:])...)
+}
+
+// authenticate accepts each payload of the peer once. isEnvelope(payload) must hold.
+func (c *channel) authenticate(payload []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	macOffset := len(payload) - macSize
+	if !hmac.Equal(c.computeMAC(c.receive, payload[:macOffset]), payload[macOffset:]) {
+		return errBadMAC
+	}
+	counter := binary.BigEndian.Uint64(payload[prefixSize+8:])
+	if counter > c.highestReceived {
+		c.receivedBitmap <<= counter - c.highestReceived
+		c.highestReceived = counter
+	}
+	age := c.highestReceived - counter
+	if age >= replayWindowSize || c.receivedBitmap&(1<<age) != 0 {
+		return errReplayed
+	}
+	c.receivedBitmap |= 1 << age
+	return nil
+}
+
+func (c *channel) computeMAC(mac hash.Hash, data []byte) []byte {
+	mac.Reset()
+	mac.Write(data)
+	return mac.Sum(c.sum[:0])[:macSize]
+}

@@ -1,0 +1,82 @@
+package mesh
+
+import (
+	"log/slog"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/liveness"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func newHeartbeat(replyRequested bool) *ovgatev1.MeshMessage {
+	return &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_Heartbeat{Heartbeat: &ovgatev1.Heartbeat{ReplyRequested: replyRequested}}}
+}
+
+func (mesh *Mesh) performActions(actions []liveness.Action) {
+	for _, action := range actions {
+		message := &ovgatev1.MeshMessage{}
+		switch action.Kind {
+		case liveness.SendHeartbeat, liveness.SendHeartbeatRequest:
+			message = newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
+		case liveness.SendSilenceQuery:
+			query := &ovgatev1.SilenceQuery{Incarnation: uint64(action.Subject), AskedAtNs: int64(mesh.getTime())}
+			message.Body = &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: query}
+		case liveness.SendVerdictQuery:
+			message.Body = &ovgatev1.MeshMessage_VerdictQuery{VerdictQuery: &ovgatev1.VerdictQuery{Incarnation: uint64(action.Subject)}}
+		}
+		mesh.Send(mesh.GetPeer(action.To), message)
+	}
+}
+
+// handleLiveness reports whether message belongs to the liveness protocol.
+func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bool {
+	switch body := message.Body.(type) {
+	case *ovgatev1.MeshMessage_Heartbeat:
+		if body.Heartbeat.ReplyRequested {
+			mesh.Send(sender, newHeartbeat(false))
+		}
+	case *ovgatev1.MeshMessage_SilenceQuery:
+		mesh.answerSilenceQuery(sender, body.SilenceQuery)
+	case *ovgatev1.MeshMessage_SilenceConfirmation:
+		mesh.recordConfirmation(sender, body.SilenceConfirmation)
+	case *ovgatev1.MeshMessage_VerdictQuery:
+		mesh.sendVerdict(sender, model.IncarnationID(body.VerdictQuery.Incarnation))
+	case *ovgatev1.MeshMessage_Verdict:
+		if err := mesh.AddVerdict(body.Verdict); err != nil {
+			slog.Warn("verdict refused", "sender", sender.Name, "error", err)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (mesh *Mesh) answerSilenceQuery(sender *Peer, query *ovgatev1.SilenceQuery) {
+	subject := model.IncarnationID(query.Incarnation)
+	if mesh.sendVerdict(sender, subject) {
+		return
+	}
+	mesh.mutex.RLock()
+	confirms := mesh.monitor.ConfirmsSilence(subject, mesh.getTime())
+	mesh.mutex.RUnlock()
+	if confirms {
+		confirmation := &ovgatev1.SilenceConfirmation{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs}
+		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceConfirmation{SilenceConfirmation: confirmation}})
+	}
+}
+
+func (mesh *Mesh) recordConfirmation(sender *Peer, confirmation *ovgatev1.SilenceConfirmation) {
+	subject := model.IncarnationID(confirmation.Incarnation)
+	mesh.mutex.Lock()
+	actions, isDead := mesh.monitor.Confirm(sender.Incarnation, subject, time.Duration(confirmation.AskedAtNs), mesh.getTime())
+	suspect := mesh.peers.byIncarnation[subject]
+	mesh.mutex.Unlock()
+	mesh.performActions(actions)
+	if isDead {
+		slog.Warn("issuing a verdict: a majority of the hosts confirms the silence", "gateway", suspect.Name, "incarnation", subject)
+		if err := mesh.IssueVerdict(suspect.Registration, false); err != nil {
+			slog.Error("verdict not issued", "error", err)
+		}
+	}
+}

@@ -1,0 +1,256 @@
+// Package mesh connects one incarnation to all others through authenticated Geneve control messages.
+// It keeps the peer table, runs the liveness protocol and spreads verdicts, for every role.
+//
+// Registrations are signed, so two nodes can introduce themselves with a Hello while the control
+// plane is down. A node answers a message that it cannot authenticate with a Hello, so senders
+// that repeat their messages recover from any restart of the receiver.
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/liveness"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+const (
+	// helloRate bounds, per second, the Hellos that a node verifies and those that it sends.
+	helloRate        = 5000
+	receiveBatchSize = 16
+)
+
+// Callbacks tell the owner about events. Each may be nil, may be called from any goroutine that
+// calls into the Mesh, holds no lock of the Mesh, and must not block.
+type Callbacks struct {
+	PeerAdded func(peer *Peer)
+	// PeerHeard is called for the first message of a peer, and the first after a silence.
+	PeerHeard func(peer *Peer)
+	// Verdict is called once for each dead incarnation, which may be the local one.
+	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
+	// Message receives LocationUpdate, LocationAck, LocationProbe and UnknownVM.
+	Message func(sender *Peer, message *ovgatev1.MeshMessage)
+	// Dropped names the reason for which a datagram was dropped.
+	Dropped func(reason string)
+}
+
+// Config describes the local incarnation.
+type Config struct {
+	Identity    *Identity
+	Credentials *pki.Credentials
+	// Registration is the signed form of Identity.NewRegistration.
+	Registration *ovgatev1.Signed
+	// Socket is bound to the registration's endpoint. The caller owns it.
+	Socket    *tunnel.Socket
+	Callbacks Callbacks
+}
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	identity     *Identity
+	credentials  *pki.Credentials
+	socket       *tunnel.Socket
+	callbacks    Callbacks
+	startTime    time.Time
+	hello        []byte
+	helloRequest []byte
+	helloInput   *rate.Limiter
+	helloOutput  *rate.Limiter
+
+	mutex    sync.RWMutex
+	peers    peerTable
+	monitor  *liveness.Monitor
+	verdicts map[model.IncarnationID]*storedVerdict
+}
+
+// New returns a Mesh without peers. The caller must call Run, and either Serve or Handle.
+func New(config Config) (*Mesh, error) {
+	mesh := &Mesh{
+		identity:    config.Identity,
+		credentials: config.Credentials,
+		socket:      config.Socket,
+		callbacks:   config.Callbacks,
+		startTime:   time.Now(),
+		helloInput:  rate.NewLimiter(helloRate, helloRate),
+		helloOutput: rate.NewLimiter(helloRate, helloRate),
+		peers:       newPeerTable(),
+		monitor:     liveness.NewMonitor(config.Credentials.Role, rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
+		verdicts:    map[model.IncarnationID]*storedVerdict{},
+	}
+	encodeHello := func(replyRequested bool) ([]byte, error) {
+		prefix := append(tunnel.AppendControlHeader(nil), protocolVersion, kindHello)
+		return proto.MarshalOptions{}.MarshalAppend(prefix, &ovgatev1.Hello{Registration: config.Registration, ReplyRequested: replyRequested})
+	}
+	var helloErr, requestErr error
+	mesh.hello, helloErr = encodeHello(false)
+	mesh.helloRequest, requestErr = encodeHello(true)
+	if err := errors.Join(helloErr, requestErr); err != nil {
+		return nil, fmt.Errorf("encode hello: %w", err)
+	}
+	return mesh, nil
+}
+
+func (mesh *Mesh) getTime() time.Duration { return time.Since(mesh.startTime) }
+
+// Run sends heartbeats and queries until ctx ends.
+func (mesh *Mesh) Run(ctx context.Context) {
+	var actions []liveness.Action
+	for ticks := time.Tick(mesh.monitor.TickInterval()); ; {
+		mesh.mutex.Lock()
+		actions = mesh.monitor.Tick(actions[:0], mesh.getTime())
+		repeated := mesh.tickVerdictsLocked()
+		mesh.mutex.Unlock()
+		mesh.performActions(actions)
+		for _, signed := range repeated {
+			mesh.broadcastVerdict(signed)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// Serve handles the datagrams of a socket that carries only control messages, until it is closed.
+func (mesh *Mesh) Serve() {
+	var header tunnel.Header
+	mesh.socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
+		if payload, err := tunnel.Parse(datagram, &header); err == nil && header.Control {
+			mesh.Handle(source, payload)
+		} else {
+			mesh.reportDrop(errMalformed.Error())
+		}
+	}, nil)
+}
+
+// Send transmits message once, without a delivery guarantee. A nil peer is ignored.
+func (mesh *Mesh) Send(peer *Peer, message *ovgatev1.MeshMessage) {
+	if peer == nil {
+		return
+	}
+	body, encodeErr := proto.Marshal(message)
+	channel, channelErr := peer.getChannel()
+	if err := errors.Join(encodeErr, channelErr); err != nil {
+		slog.Warn("control message not sent", "peer", peer.Name, "error", err)
+		return
+	}
+	mesh.socket.Send(peer.Endpoint, channel.seal(mesh.identity.Incarnation, body))
+}
+
+// SendTo is Send for the peer at endpoint. If none is known there, it sends a Hello instead,
+// so that a repetition succeeds.
+func (mesh *Mesh) SendTo(endpoint netip.AddrPort, message *ovgatev1.MeshMessage) {
+	if peer := mesh.GetPeerByEndpoint(endpoint); peer != nil {
+		mesh.Send(peer, message)
+	} else {
+		mesh.Introduce(endpoint)
+	}
+}
+
+// Introduce starts an exchange of registrations with the node at endpoint.
+func (mesh *Mesh) Introduce(endpoint netip.AddrPort) {
+	if mesh.helloOutput.Allow() {
+		mesh.socket.Send(endpoint, mesh.helloRequest)
+	}
+}
+
+func (mesh *Mesh) reportDrop(reason string) {
+	if mesh.callbacks.Dropped != nil {
+		mesh.callbacks.Dropped("control_" + reason)
+	}
+}
+
+// Handle processes the payload of a Geneve control message and does not retain it.
+func (mesh *Mesh) Handle(source netip.AddrPort, payload []byte) {
+	switch {
+	case isEnvelope(payload):
+		mesh.handleEnvelope(source, payload)
+	case len(payload) > prefixSize && payload[0] == protocolVersion && payload[1] == kindHello:
+		mesh.handleHello(source, payload[prefixSize:])
+	default:
+		mesh.reportDrop(errMalformed.Error())
+	}
+}
+
+func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
+	if !mesh.helloInput.Allow() {
+		mesh.reportDrop("hello_rate")
+		return
+	}
+	hello := &ovgatev1.Hello{}
+	if proto.Unmarshal(body, hello) != nil {
+		mesh.reportDrop(errMalformed.Error())
+		return
+	}
+	peer, err := mesh.addRegistration(hello.Registration, source)
+	if err != nil {
+		slog.Debug("hello refused", "source", source, "error", err)
+	}
+	if peer == nil || peer.Endpoint != source {
+		mesh.reportDrop("hello_refused")
+		return
+	}
+	if hello.ReplyRequested {
+		mesh.socket.Send(source, mesh.hello)
+	}
+	mesh.Send(peer, newHeartbeat(false))
+}
+
+func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
+	senderID := model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
+	sender := mesh.GetPeer(senderID)
+	if sender == nil {
+		if !mesh.notifyDeadSender(senderID, source) {
+			mesh.Introduce(source)
+		}
+		mesh.reportDrop("unknown_sender")
+		return
+	}
+	channel, err := sender.getChannel()
+	if err != nil || source != sender.Endpoint {
+		mesh.reportDrop("wrong_source")
+		return
+	}
+	if err := channel.authenticate(payload); err != nil {
+		if errors.Is(err, errBadMAC) {
+			mesh.Introduce(source) // The sender may have used the key of this node's previous incarnation.
+		}
+		mesh.reportDrop(err.Error())
+		return
+	}
+	message, err := ParseMessage(payload)
+	if err != nil {
+		mesh.reportDrop(err.Error())
+		return
+	}
+	if mesh.recordContact(sender) && mesh.callbacks.PeerHeard != nil {
+		mesh.callbacks.PeerHeard(sender)
+	}
+	if !mesh.handleLiveness(sender, message) && mesh.callbacks.Message != nil {
+		mesh.callbacks.Message(sender, message)
+	}
+}
+
+// recordContact reports whether sender was not heard before.
+func (mesh *Mesh) recordContact(sender *Peer) bool {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	if mesh.peers.byIncarnation[sender.Incarnation] == sender {
+		mesh.peers.claimAddresses(sender)
+	}
+	return mesh.monitor.Hear(sender.Incarnation, mesh.getTime())
+}

@@ -1,0 +1,189 @@
+package mesh
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+// peerTable indexes the peers. A host or control node has one incarnation for each name. A gateway
+// incarnation stays until its verdict, even if a successor has taken over its endpoint.
+type peerTable struct {
+	byIncarnation map[model.IncarnationID]*Peer
+	byName        map[pki.Identity]*Peer
+	byEndpoint    map[netip.AddrPort]*Peer
+	byIngress     map[netip.Addr]*Peer
+}
+
+func newPeerTable() peerTable {
+	return peerTable{
+		byIncarnation: map[model.IncarnationID]*Peer{},
+		byName:        map[pki.Identity]*Peer{},
+		byEndpoint:    map[netip.AddrPort]*Peer{},
+		byIngress:     map[netip.Addr]*Peer{},
+	}
+}
+
+func (peer *Peer) getNodeIdentity() pki.Identity {
+	return pki.Identity{Role: peer.Role, Name: peer.Name}
+}
+
+// claimAddresses makes peer the owner of its endpoint and ingress address.
+func (table *peerTable) claimAddresses(peer *Peer) {
+	table.byEndpoint[peer.Endpoint] = peer
+	if peer.Role == ovgatev1.Role_ROLE_GATEWAY {
+		table.byIngress[peer.IngressAddress] = peer
+	}
+}
+
+func (table *peerTable) insert(peer *Peer) {
+	table.byIncarnation[peer.Incarnation] = peer
+	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
+		table.byName[peer.getNodeIdentity()] = peer
+	}
+	table.claimAddresses(peer)
+}
+
+func (table *peerTable) remove(peer *Peer) {
+	delete(table.byIncarnation, peer.Incarnation)
+	delete(table.byName, peer.getNodeIdentity())
+	if table.byEndpoint[peer.Endpoint] == peer {
+		delete(table.byEndpoint, peer.Endpoint)
+	}
+	if table.byIngress[peer.IngressAddress] == peer {
+		delete(table.byIngress, peer.IngressAddress)
+	}
+}
+
+// AddRegistration verifies a registration from the feed or a handoff and adds its peer. It returns
+// nil without an error for the local incarnation, a dead one, and one whose successor is heard.
+func (mesh *Mesh) AddRegistration(signed *ovgatev1.Signed) (*Peer, error) {
+	return mesh.addRegistration(signed, netip.AddrPort{})
+}
+
+// addRegistration takes the source of the Hello that carried signed, if there was one.
+func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort) (*Peer, error) {
+	unverified := &ovgatev1.Registration{}
+	if err := proto.Unmarshal(signed.GetPayload(), unverified); err != nil {
+		return nil, fmt.Errorf("decode registration: %w", err)
+	}
+	if known := mesh.GetPeer(model.IncarnationID(unverified.Incarnation)); known != nil {
+		return known, nil
+	}
+	peer, err := mesh.newPeer(signed)
+	if err != nil {
+		return nil, err
+	}
+	if source.IsValid() && source != peer.Endpoint {
+		return nil, fmt.Errorf("registration of %q has endpoint %s but came from %s", peer.Name, peer.Endpoint, source)
+	}
+	peer, isNew := mesh.insertPeer(peer, source.IsValid())
+	if isNew && mesh.callbacks.PeerAdded != nil {
+		mesh.callbacks.PeerAdded(peer)
+	}
+	return peer, nil
+}
+
+func (mesh *Mesh) insertPeer(peer *Peer, isFromPeer bool) (current *Peer, isNew bool) {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	if _, isDead := mesh.verdicts[peer.Incarnation]; isDead || peer.Incarnation == mesh.identity.Incarnation {
+		return nil, false
+	}
+	if known := mesh.peers.byIncarnation[peer.Incarnation]; known != nil {
+		return known, false
+	}
+	now := mesh.getTime()
+	if other := mesh.peers.byName[peer.getNodeIdentity()]; other != nil {
+		// The feed may be behind. If this choice is wrong, the next message causes a Hello.
+		if !isFromPeer && mesh.monitor.IsHeard(other.Incarnation, now) {
+			return nil, false
+		}
+		mesh.removeLocked(other)
+	}
+	mesh.peers.insert(peer)
+	mesh.monitor.Add(peer.Incarnation, peer.Role, now)
+	return peer, true
+}
+
+func (mesh *Mesh) removeLocked(peer *Peer) {
+	mesh.peers.remove(peer)
+	mesh.monitor.Remove(peer.Incarnation)
+}
+
+// RemovePeer forgets an incarnation that is no longer registered.
+func (mesh *Mesh) RemovePeer(incarnation model.IncarnationID) {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	if peer := mesh.peers.byIncarnation[incarnation]; peer != nil {
+		mesh.removeLocked(peer)
+	}
+}
+
+// SetKnowsAllHosts records that every registered host has been added. Only then can the node issue verdicts.
+func (mesh *Mesh) SetKnowsAllHosts() {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	mesh.monitor.SetKnowsAllHosts()
+}
+
+// GetPeer returns the peer with the given incarnation, or nil. A dead gateway is not a peer.
+func (mesh *Mesh) GetPeer(incarnation model.IncarnationID) *Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.peers.byIncarnation[incarnation]
+}
+
+// GetPeerByEndpoint returns the peer whose Endpoint is endpoint, or nil.
+func (mesh *Mesh) GetPeerByEndpoint(endpoint netip.AddrPort) *Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.peers.byEndpoint[endpoint]
+}
+
+// GetGatewayByIngress returns the gateway that holds an ingress address, or nil.
+func (mesh *Mesh) GetGatewayByIngress(address netip.Addr) *Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.peers.byIngress[address]
+}
+
+// GetHost returns the current incarnation of the named host, or nil.
+func (mesh *Mesh) GetHost(name string) *Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.peers.byName[pki.Identity{Role: ovgatev1.Role_ROLE_HOST, Name: name}]
+}
+
+// ListPeers returns the peers that have one of the given roles, in no particular order.
+func (mesh *Mesh) ListPeers(roles ...ovgatev1.Role) []*Peer {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	var peers []*Peer
+	for _, peer := range mesh.peers.byIncarnation {
+		if slices.Contains(roles, peer.Role) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// IsHeard reports whether a message from peer, which may be nil, arrived within liveness.HeardThreshold.
+func (mesh *Mesh) IsHeard(peer *Peer) bool {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return peer != nil && mesh.monitor.IsHeard(peer.Incarnation, mesh.getTime())
+}
+
+// IsIsolated reports whether no peer at all was heard within liveness.IsolationThreshold.
+func (mesh *Mesh) IsIsolated() bool {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.monitor.IsIsolated(mesh.getTime())
+}
