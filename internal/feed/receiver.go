@@ -1,0 +1,115 @@
+package feed
+
+import (
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// streamReceiver applies the responses of one stream to its Subscription.
+type streamReceiver struct {
+	*Subscription
+	number             uint64
+	gaps               *gapTracker
+	snapshotApplied    bool
+	maxOverlayRevision int64
+}
+
+func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
+	receiver.mutex.Lock()
+	defer receiver.mutex.Unlock()
+	now := receiver.readClock()
+	status := receiver.gaps.collectGaps(now)
+	receiver.gapAge.Store(int64(now - status.oldestGapAt))
+	return &ovgatev1.FeedRequest{SentAtNs: int64(now), AppliedSequence: status.appliedSequence, MissingSequences: status.missing}
+}
+
+func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) error {
+	now := receiver.readClock()
+	for _, numbered := range response.Records {
+		receiver.mutex.Lock()
+		receiver.gaps.expectRecord(numbered.Sequence, now)
+		message := numbered.Record.GetLocation()
+		if message == nil {
+			receiver.applyRecord(numbered.Record)
+			receiver.gaps.markApplied(numbered.Sequence)
+		}
+		receiver.mutex.Unlock()
+		if message != nil {
+			location, err := wire.DecodeLocation(message)
+			if err != nil {
+				return err
+			}
+			receiver.deliverLocation(location, func() { receiver.gaps.markApplied(numbered.Sequence) })
+		}
+	}
+	if heartbeat := response.Heartbeat; heartbeat != nil {
+		receiver.confirmedAt.Store(max(receiver.confirmedAt.Load(), heartbeat.SentAtNs-heartbeat.StalenessNs))
+	}
+
+	receiver.mutex.Lock()
+	defer receiver.mutex.Unlock()
+	if response.SnapshotComplete {
+		receiver.snapshotApplied = true
+		receiver.removeAbsentRecords()
+	}
+	// A snapshot is not in revision order, so its revisions count only once it is complete.
+	if receiver.snapshotApplied && receiver.maxOverlayRevision > receiver.overlayRevision.Load() {
+		receiver.overlayRevision.Store(receiver.maxOverlayRevision)
+		if receiver.handler.OverlayRevisionChanged != nil {
+			receiver.handler.OverlayRevisionChanged()
+		}
+	}
+	if response.SnapshotComplete && receiver.handler.SnapshotApplied != nil {
+		receiver.handler.SnapshotApplied()
+	}
+	return nil
+}
+
+// applyRecord handles every record but a location. It ignores the types of later versions.
+func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
+	switch body := record.GetBody().(type) {
+	case *ovgatev1.FeedRecord_Node:
+		if body.Node.Role == ovgatev1.Role_ROLE_HOST {
+			receiver.hosts[body.Node.Name] = receiver.number
+		}
+		callHandler(receiver.handler.Registration, body.Node.Registration)
+	case *ovgatev1.FeedRecord_Verdict:
+		callHandler(receiver.handler.Verdict, body.Verdict)
+	case *ovgatev1.FeedRecord_HostRemoval:
+		delete(receiver.hosts, body.HostRemoval)
+		callHandler(receiver.handler.HostRemoval, body.HostRemoval)
+	case *ovgatev1.FeedRecord_Overlay:
+		receiver.overlays[body.Overlay.Vni] = receiver.number
+		if body.Overlay.Deleted {
+			delete(receiver.overlays, body.Overlay.Vni)
+		}
+		receiver.maxOverlayRevision = max(receiver.maxOverlayRevision, body.Overlay.Revision)
+		callHandler(receiver.handler.Overlay, body.Overlay)
+	case *ovgatev1.FeedRecord_Drain:
+		callHandler(receiver.handler.Drain, body.Drain)
+	}
+}
+
+// removeAbsentRecords reports the hosts and overlays that were deleted between two streams.
+func (receiver *streamReceiver) removeAbsentRecords() {
+	for name, number := range receiver.hosts {
+		if number != receiver.number {
+			receiver.applyRecord(NewHostRemoval(name))
+		}
+	}
+	for vni, number := range receiver.overlays {
+		if number != receiver.number {
+			receiver.applyRecord(NewOverlayDeletion(vni))
+		}
+	}
+}
+
+// NewHostRemoval returns the record that removes the host with the given name.
+func NewHostRemoval(name string) *ovgatev1.FeedRecord {
+	return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_HostRemoval{HostRemoval: name}}
+}
+
+// NewOverlayDeletion returns the record that deletes the overlay with the given VNI.
+func NewOverlayDeletion(vni uint32) *ovgatev1.FeedRecord {
+	return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Overlay{Overlay: &ovgatev1.OverlayRecord{Vni: vni, Deleted: true}}}
+}

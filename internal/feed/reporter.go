@@ -1,0 +1,92 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+)
+
+const (
+	reportInterval = 500 * time.Millisecond
+	reportTimeout  = 2 * time.Second
+	// minReportInterval bounds the rate of triggered reports.
+	minReportInterval = 20 * time.Millisecond
+	// reportRetryDelay is how soon a restarted control node can regain coverage.
+	reportRetryDelay = 100 * time.Millisecond
+)
+
+// Reporter sends a gateway's report to every control node, since each broker decides from memory.
+type Reporter struct {
+	client      *Client
+	build       func() *ovgatev1.ReportGatewayRequest
+	connections []*connection
+	triggers    []chan struct{} // one for each connection, never closed
+}
+
+// NewReporter returns a Reporter. build is called concurrently and returns a new, complete report.
+// Its HeardHosts is not modified, and is sent only to a control node that lacks that version.
+func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *Reporter {
+	reporter := &Reporter{client: client, build: build, connections: newConnections(client.config)}
+	for range reporter.connections {
+		reporter.triggers = append(reporter.triggers, make(chan struct{}, 1))
+	}
+	return reporter
+}
+
+// Trigger requests a report ahead of the interval. It does not block.
+func (reporter *Reporter) Trigger() {
+	for _, trigger := range reporter.triggers {
+		notifyChannel(trigger)
+	}
+}
+
+// Run reports until ctx ends.
+func (reporter *Reporter) Run(ctx context.Context) {
+	defer closeSockets(reporter.connections)
+	var group sync.WaitGroup
+	for index, conn := range reporter.connections {
+		group.Go(func() { reporter.sendReports(ctx, conn, reporter.triggers[index]) })
+	}
+	group.Wait()
+}
+
+func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, trigger <-chan struct{}) {
+	var confirmedVersion uint64
+	for failing := false; ctx.Err() == nil; {
+		report := reporter.build()
+		if report.HeardHostsVersion == confirmedVersion {
+			report.HeardHosts = nil
+		}
+		err := conn.callWithTimeout(ctx, reportTimeout, func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
+			response, err := node.ReportGateway(ctx, report)
+			confirmedVersion = response.GetHeardHostsVersion()
+			return err
+		})
+		if err != nil && !failing && ctx.Err() == nil {
+			reporter.client.config.Logger.Warn("coverage report failed", "control", conn.endpoint, "error", err)
+		}
+		if failing = err != nil; failing {
+			sleepFor(ctx, reportRetryDelay)
+			continue
+		}
+		sleepFor(ctx, minReportInterval)
+		if confirmedVersion == report.HeardHostsVersion {
+			select {
+			case <-ctx.Done():
+			case <-trigger:
+			case <-time.After(reportInterval - minReportInterval):
+			}
+		}
+	}
+}
+
+// notifyChannel makes a channel of capacity one readable.
+func notifyChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

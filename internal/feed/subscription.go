@@ -1,0 +1,191 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// streamTiming sets how quickly a subscriber notices a lost control node and finds another.
+type streamTiming struct{ requestInterval, silenceTimeout, maxRetryDelay time.Duration }
+
+var (
+	// A gateway's coverage depends on its feed.
+	gatewayTiming = streamTiming{requestInterval: 500 * time.Millisecond, silenceTimeout: 4 * time.Second, maxRetryDelay: 200 * time.Millisecond}
+	// Hosts are far more numerous, and the mesh also gives them registrations and verdicts.
+	hostTiming = streamTiming{requestInterval: 5 * time.Second, silenceTimeout: 15 * time.Second, maxRetryDelay: 2 * time.Second}
+)
+
+const initialRetryDelay = 50 * time.Millisecond
+
+var errSilentStream = errors.New("the control node sent no heartbeat")
+
+// Interceptor is the simulator's hook on location records. It must not block, and may call
+// deliver any number of times, from any goroutine.
+type Interceptor func(record model.Location, deliver func())
+
+// Handler receives the feed. Calls are serialized, none follows the return of Subscription.Run, and
+// nil functions are skipped. Every reconnection repeats the snapshot.
+type Handler struct {
+	// Registration receives live gateways and control nodes. A gateway also receives hosts.
+	Registration func(*ovgatev1.Signed)
+	Verdict      func(*ovgatev1.Signed)
+	// SnapshotApplied does not wait for location records that the Interceptor holds.
+	SnapshotApplied func()
+
+	// Only gateways receive the following.
+
+	HostRemoval func(name string)
+	// Location receives records in any order. A snapshot includes the deletions of the last hour.
+	Location func(model.Location)
+	Overlay  func(*ovgatev1.OverlayRecord)
+	// OverlayRevisionChanged follows each increase of Subscription.OverlayRevision.
+	OverlayRevisionChanged func()
+	// Drain receives the state of every gateway node.
+	Drain func(*ovgatev1.Drain)
+}
+
+// Subscription follows the feed of one control node at a time.
+type Subscription struct {
+	client      *Client
+	interceptor Interceptor
+	timing      streamTiming
+	origin      time.Time
+
+	// confirmedAt is the offset from origin before which every committed change has been received.
+	confirmedAt atomic.Int64
+	// gapAge is the age of the oldest gap at the last FeedRequest.
+	gapAge          atomic.Int64
+	overlayRevision atomic.Int64
+
+	// Owned by Run: what the handler holds, so that a snapshot can remove what it lacks.
+	hosts    map[string]uint64 // value: the last stream that had the record
+	overlays map[uint32]uint64
+
+	// mutex serializes the handler and guards each stream's gapTracker.
+	mutex   sync.Mutex
+	handler Handler // zero after Run
+}
+
+// NewSubscription returns a Subscription. interceptor may be nil.
+func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *Subscription {
+	if interceptor == nil {
+		interceptor = func(_ model.Location, deliver func()) { deliver() }
+	}
+	subscription := &Subscription{
+		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
+		hosts: map[string]uint64{}, overlays: map[uint32]uint64{},
+	}
+	if handler.Location != nil {
+		subscription.timing = gatewayTiming
+	}
+	return subscription
+}
+
+// Lag returns the age of the oldest gap or backlog, or of the last contact with the store's quorum.
+func (subscription *Subscription) Lag() time.Duration {
+	return max(subscription.readClock()-time.Duration(subscription.confirmedAt.Load()), time.Duration(subscription.gapAge.Load()))
+}
+
+// OverlayRevision returns the store revision up to which the handler has applied every overlay.
+func (subscription *Subscription) OverlayRevision() int64 { return subscription.overlayRevision.Load() }
+
+// RefreshLocations looks up ids in the directory and delivers the answers like records of the feed.
+func (subscription *Subscription) RefreshLocations(ctx context.Context, ids []model.VMID) error {
+	locations, err := subscription.client.LookupLocations(ctx, ids)
+	for _, location := range locations {
+		subscription.deliverLocation(location, func() {})
+	}
+	return err
+}
+
+// deliverLocation passes location through the interceptor. onDelivery runs under the mutex.
+func (subscription *Subscription) deliverLocation(location model.Location, onDelivery func()) {
+	subscription.interceptor(location, func() {
+		subscription.mutex.Lock()
+		defer subscription.mutex.Unlock()
+		callHandler(subscription.handler.Location, location)
+		onDelivery()
+	})
+}
+
+func (subscription *Subscription) readClock() time.Duration { return time.Since(subscription.origin) }
+
+// Run follows the feed until ctx ends, and moves to the next control node after each failure.
+func (subscription *Subscription) Run(ctx context.Context) {
+	connections := newConnections(subscription.client.config)
+	defer func() {
+		closeSockets(connections)
+		subscription.mutex.Lock()
+		defer subscription.mutex.Unlock()
+		subscription.handler = Handler{}
+	}()
+	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
+	for number := uint64(1); ctx.Err() == nil; number++ {
+		conn := connections[(firstIndex+number)%uint64(len(connections))]
+		receiver := &streamReceiver{Subscription: subscription, number: number, gaps: newGapTracker()}
+		err := receiver.followStream(ctx, conn)
+		if receiver.snapshotApplied {
+			retryDelay = initialRetryDelay
+		}
+		if (receiver.snapshotApplied || number == 1) && ctx.Err() == nil {
+			subscription.client.config.Logger.Warn("directory feed interrupted", "control", conn.endpoint, "error", err)
+		}
+		sleepFor(ctx, retryDelay/2+rand.N(retryDelay/2))
+		retryDelay = min(2*retryDelay, subscription.timing.maxRetryDelay)
+	}
+}
+
+// followStream applies one stream until it fails.
+func (receiver *streamReceiver) followStream(ctx context.Context, conn *connection) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(receiver.timing.silenceTimeout, func() {
+		cancel(errSilentStream)
+		conn.closeSocket()
+	})
+	defer silence.Stop()
+
+	stream, err := conn.feed.Subscribe(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.CloseResponse() //nolint:errcheck // The stream has already failed.
+	defer cancel(nil)
+	sender.Go(func() { receiver.sendRequests(ctx, stream) })
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+		silence.Stop()
+		if err := receiver.applyResponse(response); err != nil {
+			return err
+		}
+		silence.Reset(receiver.timing.silenceTimeout)
+	}
+}
+
+// sendRequests ends at the first error, which the receiving side of the stream reports.
+func (receiver *streamReceiver) sendRequests(ctx context.Context, stream *connect.BidiStreamForClientSimple[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) {
+	defer stream.CloseRequest() //nolint:errcheck // The stream has already failed.
+	for ctx.Err() == nil && stream.Send(receiver.buildRequest()) == nil {
+		sleepFor(ctx, receiver.timing.requestInterval)
+	}
+}
+
+func callHandler[Value any](handle func(Value), value Value) {
+	if handle != nil {
+		handle(value)
+	}
+}
