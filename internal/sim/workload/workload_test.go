@@ -132,5 +132,11 @@ func FuzzParse(f *testing.F) {
 		if _, err := json.Marshal(workload); err != nil {
 			t.Errorf("valid workload does not encode: %v", err)
 		}
+		if workload.Fleet.VMCount > 10_000 || workload.Fleet.HostCount > 10_000 {
+			return
+		}
+		if plan, err := NewPlan(workload); err == nil && len(plan.VMs) != workload.Fleet.VMCount {
+			t.Errorf("plan has %d VMs, expected %d", len(plan.VMs), workload.Fleet.VMCount)
+		}
 	})
 }
