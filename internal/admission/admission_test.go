@@ -1,0 +1,190 @@
+package admission
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+type testServer struct {
+	controller *Controller
+	address    string
+	clientTLS  *tls.Config
+	refusals   chan Reason
+}
+
+// startServer serves an echo behind a Controller.
+func startServer(t *testing.T, config Config) *testServer {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := authority.Issue(ovgatev1.Role_ROLE_GATEWAY, "gateway-0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	keyPair, err := tls.X509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifier, err := pki.NewVerifier(files.CA)
+	if err != nil {
+		t.Fatal(err)
+	}
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &testServer{address: inner.Addr().String(), clientTLS: verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY), refusals: make(chan Reason, 100)}
+	config.OnRefusal = func(reason Reason) { server.refusals <- reason }
+	server.controller = New(config, &tls.Config{Certificates: []tls.Certificate{keyPair}})
+	listener := server.controller.Listen(inner)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer Unwrap(conn.(*tls.Conn)).Close()
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+	return server
+}
+
+func (server *testServer) checkEcho(tenant string) error {
+	config := server.clientTLS.Clone()
+	config.ServerName = FormatServerName(TenantHint(tenant), config.ServerName)
+	conn, err := tls.Dial("tcp", server.address, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := conn.Write([]byte("x")); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	return err
+}
+
+func (server *testServer) openSilentConnection(t *testing.T) {
+	conn, err := net.Dial("tcp", server.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+}
+
+func (server *testServer) expectRefusal(t *testing.T, expected Reason) {
+	t.Helper()
+	if reason := <-server.refusals; reason != expected {
+		t.Fatalf("refusal reason is %q, expected %q", reason, expected)
+	}
+}
+
+func TestSilentConnectionHoldsNoSlot(t *testing.T) {
+	hints := make(chan string, 3)
+	server := startServer(t, Config{MaxActive: 1, Classify: func(hint string) string { hints <- hint; return hint }})
+	server.openSilentConnection(t)
+	for range 3 {
+		if err := server.checkEcho("a"); err != nil {
+			t.Fatal(err)
+		}
+		if hint := <-hints; hint != TenantHint("a") {
+			t.Fatalf("hint is %q, expected %q", hint, TenantHint("a"))
+		}
+	}
+}
+
+func TestRefusalCarriesRetryDelay(t *testing.T) {
+	for reason, config := range map[Reason]Config{
+		ReasonFull:         {IsFull: func() bool { return true }},
+		ReasonQueueTimeout: {MaxActive: 1, MaxWait: time.Millisecond},
+		ReasonQueueFull:    {MaxActive: 1, MaxPending: 1},
+	} {
+		server := startServer(t, config)
+		server.controller.acquireSlot("")
+		err := server.checkEcho("a")
+		if delay, ok := ParseRefusal(err); !ok || delay != minRetryDelay {
+			t.Fatalf("%s: error %v has retry delay %v, expected %v", reason, err, delay, minRetryDelay)
+		}
+		server.expectRefusal(t, reason)
+	}
+}
+
+func TestHandshakeTimeout(t *testing.T) {
+	server := startServer(t, Config{HandshakeTimeout: 10 * time.Millisecond})
+	server.openSilentConnection(t)
+	server.expectRefusal(t, ReasonHandshakeTimeout)
+}
+
+func TestPendingLimitEvictsOnlyOldConnections(t *testing.T) {
+	controller := New(Config{MaxPending: 1}, &tls.Config{})
+	start := time.Now()
+	addAt := func(offset time.Duration) (*handshakeConn, bool) {
+		pipe, _ := net.Pipe()
+		conn := &handshakeConn{Conn: pipe, acceptedAt: start.Add(offset)}
+		return conn, controller.addPending(conn)
+	}
+	first, _ := addAt(0)
+	if _, ok := addAt(minEvictionAge / 2); ok {
+		t.Fatal("a connection evicted one that is younger than minEvictionAge")
+	}
+	if _, ok := addAt(minEvictionAge); !ok || controller.removePending(first) {
+		t.Fatal("the oldest connection was not evicted")
+	}
+	if _, err := first.Read(make([]byte, 1)); err == nil {
+		t.Fatal("the evicted connection is still readable")
+	}
+}
+
+func TestQueueSharesTurnsAmongTenants(t *testing.T) {
+	queue := fairQueue{classes: map[string]*class{}}
+	names := map[*waiter]string{}
+	for index, tenant := range []string{"a", "a", "a", "a", "b", "c", "b"} {
+		entry := &waiter{}
+		names[entry] = fmt.Sprint(tenant, index)
+		queue.push(tenant, entry)
+	}
+	order := []string{names[queue.popExcess()]}
+	for queue.length > 0 {
+		order = append(order, names[queue.popNext()])
+	}
+	if expected := []string{"a3", "a0", "b4", "c5", "a1", "b6", "a2"}; !slices.Equal(order, expected) || len(queue.classes) != 0 {
+		t.Fatalf("order is %v with %d classes left, expected %v and none", order, len(queue.classes), expected)
+	}
+}
+
+func TestRetriesAreSpacedAtTheHandshakeRate(t *testing.T) {
+	controller := New(Config{MaxActive: 2}, &tls.Config{})
+	controller.slotTime = time.Second
+	now := time.Now()
+	var delays []time.Duration
+	for range 6 {
+		delays = append(delays, controller.scheduleRetry(now)/time.Millisecond)
+	}
+	if expected := []time.Duration{100, 600, 1100, 1600, 2000, 2000}; !slices.Equal(delays, expected) {
+		t.Fatalf("delays in milliseconds are %d, expected %d", delays, expected)
+	}
+}
+
+func FuzzParseRefusal(f *testing.F) {
+	f.Add(encodeRefusal(time.Minute))
+	f.Fuzz(func(t *testing.T, header []byte) {
+		var headerError tls.RecordHeaderError
+		copy(headerError.RecordHeader[:], header)
+		if delay, _ := ParseRefusal(headerError); delay < 0 || delay > maxRetryDelay {
+			t.Fatalf("header %x gives delay %v", header, delay)
+		}
+	})
+}

@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// Reason names why a connection did not complete its handshake.
+type Reason string
+
+// The reasons. The client receives a retry delay for the first four.
+const (
+	ReasonFull             Reason = "full"
+	ReasonPendingLimit     Reason = "pending_limit"
+	ReasonQueueFull        Reason = "queue_full"
+	ReasonQueueTimeout     Reason = "queue_timeout"
+	ReasonEvicted          Reason = "evicted"
+	ReasonHandshakeTimeout Reason = "handshake_timeout"
+	ReasonHandshakeFailed  Reason = "handshake_failed"
+)
+
+// A refusal takes the place of the ServerHello: refusalPrefix, whose last byte is the format
+// version, and the retry delay as 16-bit big-endian milliseconds. It has the size of a TLS record
+// header, so crypto/tls hands all of it to the client in a RecordHeaderError.
+const refusalPrefix = "OV\x01"
+
+// maxRetryDelay also limits what a client accepts, because a refusal is not authenticated.
+const maxRetryDelay = 2 * time.Second
+
+func encodeRefusal(retryDelay time.Duration) []byte {
+	return binary.BigEndian.AppendUint16([]byte(refusalPrefix), uint16(retryDelay.Milliseconds()))
+}
+
+// ParseRefusal reports whether the error of a client's TLS handshake is a refusal by admission
+// control, and returns its retry delay.
+func ParseRefusal(handshakeError error) (retryAfter time.Duration, ok bool) {
+	headerError, ok := errors.AsType[tls.RecordHeaderError](handshakeError)
+	if !ok {
+		return 0, false
+	}
+	delay, ok := bytes.CutPrefix(headerError.RecordHeader[:], []byte(refusalPrefix))
+	if !ok {
+		return 0, false
+	}
+	return min(time.Duration(binary.BigEndian.Uint16(delay))*time.Millisecond, maxRetryDelay), true
+}
