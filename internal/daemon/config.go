@@ -1,0 +1,79 @@
+// Package daemon holds what the three daemons share: configuration from flags and a file,
+// logging, and the health and metrics endpoints.
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/internal/configfile"
+)
+
+// Config holds the settings of every daemon. A daemon's own Config embeds it with `yaml:",inline"`.
+// Each YAML key equals the name of its flag.
+type Config struct {
+	// Credentials is the directory with the node's certificate, which also gives the node its name.
+	Credentials string `yaml:"credentials"`
+	// MetricsListen is the address of /healthz, /readyz and /metrics.
+	MetricsListen string `yaml:"metrics-listen"`
+	LogLevel      string `yaml:"log-level"`
+}
+
+// AddFlags defines the flags for config, with its current values as the defaults.
+func (config *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.Credentials, "credentials", config.Credentials, "`directory` with ca.pem, node.pem and node-key.pem")
+	flags.StringVar(&config.MetricsListen, "metrics-listen", config.MetricsListen, "`address` of /healthz, /readyz and /metrics")
+	flags.StringVar(&config.LogLevel, "log-level", config.LogLevel, "debug, info (the default), warn or error")
+}
+
+// ConfigureLogging makes log/slog write to stderr at the configured level.
+func (config *Config) ConfigureLogging() error {
+	var level slog.Level
+	if config.LogLevel != "" && level.UnmarshalText([]byte(config.LogLevel)) != nil {
+		return fmt.Errorf("log-level is %q, expected debug, info, warn or error", config.LogLevel)
+	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	return nil
+}
+
+// BindConfig adds --config to command, whose other flags point into config. Before the command
+// runs, the file is loaded into config, flags given on the command line override it, and logging
+// is configured from common, which is a part of config.
+func BindConfig[T any](command *cobra.Command, config *T, common *Config) {
+	common.AddFlags(command.Flags())
+	path := command.Flags().String("config", "", "YAML `file` with the same settings as the flags, which override it")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if *path != "" {
+			restoreFlags := saveChangedFlags(command.Flags())
+			if err := errors.Join(configfile.Load(*path, config), restoreFlags()); err != nil {
+				return err
+			}
+		}
+		return common.ConfigureLogging()
+	}
+}
+
+// saveChangedFlags returns a function that gives the flags set on the command line their present values again.
+func saveChangedFlags(flags *pflag.FlagSet) func() error {
+	var restorers []func() error
+	flags.Visit(func(flag *pflag.Flag) {
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values := append([]string(nil), list.GetSlice()...)
+			restorers = append(restorers, func() error { return list.Replace(values) })
+		} else {
+			value := flag.Value.String()
+			restorers = append(restorers, func() error { return flag.Value.Set(value) })
+		}
+	})
+	return func() (err error) {
+		for _, restore := range restorers {
+			err = errors.Join(err, restore())
+		}
+		return err
+	}
+}
