@@ -1,0 +1,125 @@
+package store
+
+import (
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+)
+
+// A backup is a gzip stream of JSON lines: a backupHeader, then one
+// backupRecord per key. The gzip trailer detects truncation and corruption.
+const backupFormat = "ovgate-backup-v1"
+
+// restoreRevisionIncrement keeps revisions ascending across a restore, provided
+// that the old cluster made fewer writes than this after the backup.
+const restoreRevisionIncrement = 1 << 40
+
+type backupHeader struct {
+	Format   string `json:"format"`
+	Revision int64  `json:"revision"`
+}
+
+type backupRecord struct {
+	Key   []byte `json:"key"`
+	Value []byte `json:"value"`
+}
+
+// Backup writes all keys and values at one revision to output. The backup
+// includes every write that was confirmed before the call.
+func (s *Store) Backup(ctx context.Context, output io.Writer) error {
+	listing, err := s.listPrefix(ctx, "")
+	if err == nil {
+		err = encodeBackup(output, listing)
+	}
+	if err != nil {
+		return fmt.Errorf("back up store: %w", err)
+	}
+	return nil
+}
+
+func encodeBackup(output io.Writer, listing Update) error {
+	compressor := gzip.NewWriter(output)
+	encoder := json.NewEncoder(compressor)
+	if err := encoder.Encode(backupHeader{Format: backupFormat, Revision: listing.Revision}); err != nil {
+		return err
+	}
+	for _, change := range listing.Changes {
+		if err := encoder.Encode(backupRecord{Key: []byte(change.Key), Value: change.Value}); err != nil {
+			return err
+		}
+	}
+	return compressor.Close()
+}
+
+// VerifyBackup reads input to its end and reports whether it is a complete backup.
+func VerifyBackup(input io.Reader) error {
+	_, _, err := decodeBackup(input)
+	return err
+}
+
+func decodeBackup(input io.Reader) (revision int64, records []backupRecord, err error) {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return 0, nil, fmt.Errorf("read backup: %w", err)
+	}
+	decoder := json.NewDecoder(decompressor)
+	var header backupHeader
+	if err := decoder.Decode(&header); err != nil {
+		return 0, nil, fmt.Errorf("read backup header: %w", err)
+	}
+	if header.Format != backupFormat {
+		return 0, nil, fmt.Errorf("backup has format %q, expected %q", header.Format, backupFormat)
+	}
+	if header.Revision < 1 || header.Revision > math.MaxInt64/2 {
+		return 0, nil, fmt.Errorf("backup revision %d is out of range", header.Revision)
+	}
+	for {
+		var record backupRecord
+		switch err := decoder.Decode(&record); {
+		case errors.Is(err, io.EOF):
+			return header.Revision, records, nil
+		case err != nil:
+			return 0, nil, fmt.Errorf("read backup record %d: %w", len(records), err)
+		case len(record.Key) == 0:
+			return 0, nil, fmt.Errorf("backup record %d has an empty key", len(records))
+		}
+		records = append(records, record)
+	}
+}
+
+// Restore creates a new cluster from a backup in config.DataDirectory, which
+// must hold no data. Run it on one member; the others start with empty data
+// directories and copy from it. It uses Name, DataDirectory and Members of config.
+func Restore(config Config, input io.Reader) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("restore store: %w", err)
+		}
+	}()
+	if len(config.ExternalEndpoints) > 0 {
+		return fmt.Errorf("etcd endpoints %q are external; restore that cluster with etcdutl", config.ExternalEndpoints)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := config.validateEmbedded(); err != nil {
+		return err
+	}
+	revision, records, err := decodeBackup(input)
+	if err != nil {
+		return err
+	}
+	directory, err := openDataDirectory(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.close()) }()
+	if !directory.isEmpty() {
+		return fmt.Errorf("data directory %s holds data; move it away first", config.DataDirectory)
+	}
+	return directory.createCluster(revision+restoreRevisionIncrement, records)
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.uber.org/zap"
+)
+
+// A data directory holds:
+//
+//	lock          locked by the process that uses the directory
+//	replica-v1-N  an etcd data directory; the highest N is current, and the one before it is retained
+//	staging       a replica under construction, renamed when it is complete and durable
+const (
+	lockFileName         = "lock"
+	stagingDirectoryName = "staging"
+	replicaPrefix        = "replica-"
+	replicaFormatPrefix  = replicaPrefix + "v1-"
+)
+
+// dataDirectory is the locked data directory of member config.Name.
+type dataDirectory struct {
+	config Config
+	lock   *fileutil.LockedFile
+	// generations holds the N of each replica in ascending order.
+	generations []uint64
+}
+
+// storedReplica is a replica on which etcd is not running.
+type storedReplica struct {
+	log          raftLog
+	databasePath string
+	memberNames  []string
+}
+
+func openDataDirectory(config Config) (*dataDirectory, error) {
+	path := config.DataDirectory
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	generations, err := listGenerations(path)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read data directory %s: %w", path, err), lock.Close())
+	}
+	return &dataDirectory{config: config, lock: lock, generations: generations}, nil
+}
+
+func listGenerations(path string) ([]uint64, error) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	var generations []uint64
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), replicaPrefix) {
+			continue
+		}
+		generation, err := strconv.ParseUint(strings.TrimPrefix(entry.Name(), replicaFormatPrefix), 10, 63)
+		if err != nil {
+			return nil, fmt.Errorf("%s has an unknown format, expected %sN", entry.Name(), replicaFormatPrefix)
+		}
+		generations = append(generations, generation)
+	}
+	slices.Sort(generations)
+	return generations, nil
+}
+
+func (d *dataDirectory) close() error { return d.lock.Close() }
+
+func (d *dataDirectory) isEmpty() bool { return len(d.generations) == 0 }
+
+func (d *dataDirectory) replicaPath(generation uint64) string {
+	return filepath.Join(d.config.DataDirectory, replicaFormatPrefix+strconv.FormatUint(generation, 10))
+}
+
+// currentPath returns the path of the current replica, which must exist.
+func (d *dataDirectory) currentPath() string {
+	return d.replicaPath(d.generations[len(d.generations)-1])
+}
+
+// readReplica reads the current replica, which must exist, without modifying it.
+func (d *dataDirectory) readReplica() (*storedReplica, error) {
+	path := d.currentPath()
+	log, err := readRaftLog(path)
+	if err != nil {
+		return nil, err
+	}
+	databasePath := datadir.ToBackendFileName(path)
+	// A snapshot from the leader keeps this name until etcd has installed it.
+	if pendingPath, err := snap.New(zap.NewNop(), datadir.ToSnapDir(path)).DBFilePath(log.Snapshot.Index); err == nil {
+		if _, err := inspectReplicaDatabase(databasePath, log); err != nil {
+			databasePath = pendingPath
+		}
+	}
+	summary, err := inspectReplicaDatabase(databasePath, log)
+	if err != nil {
+		return nil, err
+	}
+	return &storedReplica{log: log, databasePath: databasePath, memberNames: summary.memberNames}, nil
+}
+
+// inspectReplicaDatabase checks that log continues the database at path without a gap.
+func inspectReplicaDatabase(path string, log raftLog) (databaseSummary, error) {
+	summary, err := inspectDatabase(path)
+	if err == nil && summary.appliedIndex < log.Snapshot.Index {
+		err = fmt.Errorf("database %s has applied index %d, less than the log's snapshot index %d", path, summary.appliedIndex, log.Snapshot.Index)
+	}
+	return summary, err
+}
+
+// createCluster installs the first replica of a cluster with a new random ID.
+func (d *dataDirectory) createCluster(baseRevision int64, records []backupRecord) error {
+	var clusterID [8]byte
+	rand.Read(clusterID[:])
+	log := raftLog{
+		ClusterID:   binary.BigEndian.Uint64(clusterID[:]) | 1, // 0 means "no data" in memberStatus.
+		CurrentTerm: initialPosition.Term,
+		CommitIndex: initialPosition.Index,
+		Snapshot:    initialPosition,
+	}
+	return d.installReplica(log, func(databasePath string) error {
+		return createDatabase(databasePath, newEtcdLogger(d.config.Logger), baseRevision, records)
+	})
+}
+
+// installCopy installs a replica that consists of log and the content of database.
+func (d *dataDirectory) installCopy(log raftLog, database io.Reader) error {
+	return d.installReplica(log, func(databasePath string) error {
+		file, err := os.OpenFile(databasePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, database)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		_, err = inspectReplicaDatabase(databasePath, log)
+		return err
+	})
+}
+
+// installReplica builds a replica and atomically makes it the current one. A
+// crash at any point leaves either the previous replica or the new one current.
+func (d *dataDirectory) installReplica(log raftLog, writeDatabase func(databasePath string) error) error {
+	stagingPath := filepath.Join(d.config.DataDirectory, stagingDirectoryName)
+	if err := d.buildReplica(stagingPath, log, writeDatabase); err != nil {
+		return errors.Join(fmt.Errorf("build replica in %s: %w", stagingPath, err), os.RemoveAll(stagingPath))
+	}
+	generation := uint64(1)
+	if !d.isEmpty() {
+		generation += d.generations[len(d.generations)-1]
+	}
+	if err := os.Rename(stagingPath, d.replicaPath(generation)); err != nil {
+		return err
+	}
+	d.generations = append(d.generations, generation)
+	return syncPaths(d.config.DataDirectory, filepath.Dir(filepath.Clean(d.config.DataDirectory)))
+}
+
+func (d *dataDirectory) buildReplica(path string, log raftLog, writeDatabase func(databasePath string) error) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(datadir.ToSnapDir(path), 0o700); err != nil {
+		return err
+	}
+	databasePath := datadir.ToBackendFileName(path)
+	if err := writeDatabase(databasePath); err != nil {
+		return err
+	}
+	if err := writeMembers(databasePath, d.config.Members); err != nil {
+		return err
+	}
+	if err := writeRaftLog(path, d.config, log); err != nil {
+		return err
+	}
+	return syncPaths(databasePath, datadir.ToSnapDir(path), datadir.ToWALDir(path), datadir.ToMemberDir(path), path)
+}
+
+// removeOldReplicas deletes all replicas but the current and the previous one.
+func (d *dataDirectory) removeOldReplicas() error {
+	for len(d.generations) > 2 {
+		if err := os.RemoveAll(d.replicaPath(d.generations[0])); err != nil {
+			return err
+		}
+		d.generations = d.generations[1:]
+	}
+	return nil
+}
+
+func syncPaths(paths ...string) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

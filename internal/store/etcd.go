@@ -1,0 +1,139 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	serverconfig "go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+const (
+	// A follower starts an election after 1 to 2 s without a heartbeat.
+	raftTickMilliseconds = 50
+	raftElectionTicks    = 20
+
+	// defaultCompactionRetention is both the minimum age of compacted history
+	// and the interval between compactions.
+	defaultCompactionRetention = time.Minute
+
+	leadershipTransferTimeout = 500 * time.Millisecond
+	clientPipeBytes           = 256 << 10
+)
+
+// etcdMember is a running etcd server. Its client API is reachable only
+// through an in-memory pipe. Unlike etcd's direct in-process client, the pipe
+// honors WithRequireLeader and lets stop wait for requests in progress.
+type etcdMember struct {
+	server      *etcdserver.EtcdServer
+	replicaPath string
+	peerHandler http.Handler
+	grpcServer  *grpc.Server
+	clientPipe  *bufconn.Listener
+	goroutines  sync.WaitGroup
+}
+
+// startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
+func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMember, error) {
+	logger := newEtcdLogger(config.Logger)
+	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
+		Name:                        config.Name,
+		DataDir:                     replicaPath,
+		PeerURLs:                    types.MustNewURLs([]string{config.self().url()}),
+		PeerTLSInfo:                 newPeerTLSInfo(config.TLS),
+		Logger:                      logger,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(config.Name, logger),
+		TickMs:                      raftTickMilliseconds,
+		ElectionTicks:               raftElectionTicks,
+		InitialElectionTickAdvance:  true,
+		PreVote:                     true,
+		AutoCompactionMode:          v3compactor.ModePeriodic,
+		AutoCompactionRetention:     cmp.Or(config.compactionRetention, defaultCompactionRetention),
+		BackendFreelistType:         bbolt.FreelistMapType,
+		MaxSnapFiles:                2,
+		MaxWALFiles:                 2,
+		MaxTxnOps:                   1024,
+		MaxRequestBytes:             1536 << 10,
+		MaxConcurrentStreams:        math.MaxUint32,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
+	}
+	server.Start()
+	member := &etcdMember{
+		server:      server,
+		replicaPath: replicaPath,
+		peerHandler: etcdhttp.NewPeerHandler(logger, server),
+		grpcServer:  v3rpc.Server(server, nil, nil, grpc.WaitForHandlers(true)),
+		clientPipe:  bufconn.Listen(clientPipeBytes),
+	}
+	member.goroutines.Go(func() { _ = member.grpcServer.Serve(member.clientPipe) }) // Only stop closes the pipe.
+	member.goroutines.Go(func() {
+		<-server.StopNotify()
+		onStop(fmt.Errorf("etcd member %s stopped", config.Name))
+	})
+	return member, nil
+}
+
+func (m *etcdMember) connectClient() (*clientv3.Client, error) {
+	dial := func(ctx context.Context, _ string) (net.Conn, error) { return m.clientPipe.DialContext(ctx) }
+	return clientv3.New(clientv3.Config{
+		Endpoints:   []string{"embedded"},
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
+		Logger:      m.server.Logger(),
+	})
+}
+
+func (m *etcdMember) isLeader() bool { return m.server.Leader() == m.server.MemberID() }
+
+// commitBarrier returns when an entry proposed during this call is committed
+// and is in the local WAL. etcd may apply an entry before writing it there,
+// but it writes each batch before it hands out the next, hence two writes.
+func (m *etcdMember) commitBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for range 2 {
+		if _, err := m.server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(barrierKey)}); err != nil {
+			return fmt.Errorf("commit barrier: %w", err)
+		}
+	}
+	return nil
+}
+
+// transferLeadership spares the other members an election timeout. etcd would
+// wait 7 s for a successor that is itself stopping; stop ends that wait.
+func (m *etcdMember) transferLeadership() {
+	finished := make(chan struct{})
+	m.goroutines.Go(func() {
+		defer close(finished)
+		_ = m.server.TryTransferLeadershipOnShutdown() // After a failure the others hold an election.
+	})
+	select {
+	case <-finished:
+	case <-time.After(leadershipTransferTimeout):
+	}
+}
+
+func (m *etcdMember) stop() {
+	m.grpcServer.Stop()
+	m.server.HardStop()
+	m.goroutines.Wait()
+}

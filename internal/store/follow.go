@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	listPageSize     = 10000
+	listPageTimeout  = 10 * time.Second
+	progressInterval = 250 * time.Millisecond
+)
+
+// Change is the new state of one key.
+type Change struct {
+	Key         string
+	Value       []byte
+	Deleted     bool
+	ModRevision int64
+}
+
+// Update is one step of Follow.
+type Update struct {
+	// Reset means that Changes is the complete content of the prefix, in key
+	// order, and replaces the caller's cache.
+	Reset bool
+	// Changes are in revision order unless Reset is set. A transaction is never
+	// split. A progress notification has no changes.
+	Changes []Change
+	// Revision is the store revision as of which the cache is current after
+	// this update. It is comparable with the result of ConfirmQuorum.
+	Revision int64
+}
+
+// Follow lists prefix and then watches it, calling apply serially; apply may
+// retain the update. It resumes after the loss of the leader, and lists again
+// after a compaction. It returns only when ctx ends or Done is closed.
+func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.lifetime, func() { cancel(s.Err()) })()
+
+	var revision int64 // 0 until a listing has been applied
+	applyAndRecord := func(update Update) {
+		revision = update.Revision
+		apply(update)
+	}
+	for {
+		var err error
+		if revision == 0 {
+			var listing Update
+			if listing, err = s.listPrefix(ctx, prefix); err == nil {
+				applyAndRecord(listing)
+				continue
+			}
+		} else if err = s.watchPrefix(ctx, prefix, revision, applyAndRecord); errors.Is(err, rpctypes.ErrCompacted) {
+			revision = 0
+		}
+		s.logger.Debug("store watch interrupted", "prefix", prefix, "error", err)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// listPrefix reads all keys with prefix at a single, current revision.
+func (s *Store) listPrefix(ctx context.Context, prefix string) (Update, error) {
+	listing := Update{Reset: true}
+	// etcd rejects an empty start key; "\x00" is the lowest valid key.
+	startKey, endKey := max(prefix, "\x00"), clientv3.GetPrefixRangeEnd(prefix)
+	for {
+		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
+		page, err := s.client.Get(pageContext, startKey,
+			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(listing.Revision))
+		cancel()
+		if err != nil {
+			return Update{}, fmt.Errorf("list prefix %q from key %q: %w", prefix, startKey, err)
+		}
+		if listing.Revision == 0 {
+			listing.Revision = page.Header.Revision
+		}
+		for _, pair := range page.Kvs {
+			listing.Changes = append(listing.Changes, Change{Key: string(pair.Key), Value: pair.Value, ModRevision: pair.ModRevision})
+		}
+		if !page.More {
+			return listing, nil
+		}
+		startKey = listing.Changes[len(listing.Changes)-1].Key + "\x00"
+	}
+}
+
+// watchPrefix applies the changes after revision until the watch fails.
+func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, apply func(Update)) error {
+	// Without WithRequireLeader, a watch on a partitioned member stalls silently.
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	responses := s.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	progressTicker := time.NewTicker(progressInterval)
+	defer progressTicker.Stop()
+	for {
+		select {
+		case <-progressTicker.C:
+			if err := s.client.RequestProgress(ctx); err != nil {
+				return fmt.Errorf("request watch progress: %w", err)
+			}
+		case response, open := <-responses:
+			if !open {
+				return errors.New("watch channel closed")
+			}
+			if err := response.Err(); err != nil {
+				return fmt.Errorf("watch from revision %d: %w", revision+1, err)
+			}
+			if update := convertWatchResponse(response); update.Revision >= revision {
+				revision = update.Revision
+				apply(update)
+			}
+		}
+	}
+}
+
+func convertWatchResponse(response clientv3.WatchResponse) Update {
+	update := Update{Revision: response.Header.Revision}
+	for _, event := range response.Events {
+		// The header's revision is ahead of the events while the watch catches up.
+		update.Revision = event.Kv.ModRevision
+		update.Changes = append(update.Changes, Change{
+			Key:         string(event.Kv.Key),
+			Value:       event.Kv.Value,
+			Deleted:     event.Type == clientv3.EventTypeDelete,
+			ModRevision: event.Kv.ModRevision,
+		})
+	}
+	return update
+}

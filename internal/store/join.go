@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// join obtains a replica with which this member may vote, starts etcd on it
+// and returns a client. The member may not have a quorum yet.
+func (n *node) join(ctx context.Context, waiter *startupWaiter) (*clientv3.Client, error) {
+	for {
+		statuses, detail := n.peerClient.collectStatuses(ctx)
+		// A request that ctx has canceled says nothing about a member named in AssumeLost.
+		plan := planWait("")
+		if ctx.Err() == nil {
+			statuses[n.config.Name] = n.storedStatus
+			plan = planStart(n.config, statuses)
+		}
+		reason := plan.waitReason
+		if plan.action != actionWait {
+			if detail = n.executePlan(ctx, plan); detail == nil {
+				break
+			}
+			reason = "cannot install a replica in " + n.config.DataDirectory + "; retrying"
+		}
+		if err := waiter.wait(ctx, reason, detail); err != nil {
+			return nil, err
+		}
+	}
+	if err := n.directory.removeOldReplicas(); err != nil {
+		return nil, err
+	}
+	etcd, err := startEtcd(n.config, n.directory.currentPath(), n.terminate)
+	if err != nil {
+		return nil, err
+	}
+	n.etcd.Store(etcd)
+	return etcd.connectClient()
+}
+
+func (n *node) executePlan(ctx context.Context, plan startPlan) error {
+	if plan.action == actionCreate {
+		n.config.Logger.Warn("creating a new, empty store because every member has an empty data directory", "members", n.config.memberNames())
+		return n.directory.createCluster(1, nil)
+	}
+	var lastEntry logPosition
+	err := n.readSource(ctx, plan, func(log raftLog, database io.Reader) error {
+		// The source may have restarted with another disk since it sent its status.
+		if lastEntry = log.lastEntry(); log.ClusterID != plan.source.ClusterID || lastEntry.compare(plan.source.LastEntry) < 0 {
+			return fmt.Errorf("log of cluster %x ends at %+v, expected cluster %x and at least %+v",
+				log.ClusterID, lastEntry, plan.source.ClusterID, plan.source.LastEntry)
+		}
+		log.CurrentTerm = max(log.CurrentTerm, plan.minimumTerm)
+		return n.directory.installCopy(log, database)
+	})
+	if err != nil {
+		return fmt.Errorf("copy replica of %s: %w", plan.source.Name, err)
+	}
+	if len(plan.omittedNames) > 0 {
+		n.config.Logger.Warn("store started without comparing the logs of members assumed lost; remove --assume-lost before the next start", "members", plan.omittedNames)
+	}
+	n.config.Logger.Info("store replica installed", "source", plan.source.Name, "source_state", plan.source.State,
+		"index", lastEntry.Index, "previous_state", n.storedStatus.State, "previous_index", n.storedStatus.LastEntry.Index)
+	return nil
+}
+
+// readSource passes the replica of plan.source to install.
+func (n *node) readSource(ctx context.Context, plan startPlan, install func(raftLog, io.Reader) error) error {
+	path := plainReplicaPath
+	if plan.action == actionCopyLeader {
+		path = barrierReplicaPath
+	}
+	for _, peer := range n.config.peers() {
+		if peer.Name == plan.source.Name {
+			return n.peerClient.fetchReplica(ctx, peer, path, install)
+		}
+	}
+	database, err := os.Open(n.stored.databasePath)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	return install(n.stored.log, database)
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+)
+
+// The recovery protocol: HTTP POST requests without a body, over mutual TLS.
+const (
+	// statusPath returns a memberStatus as JSON.
+	statusPath = "/ovgate/store/v1/status"
+	// plainReplicaPath returns a raftLog as one line of JSON, followed by the database file.
+	plainReplicaPath = "/ovgate/store/v1/replica"
+	// barrierReplicaPath is like plainReplicaPath, but first commits a write.
+	barrierReplicaPath = "/ovgate/store/v1/barrier-replica"
+
+	// senderURLHeader carries the sender's own URL, as in etcd's peer protocol.
+	senderURLHeader = "X-PeerURLs"
+)
+
+const (
+	statusTimeout = 3 * time.Second
+	// peerIdleTimeout ends a transfer that makes no progress.
+	peerIdleTimeout = 10 * time.Second
+
+	maximumMessageBytes = 64 << 10
+	// maximumReplicaBytes is twice etcd's storage quota.
+	maximumReplicaBytes = 4 << 30
+)
+
+// peerClient sends requests of the recovery protocol.
+type peerClient struct {
+	config Config
+	client *http.Client
+}
+
+func newPeerClient(config Config) (*peerClient, error) {
+	roundTripper, err := transport.NewTransport(newPeerTLSInfo(config.TLS), statusTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("load TLS files %+v: %w", config.TLS, err)
+	}
+	roundTripper.DisableKeepAlives = true
+	return &peerClient{config: config, client: &http.Client{Transport: roundTripper}}, nil
+}
+
+func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.url()+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(senderURLHeader, c.config.self().url())
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maximumMessageBytes)) // A partial message suffices.
+		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(message))
+	}
+	return response.Body, nil
+}
+
+// collectStatuses asks all peers concurrently. It returns the answers by name
+// and the failures of the rest, as soon as a leader or every peer has answered.
+func (c *peerClient) collectStatuses(ctx context.Context) (map[string]memberStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	var mutex sync.Mutex // guards statuses and failures
+	statuses := map[string]memberStatus{}
+	var failures error
+	for _, peer := range c.config.peers() {
+		requests.Go(func() {
+			status, err := c.fetchStatus(ctx, peer)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("get status of %s: %w", peer.Name, err))
+				return
+			}
+			statuses[peer.Name] = status
+			if status.State == stateLeading {
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	return statuses, failures
+}
+
+func (c *peerClient) fetchStatus(ctx context.Context, peer Member) (status memberStatus, err error) {
+	body, err := c.sendRequest(ctx, peer, statusPath)
+	if err != nil {
+		return status, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(io.LimitReader(body, maximumMessageBytes)).Decode(&status); err != nil {
+		return status, err
+	}
+	switch {
+	case status.Name != peer.Name:
+		return status, fmt.Errorf("address %s belongs to member %q", peer.Address, status.Name)
+	case !slices.Equal(status.MemberNames, c.config.memberNames()):
+		return status, fmt.Errorf("its member names are %q, expected %q", status.MemberNames, c.config.memberNames())
+	case !slices.Contains([]replicaState{stateEmpty, stateDamaged, stateHasLog, stateLeading}, status.State):
+		return status, fmt.Errorf("unknown state %q", status.State)
+	}
+	return status, nil
+}
+
+// fetchReplica requests the replica at path from peer and passes it to install.
+func (c *peerClient) fetchReplica(ctx context.Context, peer Member, path string, install func(raftLog, io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idleTimer := time.AfterFunc(peerIdleTimeout, func() { cancel(fmt.Errorf("no data for %v", peerIdleTimeout)) })
+	defer idleTimer.Stop()
+	body, err := c.sendRequest(ctx, peer, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	log, database, err := decodeReplica(idleReader{reader: io.LimitReader(body, maximumReplicaBytes), timer: idleTimer})
+	if err != nil {
+		return err
+	}
+	return install(log, database)
+}
+
+// idleReader restarts timer at each read.
+type idleReader struct {
+	reader io.Reader
+	timer  *time.Timer
+}
+
+func (r idleReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(peerIdleTimeout)
+	return r.reader.Read(buffer)
+}
+
+// sendReplica writes a replica to an HTTP response. After a failure it aborts
+// the response, so that the receiver gets an error and not a short database.
+func sendReplica(writer io.Writer, log raftLog, database io.WriterTo) {
+	err := json.NewEncoder(writer).Encode(log)
+	if err == nil {
+		_, err = database.WriteTo(writer)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler) // net/http's documented way to abort a response.
+	}
+}
+
+// decodeReplica reads the log from stream; the returned reader yields the database.
+func decodeReplica(stream io.Reader) (raftLog, io.Reader, error) {
+	reader := bufio.NewReader(stream)
+	line, err := reader.ReadBytes('\n')
+	var log raftLog
+	if err == nil {
+		err = json.Unmarshal(line, &log)
+	}
+	if err == nil {
+		err = log.validate()
+	}
+	if err != nil {
+		return raftLog{}, nil, fmt.Errorf("decode Raft log: %w", err)
+	}
+	return log, reader, nil
+}

@@ -1,0 +1,160 @@
+// Package store is the control plane's replicated key-value store: etcd,
+// embedded in 1, 3 or 5 control nodes or external.
+//
+// An embedded member never trusts its own disk. Every start goes through these
+// steps, and etcd runs only in the last:
+//
+//  1. Read the local replica (directory.go) and report it to the peers (node.go).
+//  2. Ask the peers for theirs (peer.go) and choose a source (plan.go).
+//  3. Copy the source's replica into a new directory (join.go).
+//  4. Run etcd on that directory (etcd.go).
+//
+// Keys with the prefix "store/" belong to this package.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	schemaVersionKey = "store/schema-version"
+	barrierKey       = "store/barrier"
+
+	// requestTimeout bounds one attempt of a request that needs a quorum.
+	requestTimeout = 3 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+var (
+	// ErrSchemaTooNew reports data written by a newer version of the program.
+	ErrSchemaTooNew = errors.New("stored schema version is too new")
+	// ErrClosed reports that Close has been called.
+	ErrClosed = errors.New("store is closed")
+
+	errSchemaVersionInvalid = errors.New("stored schema version is not a decimal number")
+)
+
+// Store is an open connection to the replicated store. It is safe for concurrent use.
+type Store struct {
+	client *clientv3.Client
+	logger *slog.Logger
+	node   *node // nil with an external cluster
+
+	// lifetime ends with Close or a failure of the embedded member.
+	lifetime  context.Context
+	terminate context.CancelCauseFunc
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Open connects to the external cluster, or starts the embedded member. It
+// blocks until a quorum is confirmed or ctx ends, and reports why it waits to
+// config.Logger and config.OnWait. ctx does not limit the Store's lifetime.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Store{logger: config.Logger}
+	s.lifetime, s.terminate = context.WithCancelCause(context.Background())
+	if err := s.open(ctx, config); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) open(ctx context.Context, config Config) (err error) {
+	if config.SchemaVersion == 0 {
+		return errors.New("schema version is 0, expected at least 1")
+	}
+	waiter := &startupWaiter{logger: config.Logger, onWait: config.OnWait, lifetime: s.lifetime}
+	if len(config.ExternalEndpoints) > 0 {
+		s.client, err = connectExternal(config)
+	} else if s.node, err = startNode(config, s.terminate); err == nil {
+		s.client, err = s.node.join(ctx, waiter)
+	}
+	if err != nil {
+		return err
+	}
+	for {
+		err := s.applySchemaVersion(ctx, config.SchemaVersion)
+		if err == nil || errors.Is(err, ErrSchemaTooNew) || errors.Is(err, errSchemaVersionInvalid) {
+			return err
+		}
+		if err := waiter.wait(ctx, "waiting for a quorum of the store's members", err); err != nil {
+			return err
+		}
+	}
+}
+
+// applySchemaVersion raises the stored schema version to version, or fails if
+// it is higher. Success implies a linearizable read.
+func (s *Store) applySchemaVersion(ctx context.Context, version uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for {
+		response, err := s.client.Get(ctx, schemaVersionKey)
+		if err != nil {
+			return fmt.Errorf("read key %s: %w", schemaVersionKey, err)
+		}
+		var storedVersion uint64
+		var modRevision int64
+		if len(response.Kvs) > 0 {
+			modRevision = response.Kvs[0].ModRevision
+			if storedVersion, err = strconv.ParseUint(string(response.Kvs[0].Value), 10, 64); err != nil {
+				return fmt.Errorf("%w: %w", errSchemaVersionInvalid, err)
+			}
+		}
+		if storedVersion > version {
+			return fmt.Errorf("%w: the data has version %d, this program supports up to %d", ErrSchemaTooNew, storedVersion, version)
+		}
+		if storedVersion == version {
+			return nil
+		}
+		if _, err := s.client.Txn(ctx).
+			If(clientv3.Compare(clientv3.ModRevision(schemaVersionKey), "=", modRevision)).
+			Then(clientv3.OpPut(schemaVersionKey, strconv.FormatUint(version, 10))).Commit(); err != nil {
+			return fmt.Errorf("write key %s: %w", schemaVersionKey, err)
+		}
+	}
+}
+
+// Client returns the etcd client, for KV, Txn and Watch. The Store closes it.
+func (s *Store) Client() *clientv3.Client { return s.client }
+
+// Done is closed after Close, or when the embedded member stops by itself.
+func (s *Store) Done() <-chan struct{} { return s.lifetime.Done() }
+
+// Err returns nil until Done is closed, and then the cause.
+func (s *Store) Err() error { return context.Cause(s.lifetime) }
+
+// ConfirmQuorum performs a linearizable read and returns its revision, which
+// includes every write that was confirmed before the call.
+func (s *Store) ConfirmQuorum(ctx context.Context) (revision int64, err error) {
+	response, err := s.client.Get(ctx, schemaVersionKey, clientv3.WithCountOnly())
+	if err != nil {
+		return 0, fmt.Errorf("confirm store quorum: %w", err)
+	}
+	return response.Header.Revision, nil
+}
+
+// Close closes the client and stops the embedded member, which first hands
+// over its leadership. Further calls return the same result.
+func (s *Store) Close() error {
+	s.closeOnce.Do(func() {
+		s.terminate(ErrClosed)
+		if s.client != nil {
+			s.closeErr = s.client.Close()
+		}
+		if s.node != nil {
+			s.closeErr = errors.Join(s.closeErr, s.node.close())
+		}
+	})
+	return s.closeErr
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"crypto/tls"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+)
+
+const (
+	// controlDNSName is in the certificates of control nodes and of no other role.
+	controlDNSName = "control.ovgate"
+	controlRole    = "control"
+)
+
+// newPeerTLSInfo configures connections between members. etcd reads the
+// certificate and key files at each handshake, so renewal needs no restart.
+func newPeerTLSInfo(files TLSFiles) transport.TLSInfo {
+	info := files.info()
+	info.ServerName = controlDNSName
+	info.ClientCertAuth = true
+	info.MinVersion = tls.VersionTLS13
+	return info
+}
+
+// newListenerTLSConfig admits only clients with a control node's certificate.
+func newListenerTLSConfig(files TLSFiles) (*tls.Config, error) {
+	// Without a CA file, crypto/tls would trust the system's roots.
+	if files.CAFile == "" {
+		return nil, fmt.Errorf("TLS files %+v: CA file is not set", files)
+	}
+	config, err := newPeerTLSInfo(files).ServerConfig()
+	if err != nil {
+		return nil, fmt.Errorf("load TLS files %+v: %w", files, err)
+	}
+	config.NextProtos = nil // etcd's peer protocol uses HTTP/1.1.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if roles := state.PeerCertificates[0].Subject.OrganizationalUnit; !slices.Equal(roles, []string{controlRole}) {
+			return fmt.Errorf("client certificate has roles %q, expected %q", roles, controlRole)
+		}
+		return nil
+	}
+	return config, nil
+}
