@@ -2,7 +2,7 @@
 // that can pause, move to another process and resume.
 //
 // A VM has no goroutine. It runs under its mutex inside Deliver, Call, Resume and the callback of
-// one runtime timer, and has sent all its packets when it releases the mutex.
+// one alarm, and has sent all its packets when it releases the mutex.
 package guest
 
 import (
@@ -11,12 +11,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/guest/tcpstack"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 )
@@ -68,8 +68,8 @@ type VM struct {
 	receiveRing      [][]byte
 	receiveRingBytes int
 	workspace        *workspace // set while the VM runs
-	wakeupTimer      *time.Timer
-	wakeupTime       int64 // when wakeupTimer fires, or 0
+	wakeupAlarm      *alarm.Alarm
+	wakeupTime       int64 // when wakeupAlarm fires, or 0
 }
 
 type listener struct {
@@ -90,6 +90,7 @@ func newVM(identity Identity, factories []ApplicationFactory, applicationStates 
 		connections: map[*Connection]struct{}{},
 		monitor:     inputMonitor{Address: identity.Address, KnownTuples: map[uint64]bool{}},
 	}
+	vm.wakeupAlarm = alarm.New(vm.runTimers)
 	var err error
 	if vm.stack, err = tcpstack.New(identity.Address, mtu, stackOutput{vm}); err != nil {
 		return nil, fmt.Errorf("create stack of VM %s: %w", identity.Name, err)
@@ -152,7 +153,7 @@ func (vm *VM) continueExecution(send SendFunc, notifyApplications func()) {
 		for connection := range vm.connections {
 			connection.markReady()
 		}
-		vm.injectPackets(vm.receiveRing)
+		vm.stack.Inject(vm.receiveRing)
 		vm.receiveRing, vm.receiveRingBytes = nil, 0
 	})
 }
@@ -193,7 +194,7 @@ func (vm *VM) Deliver(packets [][]byte) {
 	}
 	switch vm.state {
 	case stateRunning:
-		vm.run(func() { vm.injectPackets(packets) })
+		vm.run(func() { vm.stack.Inject(packets) })
 	case statePaused:
 		for _, packet := range packets {
 			if vm.receiveRingBytes+len(packet) <= maxReceiveRingBytes {
@@ -214,12 +215,6 @@ func (vm *VM) Call(function func()) bool {
 	}
 	vm.run(function)
 	return true
-}
-
-func (vm *VM) injectPackets(packets [][]byte) {
-	for _, packet := range packets {
-		vm.stack.Inject(packet)
-	}
 }
 
 // run calls function, then runs TCP and the applications until neither has work left.
@@ -260,24 +255,18 @@ func (vm *VM) acceptConnections() {
 	}
 }
 
-// scheduleWakeup makes the runtime timer fire no later than the guest's earliest timer.
+// scheduleWakeup makes the alarm fire no later than the guest's earliest timer.
 func (vm *VM) scheduleWakeup() {
 	deadline, found := vm.stack.Clock.GetNextDeadline()
 	if !found || (vm.wakeupTime != 0 && vm.wakeupTime <= deadline) {
 		return
 	}
 	vm.wakeupTime = deadline
-	if vm.wakeupTimer == nil {
-		vm.wakeupTimer = time.AfterFunc(monotime.Until(deadline), vm.runTimers)
-	} else {
-		vm.wakeupTimer.Reset(monotime.Until(deadline))
-	}
+	vm.wakeupAlarm.Set(deadline)
 }
 
 func (vm *VM) cancelWakeup() {
-	if vm.wakeupTimer != nil {
-		vm.wakeupTimer.Stop()
-	}
+	vm.wakeupAlarm.Set(0)
 	vm.wakeupTime = 0
 }
 

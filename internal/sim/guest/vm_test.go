@@ -76,6 +76,19 @@ func TestAbortSendsReset(t *testing.T) {
 	h.expectOpenConnections(0)
 }
 
+func TestBatchWithWrongChecksum(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	peer := h.connect(1, manualPort)
+	batch := [][]byte{peer.buildPacket(flagACK, "a"), peer.buildPacket(flagACK, "b"), peer.buildPacket(flagACK, "c"), peer.buildPacket(flagACK|flagFIN, "d")}
+	corrupted := bytes.Clone(batch[2])
+	corrupted[len(corrupted)-1] = 'x'
+	h.vm.Deliver([][]byte{batch[0], batch[1], corrupted, batch[3]})
+	h.expectRead("ab", ErrWouldBlock)
+	h.vm.Deliver(batch[2:3])
+	h.expectRead("cd", io.EOF)
+}
+
 func TestMisdeliveredBytes(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
@@ -118,8 +131,8 @@ func FuzzDeliver(f *testing.F) {
 	f.Add(peer.buildPacket(flagACK, "payload"))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		h := newHarness(t)
-		h.vm.Deliver([][]byte{packet})
-		if count := h.vm.Statistics().MisdeliveredBytes; count > uint64(len(packet)) {
+		h.vm.Deliver([][]byte{peer.buildPacket(flagACK, "x"), packet})
+		if count := h.vm.Statistics().MisdeliveredBytes; count > uint64(1+len(packet)) {
 			t.Fatalf("%d bytes count as misdelivered from a packet of %d", count, len(packet))
 		}
 	})
@@ -162,12 +175,17 @@ func TestServicesSurviveMigrations(t *testing.T) {
 			return err
 		}
 		vm.Start(send)
+		var batch [][]byte
 		inputRandom := rand.New(rand.NewPCG(seed, 2))
 		for packet := link.ReadContext(ctx); packet != nil; packet = link.ReadContext(ctx) {
 			if inputRandom.Float64() >= lossFraction {
-				vm.Deliver([][]byte{packet.ToView().AsSlice()})
+				batch = append(batch, packet.ToView().AsSlice())
 			}
 			packet.DecRef()
+			if len(batch) == 16 || link.NumQueued() == 0 {
+				vm.Deliver(batch)
+				batch = nil
+			}
 			if inputRandom.IntN(100) == 0 {
 				if vm, err = copyVM(vm); err != nil {
 					return err

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/netip"
 
-	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -100,13 +99,6 @@ func (s *Stack) Listen(port uint16) (Socket, error) {
 	}
 	s.listeners[port] = socket
 	return socket, nil
-}
-
-// Inject queues a copy of an IPv4 packet on its endpoint. ProcessSegments handles it.
-func (s *Stack) Inject(packet []byte) {
-	packetBuffer := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
-	s.link.dispatcher.DeliverNetworkPacket(ipv4.ProtocolNumber, packetBuffer)
-	packetBuffer.DecRef()
 }
 
 // ProcessSegments runs TCP until no endpoint has a queued segment.
