@@ -17,6 +17,7 @@ package frame
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -84,6 +85,28 @@ func ParseCredit(payload []byte) (int, error) {
 	return int(binary.BigEndian.Uint32(payload)), nil
 }
 
+// ReadControl reads exactly one frame, which must have the expected type, and returns its payload.
+func ReadControl(reader io.Reader, expected Type) ([]byte, error) {
+	var header [HeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	frameType, size := parseHeader(header)
+	if frameType != expected {
+		return nil, fmt.Errorf("frame has type %d, expected %d", frameType, expected)
+	}
+	if size > MaxControlSize {
+		return nil, newSizeError(frameType, size, MaxControlSize)
+	}
+	payload := make([]byte, size)
+	_, err := io.ReadFull(reader, payload)
+	return payload, err
+}
+
+func parseHeader(header [HeaderSize]byte) (frameType Type, payloadSize int) {
+	return Type(header[0]), int(binary.BigEndian.Uint32(header[:]) & (1<<24 - 1))
+}
+
 func newSizeError(frameType Type, size, limit int) error {
 	return fmt.Errorf("frame of type %d has %d payload bytes, the limit is %d", frameType, size, limit)
 }
@@ -112,7 +135,8 @@ func (decoder *Decoder) Next(input []byte) (Frame, []byte, error) {
 		if decoder.headerSize < HeaderSize {
 			return Frame{}, input, nil
 		}
-		decoder.remaining = int32(binary.BigEndian.Uint32(decoder.header[:]) & (1<<24 - 1))
+		_, size := parseHeader(decoder.header)
+		decoder.remaining = int32(size)
 	}
 	frameType, limit := Type(decoder.header[0]), MaxControlSize
 	if frameType == TypeData {

@@ -1,0 +1,93 @@
+// Package bytequeue provides a FIFO of bytes that holds memory only while it holds data.
+package bytequeue
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	minSizeClass = 9
+	// bulkSize is the size of an append that indicates a sustained transfer.
+	bulkSize = 8 << 10
+)
+
+type ring struct{ data []byte }
+
+// pools[n] holds rings of 1<<n bytes.
+var pools [32]sync.Pool
+
+// Queue is a ring buffer from a pool. The zero value is empty. It is not safe for concurrent use.
+type Queue struct {
+	ring          *ring
+	start, length int32
+	// sizeClass is that of the current or previous ring. A bulk transfer empties its queue often,
+	// and would otherwise repeat every step of the growth.
+	sizeClass uint8
+}
+
+// Len returns the number of queued bytes.
+func (queue *Queue) Len() int { return int(queue.length) }
+
+// Append copies data to the end of the queue, which must stay below 1 GiB.
+func (queue *Queue) Append(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	if needed := queue.Len() + len(data); queue.ring == nil || needed > len(queue.ring.data) {
+		queue.grow(needed)
+	}
+	buffer := queue.ring.data
+	end := int(queue.start+queue.length) & (len(buffer) - 1)
+	copy(buffer, data[copy(buffer[end:], data):])
+	queue.length += int32(len(data))
+}
+
+func (queue *Queue) grow(needed int) {
+	sizeClass := uint8(max(minSizeClass, bits.Len(uint(needed-1))))
+	if needed >= bulkSize && queue.sizeClass > 0 {
+		sizeClass = max(sizeClass, queue.sizeClass-1)
+	}
+	grown, _ := pools[sizeClass].Get().(*ring)
+	if grown == nil {
+		grown = &ring{data: make([]byte, 1<<sizeClass)}
+	}
+	length := queue.CopyTo(grown.data, 0)
+	queue.Clear()
+	*queue = Queue{ring: grown, length: int32(length), sizeClass: sizeClass}
+}
+
+// Peek returns contiguous queued bytes from offset on: at least one, unless offset is past the end.
+// They are valid until the queue changes.
+func (queue *Queue) Peek(offset int) []byte {
+	if offset >= queue.Len() {
+		return nil
+	}
+	buffer := queue.ring.data
+	index := (int(queue.start) + offset) & (len(buffer) - 1)
+	return buffer[index:min(len(buffer), index+queue.Len()-offset)]
+}
+
+// CopyTo copies queued bytes from offset on into destination, and returns their number.
+func (queue *Queue) CopyTo(destination []byte, offset int) int {
+	count := copy(destination, queue.Peek(offset))
+	return count + copy(destination[count:], queue.Peek(offset+count))
+}
+
+// Discard removes the first count bytes.
+func (queue *Queue) Discard(count int) {
+	if count >= queue.Len() {
+		queue.Clear()
+		return
+	}
+	queue.start = (queue.start + int32(count)) & int32(len(queue.ring.data)-1)
+	queue.length -= int32(count)
+}
+
+// Clear empties the queue and returns its memory to the pool.
+func (queue *Queue) Clear() {
+	if queue.ring != nil {
+		pools[queue.sizeClass].Put(queue.ring)
+	}
+	*queue = Queue{sizeClass: queue.sizeClass}
+}

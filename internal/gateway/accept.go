@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+const (
+	// openTimeout bounds the wait for the Open frame, and for a refused client to close.
+	openTimeout = 5 * time.Second
+	// maxPendingCount bounds the connections that are neither sessions nor closed.
+	maxPendingCount = 4096
+	// maxFeedLag is the age of a gap or backlog in the feed at which the gateway stops covering VMs.
+	maxFeedLag = 20 * time.Second
+	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
+	acceptRetryDelay = 10 * time.Millisecond
+)
+
+// acceptClients runs until listener is closed.
+func (inc *incarnation) acceptClients(ctx context.Context, listener *net.TCPListener) {
+	controller := admission.New(admission.Config{
+		Classify:  inc.gate.classifyHint,
+		IsFull:    func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
+		OnRefusal: func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
+	}, inc.credentials.NewServerTLS(frame.ALPN))
+	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
+	var pendingCount atomic.Int32
+	for {
+		conn, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("client not accepted", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if pending := int(pendingCount.Load()); pending >= maxPendingCount || pending+inc.gate.getStatus().sessionCount >= descriptorBudget {
+			inc.metrics.refusals.WithLabelValues("descriptor_limit").Inc()
+			conn.Close()
+			continue
+		}
+		pendingCount.Add(1)
+		go func() {
+			defer pendingCount.Add(-1)
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			inc.serveClient(controller, conn)
+		}()
+	}
+}
+
+// serveClient hands conn to an event loop, or closes it.
+func (inc *incarnation) serveClient(controller *admission.Controller, conn *net.TCPConn) {
+	client := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	transport := relay.NewTransport(conn)
+	secure, err := controller.Handshake(transport)
+	if err != nil {
+		slog.Debug("handshake failed", "error", err)
+		return
+	}
+	defer conn.Close()
+	open, err := readOpen(secure)
+	if err != nil {
+		inc.metrics.refusals.WithLabelValues("invalid_open").Inc()
+		slog.Debug("no Open frame", "client", client, "error", err)
+		return
+	}
+	ticket := &ovgatev1.Ticket{}
+	request, failure := inc.admitSession(open, ticket)
+	inc.audit.recordAttempt(ticket, client, failure)
+	if failure != nil {
+		inc.metrics.refusals.WithLabelValues(wire.FormatErrorCode(failure.Code)).Inc()
+		sendRefusal(secure, failure)
+		return
+	}
+	request.Client = client
+	loop := slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
+	if err := loop.Start(request, secure, transport); err != nil {
+		inc.gate.release()
+		slog.Warn("session not started", "error", err)
+	}
+}
+
+func readOpen(conn *tls.Conn) (*ovgatev1.Open, error) {
+	if err := conn.SetDeadline(time.Now().Add(openTimeout)); err != nil {
+		return nil, err
+	}
+	open := &ovgatev1.Open{}
+	payload, err := frame.ReadControl(conn, frame.TypeOpen)
+	if err != nil {
+		return nil, err
+	}
+	return open, proto.Unmarshal(payload, open)
+}
+
+// sendRefusal waits for the client to close, since the gateway's own close would discard unsent bytes.
+func sendRefusal(conn *tls.Conn, failure *ovgatev1.Failure) {
+	if encoded, err := frame.AppendMessage(nil, frame.TypeReset, failure); err == nil {
+		if _, err := conn.Write(encoded); err == nil {
+			_, _ = io.CopyN(io.Discard, conn, frame.MaxControlSize)
+		}
+	}
+}
+
+func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
+	return &ovgatev1.Failure{Code: code, Message: err.Error()}
+}
+
+// admitSession verifies the ticket of open into ticket, and checks the conditions of coverage again.
+func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticket) (relay.Request, *ovgatev1.Failure) {
+	const unavailable = ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE
+	if _, err := inc.credentials.Verify(open.Ticket, ticket, ovgatev1.Role_ROLE_CONTROL); err != nil {
+		return relay.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+	}
+	if id := model.IncarnationID(ticket.Incarnation); id != inc.id {
+		return relay.Request{}, newFailure(unavailable, fmt.Errorf("the ticket is for incarnation %s, not %s", id, inc.id))
+	}
+	if lag := inc.subscription.Lag(); lag > maxFeedLag {
+		return relay.Request{}, newFailure(unavailable, fmt.Errorf("the gateway's directory feed is %s behind", lag.Round(time.Second)))
+	}
+	targets, failure := inc.selectTargets(ticket)
+	if failure != nil {
+		return relay.Request{}, failure
+	}
+	if err := inc.gate.admit(ticket, inc.getTime()); errors.Is(err, errTicketUsed) {
+		return relay.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+	} else if err != nil {
+		return relay.Request{}, newFailure(unavailable, err)
+	}
+	return relay.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Service: ticket.Service, Port: uint16(ticket.Port), Targets: targets}, nil
+}
+
+// selectTargets returns the ticket's VMs that exist, and are paused or on a host that the gateway hears.
+func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []relay.Target, failure *ovgatev1.Failure) {
+	failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, errors.New("the ticket has no valid target"))
+	for _, target := range ticket.Targets {
+		location, locationErr := wire.DecodeLocation(target.Location)
+		address, addressErr := netip.ParseAddr(target.Address)
+		if locationErr != nil || addressErr != nil || !address.Is4() || ticket.Port > math.MaxUint16 {
+			continue
+		}
+		switch location = inc.locations.apply(location); {
+		case location.State == model.StateDeleted:
+			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was deleted or lost", target.Name))
+		case location.State == model.StateRunning && !inc.IsHostHeard(location.Host.Name):
+			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("the gateway does not hear host %s", location.Host.Name))
+		default:
+			targets = append(targets, relay.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})
+		}
+	}
+	if len(targets) > 0 {
+		return targets, nil
+	}
+	return nil, failure
+}
+
+// EndSession implements relay.Gateway.
+func (inc *incarnation) EndSession(summary *ovgatev1.Session, reason string) {
+	inc.gate.release()
+	inc.metrics.closes.WithLabelValues(reason).Inc()
+	inc.audit.recordClose(summary, reason)
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/gateway/netstack"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+const (
+	defaultMaxLoopCount = 8
+	// reservedDescriptors covers the listeners, the loops and the connections to control nodes.
+	reservedDescriptors = 256
+	// handshakeDescriptors stay free for handshakes, so that a full gateway can still refuse.
+	handshakeDescriptors = 256
+	// sessionMemory is the budget for a session with its initial windows full in both directions.
+	sessionMemory = 160 << 10
+	minMTU        = 576 + tunnel.Overhead
+	maxMTU        = 65535
+)
+
+var engines = map[string]engine.Factory{"netstack": netstack.New}
+
+// Config holds the settings of `ovgated gateway`. Start from DefaultConfig.
+type Config struct {
+	daemon.Config `yaml:",inline"`
+	Controls      []string      `yaml:"controls"`
+	Listen        string        `yaml:"listen"`
+	Advertise     string        `yaml:"advertise"`
+	ClusterListen string        `yaml:"cluster-listen"`
+	Engine        string        `yaml:"engine"`
+	Loops         int           `yaml:"loops"`
+	MTU           int           `yaml:"mtu"`
+	HostTimeout   time.Duration `yaml:"host-timeout"`
+	ClientTimeout time.Duration `yaml:"client-timeout"`
+	MaxSessions   int           `yaml:"max-sessions"`
+	MemoryMiB     int           `yaml:"memory-mib"`
+}
+
+// Options are the simulator's hooks. The zero value is production.
+type Options struct {
+	TunnelInterceptor tunnel.Interceptor
+	FeedInterceptor   feed.Interceptor
+	// DialContext opens the connections to control nodes.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// DefaultConfig returns the default settings.
+func DefaultConfig() Config {
+	return Config{
+		Listen:        "0.0.0.0:7444",
+		Engine:        "netstack",
+		MTU:           1500,
+		HostTimeout:   5 * time.Minute,
+		ClientTimeout: 10 * time.Minute,
+		MaxSessions:   relay.MaxSessionCount,
+		MemoryMiB:     16 << 10,
+	}
+}
+
+// AddFlags defines the gateway's own flags, with the current values as the defaults.
+func (config *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&config.Controls, "controls", config.Controls, "cluster `endpoints` of all control nodes")
+	flags.StringVar(&config.Listen, "listen", config.Listen, "`IP:PORT` for clients: TLS on TCP, verdict queries on UDP")
+	flags.StringVar(&config.Advertise, "advertise", config.Advertise, "`HOST[:PORT]` at which clients reach --listen (default: its IP address, or that of --cluster-listen)")
+	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "underlay `IP:PORT` for other nodes, on TCP and UDP; tunnel data uses the next --loops UDP ports")
+	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg")
+	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
+	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
+	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
+	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client")
+	flags.IntVar(&config.MaxSessions, "max-sessions", config.MaxSessions, "session limit; the descriptor limit and --memory-mib may lower it")
+	flags.IntVar(&config.MemoryMiB, "memory-mib", config.MemoryMiB, "memory budget for sessions whose buffers are all full")
+}
+
+func (config *Config) validate() error {
+	var problems []error
+	require := func(holds bool, setting, value, expected string) {
+		if !holds {
+			problems = append(problems, fmt.Errorf("%s is %q, expected %s", setting, value, expected))
+		}
+	}
+	listen, listenErr := netip.ParseAddrPort(config.Listen)
+	cluster, clusterErr := netip.ParseAddrPort(config.ClusterListen)
+	require(config.Credentials != "", "credentials", "", "a directory")
+	require(len(config.Controls) > 0, "controls", "", "the cluster endpoint of each control node")
+	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
+	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
+	require(engines[config.Engine] != nil, "engine", config.Engine, "netstack")
+	require(config.Loops >= 0 && config.Loops <= relay.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", relay.MaxLoopCount))
+	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
+	require(config.HostTimeout >= time.Second, "host-timeout", config.HostTimeout.String(), "at least 1s")
+	require(config.ClientTimeout >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
+	require(config.MaxSessions > 0 && config.MaxSessions <= relay.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", relay.MaxSessionCount))
+	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
+	return errors.Join(problems...)
+}
+
+// GetLoopCount returns the number of event loops that config selects.
+func (config *Config) GetLoopCount() int {
+	if config.Loops > 0 {
+		return config.Loops
+	}
+	return min(runtime.GOMAXPROCS(0), defaultMaxLoopCount)
+}
+
+// ComputeSessionCapacity returns the number of sessions that a process with the given descriptor limit can hold.
+func ComputeSessionCapacity(descriptorLimit int) int {
+	return min(relay.MaxSessionCount, descriptorLimit-min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors))
+}
+
+// divideMemory returns the session capacity, and the bytes that remain for the growth of windows.
+func (config *Config) divideMemory(descriptorLimit int) (capacity int, growthBudget int64) {
+	memory := int64(config.MemoryMiB) << 20
+	capacity = min(config.MaxSessions, ComputeSessionCapacity(descriptorLimit), int(memory*3/4/sessionMemory))
+	return capacity, memory - int64(capacity)*sessionMemory
+}

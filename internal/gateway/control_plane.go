@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func (inc *incarnation) newFeedHandler() feed.Handler {
+	return feed.Handler{
+		Registration: func(signed *ovgatev1.Signed) {
+			if _, err := inc.mesh.AddRegistration(signed); err != nil {
+				slog.Warn("registration from the feed refused", "error", err)
+			}
+		},
+		Verdict: func(signed *ovgatev1.Signed) {
+			if err := inc.mesh.AddVerdict(signed); err != nil {
+				slog.Warn("verdict from the feed refused", "error", err)
+			}
+		},
+		HostRemoval: func(name string) {
+			if host := inc.mesh.GetHost(name); host != nil {
+				inc.mesh.RemovePeer(host.Incarnation)
+			}
+		},
+		Location:               func(location model.Location) { inc.locations.apply(location) },
+		Overlay:                inc.gate.applyOverlay,
+		OverlayRevisionChanged: inc.reporter.Trigger,
+		Drain: func(drain *ovgatev1.Drain) {
+			if drain.Gateway == inc.registration.Name {
+				inc.gate.applyDrain(drain)
+				inc.reporter.Trigger()
+			}
+		},
+		SnapshotApplied: func() {
+			inc.mesh.SetKnowsAllHosts()
+			inc.gate.setReady()
+			inc.peers.requestRefresh()
+			inc.reporter.Trigger()
+		},
+	}
+}
+
+func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
+	status, hosts := inc.gate.getStatus(), inc.peers.heardHosts.Load()
+	return &ovgatev1.ReportGatewayRequest{
+		Incarnation:         uint64(inc.id),
+		UptimeMs:            uint64(inc.getTime().Milliseconds()),
+		Ready:               status.isReady,
+		Draining:            status.isDraining(),
+		DrainRevision:       status.drain.GetRevision(),
+		SessionCount:        uint32(status.sessionCount),
+		SessionCapacity:     uint32(inc.gate.capacity),
+		FeedLagMs:           uint64(inc.subscription.Lag().Milliseconds()),
+		OverlayRevision:     inc.subscription.OverlayRevision(),
+		HeardHostsVersion:   hosts.version,
+		HeardHosts:          hosts.message,
+		StalledSessionCount: inc.stalledCount.Load(),
+	}
+}
+
+// checkReady is /readyz. A draining gateway is ready: it works as the operator asked.
+func (inc *incarnation) checkReady() error {
+	if !inc.gate.getStatus().isReady {
+		return errStarting
+	}
+	if lag := inc.subscription.Lag(); lag > maxFeedLag {
+		return fmt.Errorf("the directory feed is %s behind", lag.Round(time.Second))
+	}
+	return nil
+}

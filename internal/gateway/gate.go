@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// The refusals of a gate.
+var (
+	errStarting      = errors.New("the gateway has not applied the directory yet")
+	errDraining      = errors.New("the gateway is draining")
+	errFull          = errors.New("the gateway has no session capacity")
+	errTicketExpired = errors.New("the ticket has expired")
+	errTicketUsed    = errors.New("the ticket has been used")
+)
+
+// gateStatus is a consistent view of a gate.
+type gateStatus struct {
+	isReady bool
+	// isTerminating is the drain of this process alone. drain is the operator's, for the whole node.
+	isTerminating bool
+	drain         *ovgatev1.Drain
+	sessionCount  int
+}
+
+func (status gateStatus) isDraining() bool { return status.isTerminating || status.drain.GetDraining() }
+
+// gate decides, without I/O, whether a verified ticket may start a session. One mutex covers the
+// decision and the drain state, so no session is admitted after a report has confirmed a drain.
+type gate struct {
+	capacity int
+
+	mutex  sync.Mutex
+	status gateStatus
+	// usedTickets holds the expiry of each admitted ticket until it has passed.
+	usedTickets    map[uint64]time.Duration
+	overlayTenants map[model.VNI]string
+	hintTenants    map[string]string
+}
+
+func newGate(capacity int) *gate {
+	return &gate{capacity: capacity, usedTickets: map[uint64]time.Duration{}, overlayTenants: map[model.VNI]string{}, hintTenants: map[string]string{}}
+}
+
+func (g *gate) getStatus() gateStatus {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.status
+}
+
+func (g *gate) setReady() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status.isReady = true
+}
+
+func (g *gate) terminate() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status.isTerminating = true
+}
+
+func (g *gate) applyDrain(drain *ovgatev1.Drain) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if drain.Revision > g.status.drain.GetRevision() {
+		g.status.drain = drain
+	}
+}
+
+func (g *gate) applyOverlay(overlay *ovgatev1.OverlayRecord) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if overlay.Deleted {
+		delete(g.overlayTenants, model.VNI(overlay.Vni))
+		return
+	}
+	g.overlayTenants[model.VNI(overlay.Vni)] = overlay.Tenant
+	g.hintTenants[admission.TenantHint(overlay.Tenant)] = overlay.Tenant
+}
+
+// classifyHint returns the tenant of an admission hint, or "".
+func (g *gate) classifyHint(hint string) string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.hintTenants[hint]
+}
+
+// admit counts a session, which the caller must end with release. uptime is the clock of the ticket's expiry.
+func (g *gate) admit(ticket *ovgatev1.Ticket, uptime time.Duration) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	expiry := time.Duration(ticket.ExpiresUptimeMs) * time.Millisecond
+	_, isUsed := g.usedTickets[ticket.Id]
+	switch {
+	case uptime >= expiry:
+		return errTicketExpired
+	case isUsed:
+		return errTicketUsed
+	case !g.status.isReady:
+		return errStarting
+	case g.status.isDraining():
+		return errDraining
+	case g.status.sessionCount >= g.capacity:
+		return errFull
+	}
+	for _, target := range ticket.Targets {
+		if tenant, ok := g.overlayTenants[model.VNI(target.Vni)]; !ok || tenant != ticket.Tenant {
+			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.Vni, ticket.Tenant)
+		}
+	}
+	g.usedTickets[ticket.Id] = expiry
+	g.status.sessionCount++
+	return nil
+}
+
+func (g *gate) release() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status.sessionCount--
+}
+
+// expireTickets keeps a margin, because a concurrent call of admit may have read the clock earlier.
+func (g *gate) expireTickets(uptime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.usedTickets, func(_ uint64, expiry time.Duration) bool { return uptime > expiry+10*time.Second })
+}

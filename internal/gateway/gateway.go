@@ -1,0 +1,94 @@
+// Package gateway is the gateway daemon: registration, admission, locations and drain.
+// Package relay moves the bytes.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+// spareProcessorCount is the number of Go processors beyond the loops. A loop keeps its processor
+// while it blocks in epoll_wait, and handshakes and heartbeats must not wait for it.
+const spareProcessorCount = 2
+
+// process holds what the successive incarnations of one gateway process share.
+type process struct {
+	config          Config
+	options         Options
+	loopCount       int
+	descriptorLimit int
+	credentials     *pki.Credentials
+	controls        *feed.Client
+	metrics         *metrics
+	audit           *auditLog
+	current         atomic.Pointer[incarnation]
+}
+
+// Run serves sessions. When ctx ends, it drains this process and returns after its last session.
+// If the incarnation is declared dead before that, Run starts a new one.
+func Run(ctx context.Context, config Config, options Options) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_GATEWAY)
+	if err != nil {
+		return err
+	}
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	if options.DialContext == nil {
+		source := netip.AddrPortFrom(netip.MustParseAddrPort(config.ClusterListen).Addr(), 0)
+		options.DialContext = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source)}).DialContext
+	}
+	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
+
+	registry := daemon.NewRegistry()
+	p.metrics = newMetrics(registry, &p.current)
+	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, p.checkReady)
+	if err != nil {
+		return err
+	}
+	defer monitoring.Close()
+	p.audit = startAuditLog(p.metrics.lostAuditRecords)
+	defer p.audit.close()
+	p.controls = feed.NewClient(feed.ClientConfig{
+		Controls:    config.Controls,
+		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
+		DialContext: options.DialContext,
+	})
+	defer p.controls.Close()
+	watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatching()
+	go credentials.Watch(watchContext, config.Credentials)
+
+	slog.Info("gateway starting", "name", credentials.Name, "engine", config.Engine, "loop_count", p.loopCount, "metrics", monitoring.Addr)
+	for ctx.Err() == nil {
+		if err := p.runIncarnation(ctx); err != nil && !errors.Is(err, context.Canceled) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *process) checkReady() error {
+	if current := p.current.Load(); current != nil {
+		return current.checkReady()
+	}
+	return errors.New("waiting for the control plane to lease an ingress address")
+}

@@ -1,0 +1,240 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/liveness"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/session"
+)
+
+const (
+	registrationRetryInterval = 250 * time.Millisecond
+	// retirementTimeout bounds the report of the final verdict. The mesh carries it as well.
+	retirementTimeout = time.Second
+)
+
+// The causes of an incarnation's end.
+var (
+	errDrained  = errors.New("the last session has ended")
+	errVerdict  = errors.New("another node declared it dead")
+	errFrozen   = errors.New("the process was frozen")
+	errIsolated = errors.New("it hears no other node")
+)
+
+// incarnation is one lease of an ingress address, with its sessions. It implements relay.Gateway.
+type incarnation struct {
+	*process
+	id           model.IncarnationID
+	registration *ovgatev1.Registration
+	startTime    time.Time
+	end          context.CancelCauseFunc
+	// lastSupervision is the monotonic time at which the process was last seen running.
+	lastSupervision atomic.Int64
+
+	mesh         *mesh.Mesh
+	subscription *feed.Subscription
+	reporter     *feed.Reporter
+	loops        []*relay.Loop
+	gate         *gate
+	locations    *locations
+	peers        peerViews
+	stalledCount atomic.Uint32
+}
+
+func (inc *incarnation) getTime() time.Duration { return time.Since(inc.startTime) }
+
+// runIncarnation returns nil when the incarnation has ended, for whatever reason.
+// It drains the incarnation when drainContext ends.
+func (p *process) runIncarnation(drainContext context.Context) error {
+	listeners, err := p.openSockets()
+	if err != nil {
+		return err
+	}
+	defer listeners.close()
+	ctx, end := context.WithCancelCause(context.WithoutCancel(drainContext))
+	defer end(nil)
+	inc, err := p.newIncarnation(drainContext, listeners, end)
+	if err != nil {
+		return err
+	}
+	slog.Info("incarnation registered", "incarnation", inc.id, "ingress_address", inc.registration.IngressAddress,
+		"client_endpoint", inc.registration.ClientEndpoint, "session_capacity", inc.gate.capacity)
+	p.current.Store(inc)
+	defer p.current.Store(nil)
+	defer context.AfterFunc(drainContext, func() {
+		slog.Info("draining this process; a second signal resets its sessions", "session_count", inc.gate.getStatus().sessionCount)
+		inc.gate.terminate()
+		inc.reporter.Trigger()
+	})()
+
+	var loops, workers sync.WaitGroup
+	for _, loop := range inc.loops {
+		loops.Go(loop.Run)
+	}
+	server := inc.newClusterServer()
+	workers.Go(func() { _ = server.ServeTLS(listeners.cluster, "", "") })
+	workers.Go(func() { inc.acceptClients(ctx, listeners.clients) })
+	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries) })
+	workers.Go(inc.mesh.Serve)
+	for _, run := range []func(context.Context){inc.mesh.Run, inc.subscription.Run, inc.reporter.Run, inc.runLookups, inc.runMaintenance} {
+		workers.Go(func() { run(ctx) })
+	}
+	inc.supervise(ctx)
+
+	cause := context.Cause(ctx)
+	slog.Warn("incarnation ended", "incarnation", inc.id, "cause", cause)
+	inc.gate.terminate()
+	for _, loop := range inc.loops {
+		loop.Stop()
+	}
+	loops.Wait()
+	inc.retire(errors.Is(cause, errDrained))
+	server.Close()
+	listeners.close()
+	workers.Wait()
+	return nil
+}
+
+func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end context.CancelCauseFunc) (*incarnation, error) {
+	identity, err := mesh.NewIdentity()
+	if err != nil {
+		return nil, err
+	}
+	request := identity.NewRegistration(p.credentials.Identity, listeners.mesh.Endpoint())
+	request.ClientEndpoint = listeners.getClientEndpoint(p.config.Advertise)
+	for _, socket := range listeners.data {
+		request.DataPorts = append(request.DataPorts, uint32(socket.Endpoint().Port()))
+	}
+	signed, err := p.register(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	inc := &incarnation{process: p, id: identity.Incarnation, startTime: time.Now(), end: end}
+	if inc.registration, err = p.credentials.VerifyRegistration(signed); err != nil {
+		return nil, err
+	}
+	ingressAddress, err := netip.ParseAddr(inc.registration.IngressAddress)
+	if err != nil {
+		return nil, fmt.Errorf("leased ingress address: %w", err)
+	}
+	capacity, growthBudget := p.config.divideMemory(p.descriptorLimit)
+	inc.gate = newGate(capacity)
+	inc.locations = newLocations(inc)
+	inc.peers.initialize()
+	inc.reporter = feed.NewReporter(p.controls, inc.buildReport)
+	inc.subscription = feed.NewSubscription(p.controls, inc.newFeedHandler(), p.options.FeedInterceptor)
+	inc.mesh, err = mesh.New(mesh.Config{Identity: identity, Credentials: p.credentials, Registration: signed, Socket: listeners.mesh, Callbacks: inc.newMeshCallbacks()})
+	if err != nil {
+		return nil, err
+	}
+	budget := session.NewBudget(growthBudget)
+	for index, socket := range listeners.data {
+		loop, err := relay.NewLoop(relay.Config{
+			Gateway:        inc,
+			Index:          index,
+			LoopCount:      len(listeners.data),
+			Incarnation:    inc.id,
+			IngressAddress: ingressAddress,
+			Socket:         socket,
+			NewEngine:      engines[p.config.Engine],
+			MTU:            p.config.MTU,
+			HostTimeout:    p.config.HostTimeout,
+			ClientTimeout:  p.config.ClientTimeout,
+			Budget:         budget,
+			Metrics:        p.metrics.relay,
+			StartTime:      inc.startTime,
+		})
+		if err != nil {
+			return nil, err
+		}
+		inc.loops = append(inc.loops, loop)
+	}
+	return inc, nil
+}
+
+// register retries until the control plane leases an address, refuses for good, or ctx ends.
+func (p *process) register(ctx context.Context, request *ovgatev1.Registration) (*ovgatev1.Signed, error) {
+	for attempt := 0; ; attempt++ {
+		signed, err := p.controls.RegisterGateway(ctx, request)
+		if err == nil {
+			return signed, nil
+		}
+		switch connect.CodeOf(err) {
+		case connect.CodeInvalidArgument, connect.CodePermissionDenied:
+			return nil, fmt.Errorf("register gateway %q: %w", request.Name, err)
+		case connect.CodeFailedPrecondition:
+			// The reply to an earlier attempt was lost, and the incarnation has been declared dead since.
+			return nil, context.Canceled
+		}
+		if attempt%40 == 0 {
+			slog.Warn("waiting for the control plane to lease an ingress address", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(registrationRetryInterval):
+		}
+	}
+}
+
+// supervise runs the locator's timers and the conditions that end the incarnation, until ctx ends.
+func (inc *incarnation) supervise(ctx context.Context) {
+	for ticks := time.Tick(locator.ProbeInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		now, status := inc.getTime(), inc.gate.getStatus()
+		switch {
+		case inc.IsFenced(now):
+			inc.end(errFrozen)
+		case status.isReady && inc.mesh.IsIsolated():
+			inc.end(errIsolated)
+		case status.isTerminating && status.sessionCount == 0:
+			inc.end(errDrained)
+		default:
+			inc.lastSupervision.Store(int64(now))
+			inc.locations.tick()
+		}
+	}
+}
+
+// IsFenced implements relay.Gateway. After a freeze this long, a verdict is likely and may even
+// have expired, so the incarnation delivers nothing more.
+func (inc *incarnation) IsFenced(now time.Duration) bool {
+	if now-time.Duration(inc.lastSupervision.Load()) < liveness.IsolationThreshold {
+		return false
+	}
+	inc.end(errFrozen)
+	return true
+}
+
+// retire issues the incarnation's own verdict, which makes the hosts reset what is left of its
+// connections and starts the quarantine of its address.
+func (inc *incarnation) retire(isDrained bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), retirementTimeout)
+	defer cancel()
+	err := inc.mesh.IssueVerdict(inc.registration, isDrained)
+	if err == nil {
+		err = inc.controls.ReportVerdict(ctx, inc.mesh.GetVerdict(inc.id))
+	}
+	if err != nil {
+		slog.Warn("the control plane has not confirmed the end of the incarnation", "incarnation", inc.id, "error", err)
+	}
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// lookupQueueSize bounds one batch of directory lookups. The locator repeats a dropped request.
+const lookupQueueSize = 1024
+
+type probe struct {
+	endpoint netip.AddrPort
+	vm       model.VMID
+}
+
+// locations gives the locator.Table its lock and its I/O. It implements locator.Effects.
+type locations struct {
+	incarnation *incarnation
+	lookups     chan model.VMID
+
+	mutex  sync.Mutex
+	table  *locator.Table
+	probes []probe // sent when the mutex is released
+}
+
+func newLocations(inc *incarnation) *locations {
+	l := &locations{incarnation: inc, lookups: make(chan model.VMID, lookupQueueSize)}
+	l.table = locator.NewTable(l, inc.config.HostTimeout)
+	return l
+}
+
+// update runs change on the table, and then sends the probes that it caused.
+func (l *locations) update(change func(table *locator.Table, now time.Duration)) {
+	l.mutex.Lock()
+	change(l.table, l.incarnation.getTime())
+	probes := l.probes
+	l.probes = nil
+	l.mutex.Unlock()
+	for _, pending := range probes {
+		l.incarnation.ProbeEndpoint(pending.endpoint, pending.vm)
+	}
+}
+
+func (l *locations) Notify(users locator.UserSet, kind locator.EventKind, location model.Location) {
+	for index, loop := range l.incarnation.loops {
+		if users&(1<<index) != 0 {
+			loop.NotifyRoute(kind, location)
+		}
+	}
+}
+
+func (l *locations) Probe(host model.Host, vm model.VMID) {
+	l.probes = append(l.probes, probe{host.Endpoint, vm})
+}
+
+func (l *locations) Lookup(vm model.VMID) {
+	select {
+	case l.lookups <- vm:
+	default:
+	}
+}
+
+func (l *locations) tick() { l.update((*locator.Table).Tick) }
+
+// apply merges a location from a ticket or the feed, and returns the newest known one.
+func (l *locations) apply(location model.Location) (newest model.Location) {
+	l.update(func(table *locator.Table, now time.Duration) { newest = table.Apply(location, now) })
+	return newest
+}
+
+func (inc *incarnation) handleHostMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	if sender.Role != ovgatev1.Role_ROLE_HOST {
+		return
+	}
+	switch body := message.Body.(type) {
+	case *ovgatev1.MeshMessage_LocationUpdate:
+		location, err := wire.DecodeLocation(body.LocationUpdate.Location)
+		if err != nil {
+			inc.metrics.relay.CountDrop("invalid_location")
+			return
+		}
+		inc.locations.update(func(table *locator.Table, now time.Duration) {
+			location = table.ApplyFromHost(sender.Name, location, now)
+		})
+		inc.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: &ovgatev1.LocationAck{Location: wire.EncodeLocation(location)}}})
+	case *ovgatev1.MeshMessage_UnknownVm:
+		if vm, err := model.DecodeVMID(body.UnknownVm.VmId); err == nil {
+			inc.locations.update(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })
+		}
+	}
+}
+
+// runLookups asks the directory about the VMs that the locator names, in batches, until ctx ends.
+func (inc *incarnation) runLookups(ctx context.Context) {
+	for lookups := inc.locations.lookups; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-lookups:
+			batch := []model.VMID{first}
+			for range len(lookups) {
+				batch = append(batch, <-lookups)
+			}
+			if err := inc.subscription.RefreshLocations(ctx, batch); err != nil {
+				slog.Debug("directory lookup failed", "vm_count", len(batch), "error", err)
+			}
+		}
+	}
+}
+
+// AcquireRoute implements relay.Gateway.
+func (inc *incarnation) AcquireRoute(user locator.UserSet, location model.Location) (newest model.Location) {
+	inc.locations.update(func(table *locator.Table, now time.Duration) { newest = table.Acquire(user, location, now) })
+	return newest
+}
+
+// ReleaseRoute implements relay.Gateway.
+func (inc *incarnation) ReleaseRoute(user locator.UserSet, vm model.VMID) {
+	inc.locations.update(func(table *locator.Table, _ time.Duration) { table.Release(user, vm) })
+}
+
+// ReportTimeout implements relay.Gateway.
+func (inc *incarnation) ReportTimeout(vm model.VMID) {
+	inc.locations.update(func(table *locator.Table, now time.Duration) { table.ReportTimeout(vm, now) })
+}
+
+// ProbeEndpoint implements relay.Gateway.
+func (inc *incarnation) ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID) {
+	inc.mesh.SendTo(endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationProbe{LocationProbe: &ovgatev1.LocationProbe{VmId: vm[:]}}})
+}

@@ -1,0 +1,224 @@
+// Package locator keeps a gateway's view of where each VM is, and decides, without I/O, when to
+// probe a host, when to ask the directory and when to give up.
+package locator
+
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// Protocol constants.
+const (
+	// ProbeInterval is also the period at which the owner must call Tick.
+	ProbeInterval = 100 * time.Millisecond
+	// lookupInterval is the wait before the first directory lookup for a VM, and between lookups.
+	lookupInterval = time.Second
+	// lostProbeCount is the number of unanswered probes that indicates a broken path.
+	lostProbeCount = 3
+	// tombstoneLifetime outlasts every ticket and every delayed location of a deleted VM.
+	tombstoneLifetime = time.Hour
+)
+
+// UserSet has one bit for each event loop that has connections to a VM.
+type UserSet uint64
+
+// EventKind says what the users of a VM must do.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	// Moved carries a newer location.
+	Moved EventKind = iota + 1
+	// Recovered means that the host of a running VM answers again after it did not.
+	Recovered
+	// TimedOut means that the VM was paused or unreachable for the host timeout.
+	TimedOut
+)
+
+// Effects receives the decisions of a Table. No method may call back into it.
+type Effects interface {
+	Notify(users UserSet, kind EventKind, location model.Location)
+	Probe(host model.Host, vm model.VMID)
+	Lookup(vm model.VMID)
+}
+
+type entry struct {
+	location model.Location
+	// previousHost runs the VM again if the migration is aborted.
+	previousHost model.Host
+	users        UserSet
+
+	isHostSilent    bool
+	isUnknownToHost bool
+	// isSuspect is set while a guest does not answer and its host has not confirmed the location.
+	isSuspect        bool
+	unansweredProbes int
+	// unavailableSince and nextLookup are meaningful while the entry is watched.
+	unavailableSince time.Duration
+	nextLookup       time.Duration
+}
+
+func (e *entry) isUnavailable() bool {
+	return e.location.State == model.StatePaused || e.isHostSilent || e.isUnknownToHost
+}
+
+type tombstone struct {
+	vm        model.VMID
+	deletedAt time.Duration
+}
+
+// Table is not safe for concurrent use. Every time is monotonic.
+type Table struct {
+	effects     Effects
+	hostTimeout time.Duration
+
+	entries map[model.VMID]*entry
+	// used holds the entries with users. watched holds those among them that need probes.
+	used, watched map[model.VMID]*entry
+	tombstones    []tombstone
+}
+
+// NewTable returns an empty Table.
+func NewTable(effects Effects, hostTimeout time.Duration) *Table {
+	return &Table{
+		effects:     effects,
+		hostTimeout: hostTimeout,
+		entries:     map[model.VMID]*entry{},
+		used:        map[model.VMID]*entry{},
+		watched:     map[model.VMID]*entry{},
+	}
+}
+
+// Len returns the number of known VMs, deleted ones included.
+func (table *Table) Len() int { return len(table.entries) }
+
+// Apply merges a location from any path and returns the newest known one.
+func (table *Table) Apply(location model.Location, now time.Duration) model.Location {
+	e := table.entries[location.VM]
+	if e == nil {
+		e = &entry{}
+		table.entries[location.VM] = e
+	}
+	if !location.Supersedes(e.location) {
+		return e.location
+	}
+	if location.Host != e.location.Host {
+		e.previousHost = e.location.Host
+	}
+	*e = entry{location: location, previousHost: e.previousHost, users: e.users}
+	if location.State == model.StateDeleted {
+		table.tombstones = append(table.tombstones, tombstone{location.VM, now})
+	}
+	if e.users != 0 {
+		delete(table.watched, location.VM)
+		table.updateWatch(e, now)
+		table.effects.Notify(e.users, Moved, location)
+	}
+	return location
+}
+
+// ApplyFromHost is Apply for a location that the named host sent.
+func (table *Table) ApplyFromHost(host string, location model.Location, now time.Duration) model.Location {
+	if e := table.watched[location.VM]; e != nil && location == e.location && host == location.Host.Name {
+		wasBroken := e.isHostSilent || e.isUnknownToHost || e.unansweredProbes >= lostProbeCount
+		e.isHostSilent, e.isUnknownToHost, e.isSuspect, e.unansweredProbes = false, false, false, 0
+		table.updateWatch(e, now)
+		if wasBroken && location.State == model.StateRunning {
+			table.effects.Notify(e.users, Recovered, location)
+		}
+	}
+	return table.Apply(location, now)
+}
+
+// Acquire adds user to the VM of location, after Apply, and returns the newest known location.
+func (table *Table) Acquire(user UserSet, location model.Location, now time.Duration) model.Location {
+	location = table.Apply(location, now)
+	e := table.entries[location.VM]
+	e.users |= user
+	table.used[location.VM] = e
+	table.updateWatch(e, now)
+	return location
+}
+
+// Release undoes Acquire.
+func (table *Table) Release(user UserSet, vm model.VMID) {
+	if e := table.used[vm]; e != nil {
+		if e.users &^= user; e.users == 0 {
+			*e = entry{location: e.location, previousHost: e.previousHost}
+			delete(table.used, vm)
+			delete(table.watched, vm)
+		}
+	}
+}
+
+// ReportUnknown records that the named host does not know the VM.
+func (table *Table) ReportUnknown(host string, vm model.VMID, now time.Duration) {
+	if e := table.used[vm]; e != nil && host == e.location.Host.Name && !e.isUnknownToHost {
+		e.isUnknownToHost = true
+		table.updateWatch(e, now)
+		table.effects.Lookup(vm)
+	}
+}
+
+// ReportTimeout records that a guest does not acknowledge packets.
+func (table *Table) ReportTimeout(vm model.VMID, now time.Duration) {
+	if e := table.used[vm]; e != nil && !e.isSuspect {
+		e.isSuspect = true
+		table.updateWatch(e, now)
+		table.probe(e)
+	}
+}
+
+// UpdateHosts takes the names of the hosts that answer heartbeats.
+func (table *Table) UpdateHosts(heard map[string]bool, now time.Duration) {
+	for _, e := range table.used {
+		if isSilent := !heard[e.location.Host.Name]; isSilent != e.isHostSilent {
+			e.isHostSilent = isSilent
+			table.updateWatch(e, now)
+			if !isSilent && e.location.State == model.StateRunning {
+				table.effects.Notify(e.users, Recovered, e.location)
+			}
+		}
+	}
+}
+
+func (table *Table) updateWatch(e *entry, now time.Duration) {
+	vm := e.location.VM
+	switch {
+	case e.location.State == model.StateDeleted || !e.isUnavailable() && !e.isSuspect:
+		delete(table.watched, vm)
+	case table.watched[vm] == nil:
+		table.watched[vm] = e
+		e.unavailableSince, e.nextLookup = now, now+lookupInterval
+	}
+}
+
+func (table *Table) probe(e *entry) {
+	e.unansweredProbes++
+	table.effects.Probe(e.location.Host, e.location.VM)
+	if e.location.State == model.StatePaused && e.previousHost.Endpoint.IsValid() {
+		table.effects.Probe(e.previousHost, e.location.VM)
+	}
+}
+
+// Tick sends the probes and lookups that are due, and expires tombstones.
+func (table *Table) Tick(now time.Duration) {
+	for vm, e := range table.watched {
+		table.probe(e)
+		if now >= e.nextLookup {
+			e.nextLookup = now + lookupInterval
+			table.effects.Lookup(vm)
+		}
+		if !e.isUnavailable() {
+			e.unavailableSince = now
+		} else if now-e.unavailableSince >= table.hostTimeout {
+			e.unavailableSince = now
+			table.effects.Notify(e.users, TimedOut, e.location)
+		}
+	}
+	for len(table.tombstones) > 0 && now-table.tombstones[0].deletedAt >= tombstoneLifetime {
+		delete(table.entries, table.tombstones[0].vm)
+		table.tombstones = table.tombstones[1:]
+	}
+}

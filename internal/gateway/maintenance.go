@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// minRefreshInterval limits the refreshes while many hosts start at once.
+	minRefreshInterval = 20 * time.Millisecond
+	// drainResetPeriod is the time before a drain's deadline over which the remaining sessions are reset.
+	drainResetPeriod = 10 * time.Second
+)
+
+// runMaintenance does the periodic work that may wait for the loops, until ctx ends.
+func (inc *incarnation) runMaintenance(ctx context.Context) {
+	var deadline drainDeadline
+	for ticks := time.Tick(maintenanceInterval); ; time.Sleep(minRefreshInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-inc.peers.changed:
+		case <-ticks:
+			inc.gate.expireTickets(inc.getTime())
+			inc.countStalledSessions()
+			drain := inc.gate.getStatus().drain
+			if drain.GetDraining() && drain.DeadlineUnixMs != 0 {
+				inc.resetFraction(deadline.getResetFraction(drain.Revision, time.Until(time.UnixMilli(drain.DeadlineUnixMs))))
+			}
+		}
+		inc.refreshHeardHosts()
+		inc.refreshWitnesses()
+	}
+}
+
+func (inc *incarnation) countStalledSessions() {
+	count := 0
+	for _, loop := range inc.loops {
+		count += loop.CountStalledSessions()
+	}
+	inc.stalledCount.Store(uint32(count))
+}
+
+// drainDeadline spreads the resets of a drain, so that the clients do not all reconnect at once.
+type drainDeadline struct {
+	revision int64
+	period   time.Duration
+}
+
+// getResetFraction returns the share of the remaining sessions to reset in this maintenance interval.
+// The resets take the last half of a short deadline, and the last drainResetPeriod of a long one.
+func (deadline *drainDeadline) getResetFraction(revision int64, remaining time.Duration) float64 {
+	if revision != deadline.revision {
+		*deadline = drainDeadline{revision: revision, period: min(drainResetPeriod, remaining/2)}
+	}
+	switch {
+	case remaining <= maintenanceInterval:
+		return 1
+	case remaining > deadline.period:
+		return 0
+	}
+	return float64(maintenanceInterval) / float64(remaining)
+}
+
+func (inc *incarnation) resetFraction(fraction float64) {
+	if fraction == 0 {
+		return
+	}
+	for _, loop := range inc.loops {
+		loop.ResetSessions(func(*relay.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline")
+	}
+}

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+type metrics struct {
+	relay            *relay.Metrics
+	refusals, closes *prometheus.CounterVec
+	lostAuditRecords prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarnation]) *metrics {
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, read func(*incarnation) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "ovgate_gateway_" + name, Help: help}, func() float64 {
+			if inc := current.Load(); inc != nil {
+				return read(inc)
+			}
+			return 0
+		})
+	}
+	addGauge("sessions", "Open sessions.", func(inc *incarnation) float64 { return float64(inc.gate.getStatus().sessionCount) })
+	addGauge("session_capacity", "The most sessions that the process accepts.", func(inc *incarnation) float64 { return float64(inc.gate.capacity) })
+	addGauge("stalled_sessions", "Sessions whose VM is paused or whose host is silent.", func(inc *incarnation) float64 { return float64(inc.stalledCount.Load()) })
+	addGauge("heard_hosts", "Hosts that answer heartbeats.", func(inc *incarnation) float64 { return float64(len(inc.peers.heardHosts.Load().names)) })
+	addGauge("feed_lag_seconds", "Age of the oldest gap or backlog in the directory feed.", func(inc *incarnation) float64 { return inc.subscription.Lag().Seconds() })
+	newCounterOptions := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "ovgate_gateway_" + name + "_total", Help: help}
+	}
+	factory.NewCounterFunc(newCounterOptions("send_errors", "Tunnel messages that the kernel refused to send."), func() float64 { return float64(tunnel.GetSendErrorCount()) })
+	return &metrics{
+		relay:            relay.NewMetrics(registerer),
+		refusals:         factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
+		closes:           factory.NewCounterVec(newCounterOptions("closed_sessions", "Ended sessions."), []string{"reason"}),
+		lostAuditRecords: factory.NewCounter(newCounterOptions("lost_audit_records", "Audit records dropped because stderr was blocked.")),
+	}
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// maxWitnessCount is the number of gateways, and of control nodes, that clients are told to ask for verdicts.
+const maxWitnessCount = 5
+
+type heardHosts struct {
+	version uint64
+	names   map[string]bool
+	message *ovgatev1.HeardHosts
+}
+
+type witnessFrame struct {
+	version uint32
+	encoded []byte
+}
+
+// peerViews holds immutable summaries of the mesh for the loops and the reports.
+type peerViews struct {
+	heardHosts atomic.Pointer[heardHosts]
+	witnesses  atomic.Pointer[witnessFrame]
+	// changed asks for a refresh before the next periodic one.
+	changed chan struct{}
+}
+
+func (views *peerViews) initialize() {
+	views.heardHosts.Store(&heardHosts{version: 1, message: &ovgatev1.HeardHosts{}})
+	views.witnesses.Store(&witnessFrame{})
+	views.changed = make(chan struct{}, 1)
+}
+
+func (views *peerViews) requestRefresh() {
+	select {
+	case views.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
+	return mesh.Callbacks{
+		PeerHeard: func(*mesh.Peer) { inc.peers.requestRefresh() },
+		Verdict: func(verdict *ovgatev1.Verdict, _ *ovgatev1.Signed) {
+			if model.IncarnationID(verdict.Incarnation) == inc.id {
+				inc.end(errVerdict)
+			}
+			inc.peers.requestRefresh()
+		},
+		Message: inc.handleHostMessage,
+		Dropped: inc.metrics.relay.CountDrop,
+	}
+}
+
+func (inc *incarnation) refreshHeardHosts() {
+	names := map[string]bool{}
+	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
+		if inc.mesh.IsHeard(host) {
+			names[host.Name] = true
+		}
+	}
+	if previous := inc.peers.heardHosts.Load(); !maps.Equal(names, previous.names) {
+		inc.peers.heardHosts.Store(&heardHosts{version: previous.version + 1, names: names, message: &ovgatev1.HeardHosts{Names: slices.Collect(maps.Keys(names))}})
+		inc.reporter.Trigger()
+	}
+	inc.locations.update(func(table *locator.Table, now time.Duration) { table.UpdateHosts(names, now) })
+}
+
+// refreshWitnesses lists one incarnation for each node. The order differs between gateways and is
+// stable, so that the load spreads and the list changes only when a listed node does.
+func (inc *incarnation) refreshWitnesses() {
+	witnesses := &ovgatev1.Witnesses{}
+	for _, role := range []ovgatev1.Role{ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_CONTROL} {
+		peers := inc.mesh.ListPeers(role)
+		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })
+		listed := map[string]bool{}
+		for _, peer := range peers {
+			// Another process of this node would share its failures.
+			isOwnNode := role == ovgatev1.Role_ROLE_GATEWAY && peer.Name == inc.registration.Name
+			if !isOwnNode && !listed[peer.Name] && len(listed) < maxWitnessCount {
+				listed[peer.Name] = true
+				witnesses.Endpoints = append(witnesses.Endpoints, peer.Registration.ClientEndpoint)
+			}
+		}
+	}
+	encoded, err := frame.AppendMessage(nil, frame.TypeWitnesses, witnesses)
+	if err != nil {
+		slog.Error("witness list not updated", "error", err)
+	} else if previous := inc.peers.witnesses.Load(); !bytes.Equal(encoded, previous.encoded) {
+		inc.peers.witnesses.Store(&witnessFrame{version: previous.version + 1, encoded: encoded})
+	}
+}
+
+// GetWitnesses implements relay.Gateway.
+func (inc *incarnation) GetWitnesses() ([]byte, uint32) {
+	witnesses := inc.peers.witnesses.Load()
+	return witnesses.encoded, witnesses.version
+}
+
+// IsHostHeard implements relay.Gateway.
+func (inc *incarnation) IsHostHeard(name string) bool {
+	// The summary may not yet have a host that has just started.
+	return inc.peers.heardHosts.Load().names[name] || inc.mesh.IsHeard(inc.mesh.GetHost(name))
+}
+
+// IsHostEndpoint implements relay.Gateway.
+func (inc *incarnation) IsHostEndpoint(endpoint netip.AddrPort) bool {
+	peer := inc.mesh.GetPeerByEndpoint(endpoint)
+	return peer != nil && peer.Role == ovgatev1.Role_ROLE_HOST
+}

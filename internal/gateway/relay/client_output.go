@@ -1,0 +1,207 @@
+package relay
+
+import (
+	"crypto/tls"
+	"errors"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ovgate/ovgate/internal/bytequeue"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+const (
+	// stagedOutputLimit is the plaintext size at which staged output is written.
+	stagedOutputLimit = 128 << 10
+	// maxUnsentSize is reached only by a client that provokes control frames without reading them.
+	maxUnsentSize = 1 << 20
+)
+
+var errUnsentLimit = errors.New("the client does not read its connection")
+
+// clientLeg is the TLS connection of a session. It implements session.Client.
+type clientLeg struct {
+	session *session
+	// descriptor is -1 once the socket is closed.
+	descriptor int
+	tls        *tls.Conn
+	transport  *Transport
+	decoder    frame.Decoder
+	// unsent holds the ciphertext that the socket has not accepted.
+	unsent   bytequeue.Queue
+	lastSend time.Duration
+	// writeErr waits for the session's deferred work, since any session's output can cause the write.
+	writeErr error
+	// isFinishing is set after the last frame. The socket stays open until the client closes it,
+	// because input that arrives after a close would make the kernel discard the unsent bytes.
+	isFinishing bool
+	// isReadable is set while the edge-triggered socket may hold more input.
+	isReadable, hasHungUp bool
+}
+
+// stagedOutput collects consecutive frames for one client, so that they share TLS records and one system call.
+type stagedOutput struct {
+	leg                   *clientLeg
+	plaintext, ciphertext []byte
+	// dataStart and dataEnd delimit the last Data frame in plaintext, which can grow while it is the last frame.
+	dataStart, dataEnd int
+}
+
+// stage makes the loop's staged output belong to leg. It returns nil if leg takes no more frames.
+func (leg *clientLeg) stage() *stagedOutput {
+	if leg.isFinishing || leg.descriptor < 0 {
+		return nil
+	}
+	output := &leg.session.loop.output
+	if output.leg != leg || len(output.plaintext) >= stagedOutputLimit {
+		output.flush()
+		output.leg = leg
+	}
+	return output
+}
+
+func (output *stagedOutput) flush() {
+	leg := output.leg
+	if leg == nil {
+		return
+	}
+	if _, err := leg.tls.Write(output.plaintext); err != nil {
+		leg.failWrite(err)
+	}
+	output.leg, output.plaintext, output.dataEnd = nil, output.plaintext[:0], 0
+	leg.lastSend = leg.session.loop.now
+	leg.writeCiphertext()
+}
+
+func (leg *clientLeg) SendData(data []byte) {
+	if leg.session.isAbandoned {
+		leg.session.hasDiscardedData = true
+		return
+	}
+	output := leg.stage()
+	if output == nil {
+		return
+	}
+	if output.dataEnd == 0 || output.dataEnd != len(output.plaintext) {
+		output.dataStart = len(output.plaintext)
+		output.plaintext = frame.AppendHeader(output.plaintext, frame.TypeData, 0)
+	}
+	output.plaintext = append(output.plaintext, data...)
+	output.dataEnd = len(output.plaintext)
+	frame.AppendHeader(output.plaintext[:output.dataStart], frame.TypeData, output.dataEnd-output.dataStart-frame.HeaderSize)
+	leg.session.loop.counters.bytesToClients += len(data)
+}
+
+func (leg *clientLeg) SendFin() { leg.sendEmptyFrame(frame.TypeFin) }
+
+func (leg *clientLeg) SendCredit(increment int) {
+	if output := leg.stage(); output != nil {
+		output.plaintext = frame.AppendCredit(output.plaintext, increment)
+	}
+}
+
+func (leg *clientLeg) IsBlocked() bool { return leg.unsent.Len() > 0 && !leg.session.isAbandoned }
+
+func (leg *clientLeg) sendEmptyFrame(frameType frame.Type) {
+	if output := leg.stage(); output != nil {
+		output.plaintext = frame.AppendHeader(output.plaintext, frameType, 0)
+	}
+}
+
+func (leg *clientLeg) sendEncoded(encoded []byte) {
+	if output := leg.stage(); output != nil {
+		output.plaintext = append(output.plaintext, encoded...)
+	}
+}
+
+func (leg *clientLeg) sendMessage(frameType frame.Type, message proto.Message) {
+	encoded, err := frame.AppendMessage(nil, frameType, message)
+	if err != nil {
+		leg.failWrite(err)
+		return
+	}
+	leg.sendEncoded(encoded)
+}
+
+// writeCiphertext sends what the leg's tls.Conn has just written.
+func (leg *clientLeg) writeCiphertext() {
+	output := &leg.session.loop.output
+	data := output.ciphertext
+	output.ciphertext = data[:0]
+	if leg.unsent.Len() == 0 {
+		data = data[leg.writeSocket(data):]
+	}
+	if leg.unsent.Len() > maxUnsentSize {
+		leg.failWrite(errUnsentLimit)
+		return
+	}
+	leg.unsent.Append(data)
+}
+
+// writeUnsent runs when the socket becomes writable.
+func (leg *clientLeg) writeUnsent() {
+	for leg.unsent.Len() > 0 {
+		data := leg.unsent.Peek(0)
+		count := leg.writeSocket(data)
+		leg.unsent.Discard(count)
+		if count < len(data) {
+			return
+		}
+	}
+	leg.shutDownIfFlushed()
+}
+
+// writeSocket returns the number of bytes that the socket accepted.
+func (leg *clientLeg) writeSocket(data []byte) int {
+	if len(data) == 0 || leg.writeErr != nil {
+		return len(data)
+	}
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(leg.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+	switch errno {
+	case 0:
+		return int(count)
+	case unix.EAGAIN:
+		return 0
+	}
+	leg.failWrite(errno)
+	return len(data)
+}
+
+func (leg *clientLeg) failWrite(err error) {
+	if leg.writeErr == nil {
+		leg.writeErr = err
+		leg.session.deferWork()
+	}
+}
+
+// finish ends the output after the frames sent so far.
+func (leg *clientLeg) finish() {
+	if output := leg.stage(); output != nil {
+		output.flush()
+		leg.isFinishing = true
+		leg.shutDownIfFlushed()
+	}
+}
+
+func (leg *clientLeg) shutDownIfFlushed() {
+	if leg.isFinishing && leg.unsent.Len() == 0 {
+		if err := unix.Shutdown(leg.descriptor, unix.SHUT_WR); err != nil {
+			leg.failWrite(err)
+		}
+	}
+}
+
+// closeSocket closes the socket, which has SO_LINGER 0, and frees the leg's memory.
+func (leg *clientLeg) closeSocket() {
+	loop := leg.session.loop
+	if loop.output.leg == leg {
+		loop.output.flush()
+	}
+	unix.Close(leg.descriptor)
+	loop.clients[leg.descriptor] = nil
+	leg.unsent.Clear()
+	leg.descriptor, leg.tls, leg.transport = -1, nil, nil
+}

@@ -1,0 +1,174 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// guestLeg is a TCP port with its connection. It implements engine.Owner and session.Guest, and
+// outlives its session in TIME-WAIT or until the guest has confirmed a reset.
+type guestLeg struct {
+	loop    *Loop
+	route   *route      // nil after release
+	session *session    // nil once the connection has closed
+	conn    engine.Conn // nil once the connection has been aborted or reset
+	port    uint16
+	remote  netip.AddrPort
+	// routeIndex is the leg's index in route.legs.
+	routeIndex int
+	// unansweredSince is the time of the first retransmission timeout since the guest's last packet.
+	unansweredSince time.Duration
+	// resumedAt is set from a resume with unacknowledged data until the guest's next acknowledgment.
+	resumedAt      time.Duration
+	isResumeQueued bool
+	tickleCount    uint8
+}
+
+// connectGuest opens a connection to the session's current target.
+func (loop *Loop) connectGuest(s *session) (*guestLeg, *ovgatev1.Failure) {
+	target := s.getTarget()
+	port, ok := loop.allocatePort()
+	if !ok {
+		return nil, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Message: "the gateway has no free TCP port"}
+	}
+	leg := &guestLeg{loop: loop, session: s, port: port, remote: netip.AddrPortFrom(target.Address, s.request.Port)}
+	loop.ports.set(port, leg)
+	loop.joinRoute(leg, target)
+	if leg.route.isDeleted() {
+		leg.release()
+		return nil, newVMGoneFailure(target.Name)
+	}
+	conn, err := loop.engine.Connect(port, leg.remote, leg)
+	if err != nil {
+		leg.release()
+		return nil, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Message: err.Error()}
+	}
+	leg.conn = conn
+	if !leg.route.isPaused() {
+		conn.Resume()
+	}
+	return leg, nil
+}
+
+func newVMGoneFailure(name string) *ovgatev1.Failure {
+	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, Message: fmt.Sprintf("VM %s was deleted or lost", name)}
+}
+
+func (leg *guestLeg) getIngressEndpoint() netip.AddrPort {
+	return netip.AddrPortFrom(leg.loop.config.IngressAddress, leg.port)
+}
+
+// isRelaying is false after a reset, while the session still flushes the guest's last bytes.
+func (leg *guestLeg) isRelaying() bool { return leg.session != nil }
+
+func (leg *guestLeg) Write(data []byte) {
+	if leg.isRelaying() {
+		leg.conn.Write(data)
+	}
+}
+
+func (leg *guestLeg) CloseWrite() {
+	if leg.isRelaying() {
+		leg.conn.CloseWrite()
+	}
+}
+
+func (leg *guestLeg) GrantWindow(increment int) {
+	if leg.isRelaying() {
+		leg.conn.GrantWindow(increment)
+	}
+}
+
+func (leg *guestLeg) ReservePacket(size int) []byte {
+	route := leg.route
+	datagram := leg.loop.sender.Reserve(route.location.Host.Endpoint, tunnel.HeaderSize+size)
+	*(*[tunnel.HeaderSize]byte)(datagram) = route.header
+	leg.loop.counters.packetsToGuests++
+	return datagram[tunnel.HeaderSize:]
+}
+
+func (leg *guestLeg) OnConnected() { leg.session.open() }
+
+func (leg *guestLeg) OnData(data []byte) {
+	s := leg.session
+	if err := s.stream.OnGuestData(data, leg.loop.now); err != nil {
+		s.reset(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, "guest leg: "+err.Error())
+	}
+	s.checkCompletion()
+}
+
+func (leg *guestLeg) OnFin() { leg.session.stream.OnGuestFin(leg.loop.now) }
+
+func (leg *guestLeg) OnAcknowledged(count int) {
+	if leg.resumedAt != 0 {
+		leg.loop.config.Metrics.stall.Observe((leg.loop.now - leg.resumedAt).Seconds())
+		leg.resumedAt = 0
+	}
+	s := leg.session
+	s.stream.OnGuestAcknowledged(count, leg.loop.now)
+	s.checkCompletion()
+}
+
+func (leg *guestLeg) OnTimeout() {
+	loop := leg.loop
+	loop.config.Metrics.retransmissionTimeouts.Inc()
+	if leg.unansweredSince == 0 {
+		leg.unansweredSince = loop.now
+	}
+	if loop.now-leg.unansweredSince >= loop.config.HostTimeout && leg.isRelaying() {
+		leg.session.reset(ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, fmt.Sprintf("the guest has not answered for %s", loop.config.HostTimeout))
+		return
+	}
+	loop.config.Gateway.ReportTimeout(leg.route.location.VM)
+}
+
+func (leg *guestLeg) OnClosed(err error) {
+	s := leg.session
+	s.guest, leg.session = nil, nil
+	if err == nil {
+		leg.loop.closedLegs.timeWait.push(leg, leg.loop.now+timeWaitDuration)
+	} else {
+		leg.release()
+	}
+	if errors.Is(err, engine.ErrRefused) || s.state == stateConnecting {
+		s.refuse()
+		return
+	}
+	s.isGuestReset = err != nil
+	s.checkCompletion()
+}
+
+// refuse handles a guest that answered the SYN with a RST or an ICMP error.
+func (s *session) refuse() {
+	s.fail(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, fmt.Sprintf("VM %s refused the connection to port %d", s.getTarget().Name, s.request.Port))
+}
+
+// abort resets the connection, and keeps the port until the guest confirms that it has none.
+func (leg *guestLeg) abort() {
+	leg.conn.Abort()
+	leg.session, leg.conn = nil, nil
+	if leg.route.isDeleted() {
+		leg.release()
+		return
+	}
+	leg.loop.closedLegs.resetting.push(leg, leg.loop.now+tickleInterval)
+}
+
+// release frees the port and the route. It may be called again.
+func (leg *guestLeg) release() {
+	if leg.route == nil {
+		return
+	}
+	if leg.conn != nil {
+		leg.conn.Release()
+	}
+	leg.loop.leaveRoute(leg)
+	leg.loop.ports.free(leg.port)
+	leg.route, leg.session, leg.conn = nil, nil, nil
+}

@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"fmt"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	stream "github.com/ovgate/ovgate/internal/session"
+)
+
+// inspectionBatchSize bounds the time for which a listing holds up the loop.
+const inspectionBatchSize = 256
+
+// visitSessions calls visit, on the loop's goroutine, for each session that exists throughout the call.
+func (loop *Loop) visitSessions(visit func(*session)) {
+	var sessions []*session
+	loop.call(func() {
+		sessions = make([]*session, 0, len(loop.sessions))
+		for s := range loop.sessions {
+			sessions = append(sessions, s)
+		}
+	})
+	for len(sessions) > 0 {
+		batch := sessions[:min(len(sessions), inspectionBatchSize)]
+		sessions = sessions[len(batch):]
+		loop.call(func() {
+			for _, s := range batch {
+				if !s.isRemoved() {
+					visit(s)
+				}
+			}
+		})
+	}
+}
+
+// ListSessions describes the sessions for whose request, with its current target first, matches returns true.
+func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovgatev1.Session) {
+	loop.visitSessions(func(s *session) {
+		if matches(&s.request) {
+			descriptions = append(descriptions, s.describe())
+		}
+	})
+	return descriptions
+}
+
+// CountStalledSessions returns the number of sessions whose VM is paused or whose host is silent.
+func (loop *Loop) CountStalledSessions() (count int) {
+	loop.call(func() {
+		for _, r := range loop.routes {
+			if loop.getRouteStallReason(r) == "" {
+				continue
+			}
+			for _, leg := range r.legs {
+				if leg.isRelaying() {
+					count++
+				}
+			}
+		}
+	})
+	return count
+}
+
+// ResetSessions resets the sessions for whose request matches returns true, and returns their number.
+func (loop *Loop) ResetSessions(matches func(*Request) bool, message string) (count int) {
+	loop.visitSessions(func(s *session) {
+		if s.state != stateEnded && matches(&s.request) {
+			s.reset(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, message)
+			// A client that has vanished must not hold up a drain.
+			s.deadline = loop.now + time.Second
+			count++
+		}
+	})
+	return count
+}
+
+func (loop *Loop) getRouteStallReason(r *route) string {
+	switch {
+	case r.isPaused():
+		return "vm_paused"
+	case !loop.config.Gateway.IsHostHeard(r.location.Host.Name):
+		return "host_silent"
+	}
+	return ""
+}
+
+func (s *session) getStallReason() string {
+	if s.guest != nil {
+		if reason := s.loop.getRouteStallReason(s.guest.route); reason != "" {
+			return reason
+		}
+		if s.guest.unansweredSince != 0 {
+			return "guest_unresponsive"
+		}
+	}
+	isStuck := func(direction *stream.Direction) bool {
+		return s.state == stateOpen && direction.Queued() > 0 && s.loop.now-direction.LastProgress > time.Second
+	}
+	switch {
+	case isStuck(&s.stream.ToClient):
+		return "client_blocked"
+	case isStuck(&s.stream.ToGuest):
+		return "guest_blocked"
+	}
+	return ""
+}
+
+func (s *session) getStateName() string {
+	switch toGuest, toClient := s.stream.ToGuest.HasEnded, s.stream.ToClient.HasEnded; {
+	case s.state == stateConnecting:
+		return "connecting"
+	case s.state == stateEnded || toGuest && toClient:
+		return "closing"
+	case toGuest || toClient:
+		return "half_closed"
+	}
+	return "open"
+}
+
+func (s *session) describe() *ovgatev1.Session {
+	describeDirection := func(direction *stream.Direction) *ovgatev1.SessionLeg {
+		return &ovgatev1.SessionLeg{
+			ByteCount:   direction.ByteCount,
+			IdleMs:      uint64((s.loop.now - max(direction.LastProgress, s.startedAt)).Milliseconds()),
+			QueuedBytes: uint64(direction.Queued()),
+		}
+	}
+	description := &ovgatev1.Session{
+		Id:             fmt.Sprintf("%016x", s.request.ID),
+		Tenant:         s.request.Tenant,
+		Vm:             s.getTarget().Name,
+		Port:           uint32(s.request.Port),
+		MigrationCount: s.migrationCount,
+		User:           s.request.User,
+		Service:        s.request.Service,
+		ClientEndpoint: s.request.Client.String(),
+		State:          s.getStateName(),
+		StallReason:    s.getStallReason(),
+		AgeMs:          uint64((s.loop.now - s.startedAt).Milliseconds()),
+		ToGuest:        describeDirection(&s.stream.ToGuest),
+		ToClient:       describeDirection(&s.stream.ToClient),
+	}
+	description.ToClient.WindowBytes = uint64(s.stream.ClientCredit())
+	if leg := s.guest; leg != nil {
+		statistics := leg.conn.GetStatistics()
+		description.ToGuest.WindowBytes = uint64(statistics.SendWindow)
+		description.ToGuest.RetransmissionCount = statistics.RetransmissionCount
+		description.IngressEndpoint = leg.getIngressEndpoint().String()
+		description.Epoch, description.Host = uint64(leg.route.location.Epoch), leg.route.location.Host.Name
+	}
+	return description
+}

@@ -1,0 +1,300 @@
+// Package relay is the gateway's data path. Each Loop is one goroutine with an epoll instance and
+// a tunnel socket. It owns its sessions and runs every packet to completion:
+//
+//	toward the guest:  clientLeg.read -> session -> session.Stream -> engine.Conn -> guestLeg.ReservePacket
+//	toward the client: Loop.handleDatagram -> engine.Conn -> session.Stream -> clientLeg.SendData
+//
+// A session's TCP port selects its loop, so hosts send each packet straight to the loop that owns it.
+package relay
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/model"
+	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// MaxLoopCount is the number of bits in a locator.UserSet.
+const MaxLoopCount = 64
+
+const (
+	eventBatchSize   = 256
+	receiveBatchSize = 64
+	// receiveBatchLimit is the number of tunnel batches in one iteration, before clients get a turn.
+	receiveBatchLimit = 4
+	readBufferSize    = 128 << 10
+	// strayResetRate bounds, per second, the answers to packets without a connection.
+	strayResetRate = 20000
+)
+
+// Gateway is what a Loop needs from its incarnation. The methods are called from every loop and must not block.
+type Gateway interface {
+	// AcquireRoute subscribes a loop to a VM's route events and returns the newest location.
+	AcquireRoute(user locator.UserSet, location model.Location) model.Location
+	ReleaseRoute(user locator.UserSet, vm model.VMID)
+	ReportTimeout(vm model.VMID)
+	// ProbeEndpoint asks the host at endpoint about a VM.
+	ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID)
+	IsHostEndpoint(endpoint netip.AddrPort) bool
+	IsHostHeard(name string) bool
+	// IsFenced reports that the process was frozen for so long that it may have been declared dead.
+	IsFenced(now time.Duration) bool
+	// GetWitnesses returns the current Witnesses frame and its version.
+	GetWitnesses() (encoded []byte, version uint32)
+	// EndSession is called once for each Request, when it holds no more resources.
+	EndSession(summary *ovgatev1.Session, reason string)
+}
+
+// Config describes one loop.
+type Config struct {
+	Gateway          Gateway
+	Index, LoopCount int
+	Incarnation      model.IncarnationID
+	IngressAddress   netip.Addr
+	// Socket must have ExternalPoll set. The caller closes it after Run returns.
+	Socket    *tunnel.Socket
+	NewEngine engine.Factory
+	// MTU is that of the underlay.
+	MTU                        int
+	HostTimeout, ClientTimeout time.Duration
+	Budget                     *stream.Budget
+	Metrics                    *Metrics
+	// StartTime is the origin of the monotonic times.
+	StartTime time.Time
+}
+
+// Loop serves sessions on one goroutine. Its exported methods are safe for concurrent use.
+type Loop struct {
+	config                          Config
+	epollDescriptor, wakeDescriptor int
+	sessionCount                    atomic.Int32
+	// needsIteration and isSleeping let wake skip its system call while the loop runs.
+	needsIteration, isSleeping atomic.Bool
+
+	mutex    sync.Mutex
+	tasks    []func()
+	isClosed bool
+
+	// The remaining fields belong to the goroutine in Run.
+	now         time.Duration
+	isStopping  bool
+	engine      engine.Engine
+	receiver    *tunnel.Receiver
+	sender      *tunnel.Sender
+	strayResets *rate.Limiter
+	counters    counters
+
+	sessions map[*session]struct{}
+	// clients is indexed by descriptor.
+	clients []*session
+	// deferred holds the sessions with work for the end of this iteration or the next one.
+	deferred, spareDeferred []*session
+	timers                  timerWheel
+
+	ports       portTable
+	routes      map[model.VMID]*route
+	resumeQueue []*guestLeg
+	nextResume  time.Duration
+	closedLegs  closedLegQueues
+
+	// All client legs share these buffers, so an idle session holds none.
+	readBuffer, recordBuffer []byte
+	output                   stagedOutput
+}
+
+// NewLoop returns a Loop, on which the caller must call Run.
+func NewLoop(config Config) (*Loop, error) {
+	loop := &Loop{
+		config:       config,
+		receiver:     config.Socket.NewReceiver(receiveBatchSize),
+		sender:       config.Socket.NewSender(),
+		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
+		sessions:     map[*session]struct{}{},
+		ports:        newPortTable(config.Index, config.LoopCount),
+		routes:       map[model.VMID]*route{},
+		readBuffer:   make([]byte, readBufferSize),
+		recordBuffer: make([]byte, maxRecordSize),
+	}
+	var err error
+	if loop.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	if loop.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err == nil {
+		err = errors.Join(loop.watch(loop.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET), loop.watch(config.Socket.Descriptor(), unix.EPOLLIN))
+	}
+	if err == nil {
+		loop.engine, err = config.NewEngine(engine.Config{
+			Address: config.IngressAddress,
+			MTU:     config.MTU - tunnel.Overhead,
+			Now:     func() time.Duration { return loop.now },
+			Wake:    loop.wake,
+		})
+	}
+	if err != nil {
+		loop.closeDescriptors()
+		return nil, fmt.Errorf("create event loop: %w", err)
+	}
+	return loop, nil
+}
+
+func (loop *Loop) watch(descriptor int, events uint32) error {
+	return unix.EpollCtl(loop.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+func (loop *Loop) closeDescriptors() {
+	unix.Close(loop.epollDescriptor)
+	unix.Close(loop.wakeDescriptor)
+}
+
+func (loop *Loop) wake() {
+	if !loop.needsIteration.Swap(true) && loop.isSleeping.Load() {
+		loop.mutex.Lock()
+		defer loop.mutex.Unlock()
+		if !loop.isClosed {
+			// The descriptor is edge-triggered and never read: its counter cannot overflow in practice.
+			_, _ = unix.Write(loop.wakeDescriptor, binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
+		}
+	}
+}
+
+// post schedules task on the loop's goroutine, and reports false if the loop has stopped.
+func (loop *Loop) post(task func()) bool {
+	loop.mutex.Lock()
+	isOpen := !loop.isClosed
+	if isOpen {
+		loop.tasks = append(loop.tasks, task)
+	}
+	loop.mutex.Unlock()
+	loop.wake()
+	return isOpen
+}
+
+// call runs task on the loop's goroutine and waits for it, unless the loop has stopped.
+func (loop *Loop) call(task func()) {
+	done := make(chan struct{})
+	if loop.post(func() { task(); close(done) }) {
+		<-done
+	}
+}
+
+// Stop makes Run reset all sessions with gateway_lost and return.
+func (loop *Loop) Stop() { loop.post(func() { loop.isStopping = true }) }
+
+// Run serves sessions until Stop.
+func (loop *Loop) Run() {
+	events := make([]unix.EpollEvent, eventBatchSize)
+	handleDatagram := loop.handleDatagram
+	var deadline time.Duration
+	for !loop.isStopping {
+		count := loop.waitForEvents(events, deadline)
+		loop.now = time.Since(loop.config.StartTime)
+		if loop.config.Gateway.IsFenced(loop.now) {
+			break
+		}
+		loop.runTasks()
+		hasDatagrams := count == len(events)
+		for _, event := range events[:count] {
+			if descriptor := int(event.Fd); descriptor == loop.config.Socket.Descriptor() {
+				hasDatagrams = true
+			} else if descriptor < len(loop.clients) && loop.clients[descriptor] != nil {
+				loop.clients[descriptor].handleSocketEvents(event.Events)
+			}
+		}
+		for batch := 0; hasDatagrams && batch < receiveBatchLimit; batch++ {
+			// Sending first lets the guests work while the loop relays their earlier answers.
+			loop.engine.Poll()
+			loop.sender.Flush()
+			hasDatagrams = loop.receiver.Poll(handleDatagram)
+		}
+		deadline = loop.finishIteration()
+	}
+	loop.shutDown()
+}
+
+// waitForEvents blocks until deadline at most. A zero deadline means none.
+func (loop *Loop) waitForEvents(events []unix.EpollEvent, deadline time.Duration) int {
+	timeoutMillis := -1
+	if deadline != 0 {
+		timeoutMillis = int(max(0, deadline-loop.now+time.Millisecond-1) / time.Millisecond)
+	}
+	loop.isSleeping.Store(true)
+	if loop.needsIteration.Load() {
+		timeoutMillis = 0
+	}
+	count, _ := unix.EpollWait(loop.epollDescriptor, events, timeoutMillis) // EINTR is the only possible error.
+	loop.isSleeping.Store(false)
+	loop.needsIteration.Store(false)
+	return max(0, count)
+}
+
+func (loop *Loop) runTasks() {
+	loop.mutex.Lock()
+	tasks := loop.tasks
+	loop.tasks = nil
+	loop.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+}
+
+// finishIteration runs the timers, sends all staged output and returns the next deadline.
+func (loop *Loop) finishIteration() time.Duration {
+	deferred := loop.deferred
+	loop.deferred = loop.spareDeferred[:0]
+	for _, s := range deferred {
+		s.runDeferredWork()
+	}
+	clear(deferred)
+	loop.spareDeferred = deferred
+	loop.timers.advance(loop.now)
+	deadline := getEarlier(loop.resumeLegs(), loop.expireClosedLegs())
+	deadline = getEarlier(deadline, loop.engine.Poll())
+	loop.sender.Flush()
+	loop.output.flush()
+	loop.counters.publish(loop.config.Metrics)
+	if len(loop.deferred) > 0 {
+		return loop.now
+	}
+	return getEarlier(deadline, loop.timers.getDeadline())
+}
+
+// getEarlier returns the earlier of two deadlines, where zero means never.
+func getEarlier(a, b time.Duration) time.Duration {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+func (loop *Loop) shutDown() {
+	loop.mutex.Lock()
+	loop.isClosed = true
+	loop.mutex.Unlock()
+	loop.isStopping = true
+	loop.runTasks()
+	for s := range loop.sessions {
+		s.reset(ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST, "the gateway incarnation has ended")
+		s.closeClient()
+	}
+	loop.sender.Flush()
+	for _, leg := range loop.ports.legs {
+		if leg != nil {
+			leg.release()
+		}
+	}
+	loop.engine.Close()
+	loop.closeDescriptors()
+}

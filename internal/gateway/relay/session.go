@@ -1,0 +1,302 @@
+package relay
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/model"
+	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+const (
+	// connectTimeout bounds all attempts of a session to connect. A pause restarts it.
+	connectTimeout = 7 * time.Second
+	// backendTimeout bounds one attempt while a service has further backends.
+	backendTimeout = 2 * time.Second
+	// connectCheckInterval is the period of a connecting session's timer.
+	connectCheckInterval = 250 * time.Millisecond
+	// resetLinger is the time that a client has to read a Reset frame.
+	resetLinger = 30 * time.Second
+	// finTimeout is the time that a guest has to end its stream after the client has closed.
+	finTimeout = time.Minute
+)
+
+// Close reasons, besides the error codes of Reset frames.
+const (
+	reasonClosed        = "closed"
+	reasonClientReset   = "client_reset"
+	reasonClientTimeout = "client_timeout"
+)
+
+// Target is a VM to which a session may connect.
+type Target struct {
+	Name     string
+	VNI      model.VNI
+	Address  netip.Addr
+	Location model.Location
+}
+
+// Request describes an admitted session.
+type Request struct {
+	ID                    uint64
+	Tenant, User, Service string
+	Port                  uint16
+	Client                netip.AddrPort
+	// Targets is not empty. The session tries them in order.
+	Targets []Target
+}
+
+type sessionState uint8
+
+const (
+	stateConnecting sessionState = iota
+	stateOpen
+	// stateEnded lasts until the client's socket is closed.
+	stateEnded
+)
+
+// session joins a client leg and a guest leg. It belongs to its loop's goroutine.
+type session struct {
+	loop   *Loop
+	guest  *guestLeg // nil after the guest's connection has closed
+	stream stream.Stream
+	client clientLeg
+	state  sessionState
+	// isAbandoned is set when the client has ended its stream and reads no more.
+	isAbandoned, hasDiscardedData bool
+	isGuestReset, isDeferred      bool
+
+	request        Request
+	witnessVersion uint32
+	migrationCount uint32
+	startedAt      time.Duration
+	// deadline ends the present state, or is zero. attemptDeadline ends the attempt on one backend.
+	deadline, attemptDeadline time.Duration
+	summary                   *ovgatev1.Session
+	closeReason               string
+}
+
+// SessionCount returns the number of sessions that were given to Start and have not ended.
+func (loop *Loop) SessionCount() int { return int(loop.sessionCount.Load()) }
+
+// Start takes over a connection whose Open frame has been read. If it succeeds,
+// Gateway.EndSession follows. Otherwise the connection is closed.
+func (loop *Loop) Start(request Request, conn *tls.Conn, transport *Transport) error {
+	descriptor, err := transport.detach()
+	if err != nil {
+		return err
+	}
+	s := &session{loop: loop, request: request}
+	s.client = clientLeg{session: s, descriptor: descriptor, tls: conn, transport: transport}
+	loop.sessionCount.Add(1)
+	if !loop.post(s.start) {
+		unix.Close(descriptor)
+		return fmt.Errorf("start session %016x: the event loop has stopped", request.ID)
+	}
+	return nil
+}
+
+func (s *session) start() {
+	loop, leg := s.loop, &s.client
+	s.startedAt, s.deadline, leg.lastSend = loop.now, loop.now+connectTimeout, loop.now
+	leg.transport.output = &loop.output.ciphertext
+	if missing := leg.descriptor + 1 - len(loop.clients); missing > 0 {
+		loop.clients = append(loop.clients, make([]*session, missing)...)
+	}
+	loop.clients[leg.descriptor] = s
+	loop.sessions[s] = struct{}{}
+	loop.timers.schedule(s, loop.now+connectCheckInterval)
+	if err := loop.watch(leg.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
+		s.reset(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, "watch the client's socket: "+err.Error())
+		s.closeClient()
+		return
+	}
+	s.connectToTarget()
+	s.decryptInput(leg.transport.input)
+}
+
+func (s *session) getTarget() *Target { return &s.request.Targets[0] }
+
+func (s *session) connectToTarget() {
+	s.attemptDeadline = s.loop.now + backendTimeout
+	var failure *ovgatev1.Failure
+	if s.guest, failure = s.loop.connectGuest(s); failure != nil {
+		s.fail(failure.Code, failure.Message)
+	}
+}
+
+// fail resets the session, unless it is connecting and has another backend to try.
+func (s *session) fail(code ovgatev1.ErrorCode, message string) {
+	if s.state != stateConnecting || len(s.request.Targets) == 1 || s.loop.now >= s.deadline {
+		s.reset(code, message)
+		return
+	}
+	s.abortGuest()
+	s.request.Targets = s.request.Targets[1:]
+	s.connectToTarget()
+}
+
+func (s *session) open() {
+	target := *s.getTarget()
+	s.request.Targets = []Target{target}
+	s.state, s.deadline = stateOpen, 0
+	s.stream.Open(&s.client, s.guest, s.loop.config.Budget, s.loop.now)
+	s.sendWitnesses()
+	s.client.sendMessage(frame.TypeOpened, &ovgatev1.Opened{
+		SessionId:       s.request.ID,
+		Vm:              target.Name,
+		VmId:            target.Location.VM[:],
+		IngressEndpoint: s.guest.getIngressEndpoint().String(),
+		ClientAddress:   s.request.Client.Addr().String(),
+	})
+}
+
+func (s *session) sendWitnesses() {
+	if encoded, version := s.loop.config.Gateway.GetWitnesses(); version != s.witnessVersion {
+		s.witnessVersion = version
+		s.client.sendEncoded(encoded)
+	}
+}
+
+// abandon delivers the rest of the client's stream and discards the guest's.
+func (s *session) abandon() {
+	if s.state == stateOpen && !s.isAbandoned {
+		s.isAbandoned, s.deadline = true, s.loop.now+s.loop.config.ClientTimeout
+		s.stream.OnClientCredit(1<<40, s.loop.now)
+	}
+	s.checkCompletion()
+}
+
+// checkCompletion ends an open session that has nothing left to relay.
+func (s *session) checkCompletion() {
+	if s.state != stateOpen || s.guest != nil && !s.isAbandoned || !s.stream.IsFlushed() {
+		return
+	}
+	isDelivered := s.stream.ToGuest.Queued() == 0
+	switch {
+	case s.isGuestReset && (!s.isAbandoned || !isDelivered):
+		// The bytes that preceded the guest's RST have been relayed.
+		s.reset(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, "the guest reset the connection")
+	case s.guest == nil || isDelivered && s.hasDiscardedData && !s.stream.ToClient.HasEnded:
+		s.end(reasonClosed)
+	case isDelivered:
+		s.client.finish()
+		s.deadline = min(s.deadline, s.loop.now+finTimeout)
+	}
+}
+
+// reset ends the session with a Reset frame for the client and a RST for the guest.
+func (s *session) reset(code ovgatev1.ErrorCode, message string) {
+	if s.state != stateEnded {
+		s.client.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: code, Message: message})
+		s.end(wire.FormatErrorCode(code))
+		s.deadline = s.loop.now + resetLinger
+	}
+}
+
+// end stops the relay, and resets the guest's connection unless that has closed.
+func (s *session) end(reason string) {
+	if s.state == stateEnded {
+		return
+	}
+	s.summary, s.closeReason = s.describe(), reason
+	if s.state == stateOpen {
+		s.stream.Close()
+	}
+	s.state, s.deadline = stateEnded, s.loop.now+s.loop.config.ClientTimeout
+	s.abortGuest()
+	s.client.finish()
+	s.removeIfClosed()
+}
+
+func (s *session) abortGuest() {
+	if s.guest != nil {
+		s.guest.abort()
+		s.guest = nil
+	}
+}
+
+func (s *session) closeClient() {
+	if s.client.descriptor >= 0 {
+		s.client.closeSocket()
+		s.removeIfClosed()
+	}
+}
+
+func (s *session) isRemoved() bool { return s.state == stateEnded && s.client.descriptor < 0 }
+
+func (s *session) removeIfClosed() {
+	if s.isRemoved() {
+		delete(s.loop.sessions, s)
+		s.loop.sessionCount.Add(-1)
+		s.loop.config.Gateway.EndSession(s.summary, s.closeReason)
+	}
+}
+
+func (s *session) deferWork() {
+	if !s.isDeferred {
+		s.isDeferred = true
+		s.loop.deferred = append(s.loop.deferred, s)
+	}
+}
+
+func (s *session) runDeferredWork() {
+	s.isDeferred = false
+	if s.client.isReadable || s.client.writeErr != nil {
+		// Input that preceded a failure still counts: it may end with the client's FIN.
+		s.readClient()
+	}
+	if s.client.writeErr != nil && s.client.descriptor >= 0 && !s.client.isReadable {
+		s.handleClientLoss(s.client.writeErr)
+	}
+}
+
+// handleTimer checks the deadlines, sends a heartbeat if one is due and schedules the next visit.
+func (s *session) handleTimer() {
+	now := s.loop.now
+	switch {
+	case s.state == stateConnecting:
+		s.checkConnectDeadlines()
+	case s.deadline != 0 && now >= s.deadline:
+		s.end(reasonClosed)
+		s.closeClient()
+	}
+	if s.isRemoved() {
+		return
+	}
+	next := now + frame.HeartbeatInterval - timerResolution
+	if leg := &s.client; leg.unsent.Len() == 0 && !leg.isFinishing && leg.descriptor >= 0 {
+		if due := leg.lastSend + frame.HeartbeatInterval - timerResolution; now < due {
+			next = due
+		} else {
+			leg.sendEmptyFrame(frame.TypeHeartbeat)
+		}
+		s.sendWitnesses()
+	}
+	if s.state == stateConnecting {
+		next = now + connectCheckInterval
+	}
+	s.loop.timers.schedule(s, next)
+}
+
+func (s *session) checkConnectDeadlines() {
+	now, route := s.loop.now, s.guest.route
+	switch {
+	case route.isPaused():
+		s.deadline, s.attemptDeadline = now+connectTimeout, now+backendTimeout
+	case now < s.deadline && (now < s.attemptDeadline || len(s.request.Targets) == 1):
+	case !s.loop.config.Gateway.IsHostHeard(route.location.Host.Name):
+		s.fail(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Sprintf("host %s does not answer", route.location.Host.Name))
+	default:
+		s.fail(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, fmt.Sprintf(
+			"the guest did not answer the SYN from %s to port %d; check its firewall and its route to that address",
+			s.loop.config.IngressAddress, s.request.Port))
+	}
+}

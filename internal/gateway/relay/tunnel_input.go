@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"net/netip"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// senderProbeInterval limits the probes that a VM's packets from a newer location cause.
+const senderProbeInterval = 10 * time.Millisecond
+
+// handleDatagram checks the identity of a guest's packet before TCP sees it.
+func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
+	var outer tunnel.Header
+	var inner packet.Packet
+	payload, err := tunnel.Parse(datagram, &outer)
+	switch {
+	case err != nil || outer.Control:
+		loop.config.Metrics.CountDrop("malformed")
+		return
+	case outer.Incarnation != loop.config.Incarnation:
+		loop.config.Metrics.CountDrop("wrong_incarnation")
+		return
+	case packet.Parse(payload, &inner) != nil || inner.Destination != loop.config.IngressAddress.As4():
+		loop.config.Metrics.CountDrop("invalid_inner_packet")
+		return
+	}
+	leg := loop.ports.get(inner.GetDestinationPort())
+	if leg == nil || !leg.matches(&outer, &inner) {
+		loop.config.Metrics.CountDrop("no_connection")
+		if loop.config.Gateway.IsHostEndpoint(source) {
+			loop.sendReset(source, &outer, &inner)
+		}
+		return
+	}
+	r := leg.route
+	if source != r.location.Host.Endpoint && !loop.config.Gateway.IsHostEndpoint(source) {
+		loop.config.Metrics.CountDrop("unregistered_source")
+		return
+	}
+	// The packet suggests a resume, but only an authenticated answer moves the route.
+	if (outer.Epoch > r.location.Epoch || outer.Epoch == r.location.Epoch && r.isPaused()) && loop.now >= r.nextProbe {
+		r.nextProbe = loop.now + senderProbeInterval
+		loop.config.Gateway.ProbeEndpoint(source, outer.VM)
+	}
+	loop.counters.packetsFromGuests++
+	switch {
+	case inner.TCP == nil:
+		if leg.isRelaying() && leg.session.state == stateConnecting && header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {
+			leg.session.refuse()
+		}
+	case leg.conn != nil:
+		leg.unansweredSince = 0
+		leg.conn.Input(inner.Data)
+	case inner.TCP.Flags().Contains(header.TCPFlagRst):
+		leg.release()
+	default:
+		loop.sendReset(source, &outer, &inner)
+	}
+}
+
+func (leg *guestLeg) matches(outer *tunnel.Header, inner *packet.Packet) bool {
+	return outer.VM == leg.route.location.VM && outer.VNI == leg.route.vni && inner.Source == leg.remote.Addr().As4() &&
+		(inner.TCP == nil || inner.TCP.SourcePort() == leg.remote.Port())
+}
+
+// sendReset answers a segment of a connection that does not exist (RFC 9293, section 3.10.7.1).
+// A segment without ACK gets no answer: guests cannot connect to a gateway.
+func (loop *Loop) sendReset(source netip.AddrPort, outer *tunnel.Header, inner *packet.Packet) {
+	if inner.TCP == nil || inner.TCP.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck || !loop.strayResets.Allow() {
+		return
+	}
+	reset := packet.EmptySegment{
+		Source:          inner.Destination,
+		Destination:     inner.Source,
+		SourcePort:      inner.TCP.DestinationPort(),
+		DestinationPort: inner.TCP.SourcePort(),
+		Sequence:        inner.TCP.AckNumber(),
+		Flags:           header.TCPFlagRst,
+	}.Encode()
+	datagram := loop.sender.Reserve(source, tunnel.HeaderSize+len(reset))
+	outer.HopCount = 0
+	outer.Encode(datagram)
+	copy(datagram[tunnel.HeaderSize:], reset[:])
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+)
+
+func (inc *incarnation) newClusterServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle(ovgatev1connect.NewGatewayServiceHandler(inc, connect.WithReadMaxBytes(64<<10), connect.WithCompressMinBytes(1<<30)))
+	return &http.Server{
+		Handler:           mux,
+		TLSConfig:         inc.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_CONTROL),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+}
+
+// newSessionFilter selects the sessions that match every non-empty field of filter, except stalled.
+func newSessionFilter(filter *ovgatev1.ListSessionsRequest) (func(*relay.Request) bool, error) {
+	id, err := strconv.ParseUint(filter.Id, 16, 64)
+	if err != nil && filter.Id != "" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("session ID %q is not 16 hexadecimal digits", filter.Id))
+	}
+	matches := func(expected, actual string) bool { return expected == "" || expected == actual }
+	return func(request *relay.Request) bool {
+		return (filter.Id == "" || id == request.ID) && matches(filter.Tenant, request.Tenant) &&
+			matches(filter.User, request.User) && matches(filter.Vm, request.Targets[0].Name)
+	}, nil
+}
+
+// ListSessions implements GatewayService.
+func (inc *incarnation) ListSessions(_ context.Context, request *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
+	filter, err := newSessionFilter(request)
+	if err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.ListSessionsResponse{}
+	for _, loop := range inc.loops {
+		for _, session := range loop.ListSessions(filter) {
+			if !request.Stalled || session.StallReason != "" {
+				session.Gateway = inc.registration.Name
+				response.Sessions = append(response.Sessions, session)
+			}
+		}
+	}
+	return response, nil
+}
+
+// DeleteSession implements GatewayService.
+func (inc *incarnation) DeleteSession(_ context.Context, request *ovgatev1.DeleteSessionRequest) (*ovgatev1.DeleteSessionResponse, error) {
+	filter, err := newSessionFilter(&ovgatev1.ListSessionsRequest{Id: request.Id, Tenant: request.Tenant})
+	if err != nil {
+		return nil, err
+	}
+	for _, loop := range inc.loops {
+		if request.Id != "" && loop.ResetSessions(filter, "an administrator deleted the session") > 0 {
+			return &ovgatev1.DeleteSessionResponse{}, nil
+		}
+	}
+	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("session %q does not exist", request.Id))
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+const (
+	// tcpRTOMaxMillis is the socket option TCP_RTO_MAX_MS of Linux 6.15.
+	tcpRTOMaxMillis = 44
+	// maxClientRTO bounds the wait after a client's network returns.
+	maxClientRTO = 2 * time.Second
+	// portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.
+	portPairAttemptCount = 8
+)
+
+// sockets are the listening sockets of one incarnation.
+type sockets struct {
+	clients, cluster     *net.TCPListener
+	verdictQueries, mesh *tunnel.Socket
+	data                 []*tunnel.Socket
+	opened               []io.Closer
+}
+
+func (p *process) openSockets() (_ *sockets, err error) {
+	s := &sockets{}
+	defer func() {
+		if err != nil {
+			s.close()
+		}
+	}()
+	options := tunnel.SocketOptions{Interceptor: p.options.TunnelInterceptor}
+	clientConfig := net.ListenConfig{KeepAlive: -1, Control: p.configureClientListener}
+	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{}); err != nil {
+		return nil, fmt.Errorf("listen: %w", err)
+	}
+	cluster := netip.MustParseAddrPort(p.config.ClusterListen)
+	if s.cluster, s.mesh, err = s.listenOnPair(net.ListenConfig{}, cluster, options); err != nil {
+		return nil, fmt.Errorf("cluster-listen: %w", err)
+	}
+	options.ExternalPoll = true
+	for index := range p.loopCount {
+		port := cluster.Port()
+		if port != 0 {
+			port += uint16(1 + index)
+		}
+		socket, err := tunnel.Listen(netip.AddrPortFrom(cluster.Addr(), port), options)
+		if err != nil {
+			return nil, fmt.Errorf("data port %d after cluster-listen: %w", index+1, err)
+		}
+		s.data, s.opened = append(s.data, socket), append(s.opened, socket)
+	}
+	return s, nil
+}
+
+// listenOnPair binds the same port number for TCP and UDP.
+func (s *sockets) listenOnPair(config net.ListenConfig, endpoint netip.AddrPort, options tunnel.SocketOptions) (*net.TCPListener, *tunnel.Socket, error) {
+	config.SetMultipathTCP(false)
+	for attempt := 1; ; attempt++ {
+		listener, err := config.Listen(context.Background(), "tcp4", endpoint.String())
+		if err != nil {
+			return nil, nil, err
+		}
+		socket, err := tunnel.Listen(netip.AddrPortFrom(endpoint.Addr(), uint16(listener.Addr().(*net.TCPAddr).Port)), options)
+		if err == nil {
+			s.opened = append(s.opened, listener, socket)
+			return listener.(*net.TCPListener), socket, nil
+		}
+		listener.Close()
+		if endpoint.Port() != 0 || attempt == portPairAttemptCount {
+			return nil, nil, err
+		}
+	}
+}
+
+// configureClientListener sets the options that accepted sockets inherit.
+func (p *process) configureClientListener(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(handle uintptr) {
+		descriptor := int(handle)
+		optionErr = errors.Join(
+			// If the process dies, the kernel resets its clients instead of sending FIN.
+			unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+			// Heartbeats keep data in flight, so this is the client timeout for idle sessions too.
+			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(p.config.ClientTimeout.Milliseconds())),
+		)
+		// An older kernel lacks the option and backs off to 2 minutes.
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, tcpRTOMaxMillis, int(maxClientRTO.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// getClientEndpoint returns the HOST:PORT that brokers give to clients.
+func (s *sockets) getClientEndpoint(advertise string) string {
+	if _, _, err := net.SplitHostPort(advertise); err == nil {
+		return advertise
+	}
+	bound := s.verdictQueries.Endpoint()
+	switch {
+	case advertise != "":
+	case bound.Addr().IsUnspecified():
+		advertise = s.mesh.Endpoint().Addr().String()
+	default:
+		advertise = bound.Addr().String()
+	}
+	return net.JoinHostPort(advertise, strconv.Itoa(int(bound.Port())))
+}
+
+func (s *sockets) close() {
+	for _, socket := range s.opened {
+		socket.Close()
+	}
+}
