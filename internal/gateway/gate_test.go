@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+func TestGateAdmission(t *testing.T) {
+	g := newGate(2)
+	newTicket := func(id uint64) *ovgatev1.Ticket {
+		return &ovgatev1.Ticket{Id: id, ExpiresUptimeMs: 5000, Tenant: "a", Targets: []*ovgatev1.Target{{Vni: 7}}}
+	}
+	expect := func(id uint64, uptime time.Duration, expected error) {
+		t.Helper()
+		if err := g.admit(newTicket(id), uptime); !errors.Is(err, expected) {
+			t.Errorf("ticket %d at %s: %v, expected %v", id, uptime, err, expected)
+		}
+	}
+	expect(1, 0, errStarting)
+	g.setReady()
+	for _, overlay := range []*ovgatev1.OverlayRecord{{Vni: 7, Tenant: "b"}, {Vni: 7, Deleted: true}} {
+		g.applyOverlay(overlay)
+		if g.admit(newTicket(1), 0) == nil {
+			t.Errorf("a ticket of tenant a was admitted to overlay %v", overlay)
+		}
+	}
+	g.applyOverlay(&ovgatev1.OverlayRecord{Vni: 7, Tenant: "a"})
+	expect(1, 5*time.Second, errTicketExpired)
+	expect(1, 0, nil)
+	g.expireTickets(5 * time.Second)
+	expect(1, 0, errTicketUsed)
+	expect(2, 0, nil)
+	expect(3, 0, errFull)
+	g.release()
+	g.applyDrain(&ovgatev1.Drain{Draining: true, Revision: 5})
+	g.applyDrain(&ovgatev1.Drain{Revision: 4})
+	expect(3, 0, errDraining)
+	g.applyDrain(&ovgatev1.Drain{Revision: 6})
+	expect(3, 0, nil)
+	g.release()
+	g.terminate()
+	expect(4, 0, errDraining)
+	if g.expireTickets(time.Minute); len(g.usedTickets) != 0 {
+		t.Errorf("%d expired tickets are kept", len(g.usedTickets))
+	}
+}
+
+func TestDrainDeadlineSpreadsResets(t *testing.T) {
+	var deadline drainDeadline
+	remainingShare := 1.0
+	for remaining := time.Minute; remaining > 0; remaining -= maintenanceInterval {
+		share := remainingShare * deadline.getResetFraction(1, remaining)
+		if remaining > drainResetPeriod && share != 0 || share > 0.051 {
+			t.Errorf("%s before the deadline, %.3f of the sessions are reset", remaining, share)
+		}
+		remainingShare -= share
+	}
+	if remainingShare != 0 {
+		t.Errorf("%.3f of the sessions outlive the deadline", remainingShare)
+	}
+}
