@@ -2,6 +2,9 @@ module github.com/ovgate/ovgate
 
 go 1.26.0
 
+// Listeners are plain TCP. A Multipath TCP socket lacks several socket options, such as filters.
+godebug multipathtcp=0
+
 require (
 	connectrpc.com/connect v1.21.1
 	github.com/anishathalye/porcupine v1.3.1

@@ -1,0 +1,177 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	minRescanInterval = 50 * time.Millisecond
+	// rescanIdleFactor limits the rescans of a process with many sockets to 2% of one core.
+	rescanIdleFactor = 50
+)
+
+// ErrUnsupported means that this machine or user cannot have the requested fault.
+var ErrUnsupported = errors.New("unsupported on this machine")
+
+// CheckFirewallSupport returns ErrUnsupported unless a Firewall works for the current user.
+// Recent kernels require CAP_NET_ADMIN for a filter on a TCP socket.
+func CheckFirewallSupport() error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open a TCP socket: %w", err)
+	}
+	defer unix.Close(descriptor)
+	filter, err := compileFilter(AddressSet{})
+	if err != nil {
+		return err
+	}
+	if err := attachFilter(descriptor, filter); err != nil {
+		return fmt.Errorf("%w: partitions and machine loss need root: attach a TCP socket filter: %w", ErrUnsupported, err)
+	}
+	if err := invalidateSegments(descriptor, netip.AddrFrom4([4]byte{127, 0, 0, 1})); err != nil {
+		return fmt.Errorf("%w: machine loss needs CONFIG_TCP_MD5SIG: %w", ErrUnsupported, err)
+	}
+	return nil
+}
+
+// Firewall drops incoming packets at every IPv4 socket of this process, whichever library opened
+// it. A socket filter runs before TCP does, so the kernel sends neither ACK nor RST for a dropped
+// packet. Nothing outside the process changes, and the filters end with it.
+type Firewall struct {
+	exemptPorts []uint16
+
+	mutex   sync.Mutex
+	blocked AddressSet
+	filter  *unix.SockFprog // nil if blocked is empty
+	// isLost also invalidates the segments that the kernel sends on established connections.
+	isLost bool
+	// current holds the cookies of the sockets that are up to date as of the last scan.
+	current map[uint64]bool
+	rescan  *time.Timer
+}
+
+// NewFirewall returns a Firewall that never filters the sockets with one of the given local ports.
+func NewFirewall(exemptPorts ...uint16) *Firewall { return &Firewall{exemptPorts: exemptPorts} }
+
+// Block replaces the set of source addresses whose packets are dropped.
+func (firewall *Firewall) Block(blocked AddressSet) error {
+	firewall.mutex.Lock()
+	defer firewall.mutex.Unlock()
+	if firewall.isLost || blocked.Equal(firewall.blocked) {
+		return nil
+	}
+	return firewall.replaceFilter(blocked)
+}
+
+// LoseMachine permanently drops all incoming packets and all outgoing TCP segments, including
+// the FIN or RST that the kernel sends when the process dies. The caller stops the process next.
+func (firewall *Firewall) LoseMachine() error {
+	firewall.mutex.Lock()
+	defer firewall.mutex.Unlock()
+	firewall.isLost, firewall.exemptPorts = true, nil
+	return firewall.replaceFilter(AddressSet{Inverted: true})
+}
+
+func (firewall *Firewall) replaceFilter(blocked AddressSet) error {
+	var filter *unix.SockFprog
+	if !blocked.IsEmpty() {
+		var err error
+		if filter, err = compileFilter(blocked); err != nil {
+			return err
+		}
+	}
+	firewall.blocked, firewall.filter, firewall.current = blocked, filter, nil
+	// The second scan finds the connections that were accepted during the first.
+	return errors.Join(firewall.scanSockets(), firewall.scanSockets())
+}
+
+// scanSockets updates the sockets that are not current. It repeats while a filter is active or
+// new sockets appear, because an accepted connection inherits its listener's former filter.
+func (firewall *Firewall) scanSockets() error {
+	start := time.Now()
+	entries, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return fmt.Errorf("list the sockets of the process: %w", err)
+	}
+	current, hasStaleFilter := make(map[uint64]bool, len(entries)), false
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		cookie, cookieErr := unix.GetsockoptUint64(descriptor, unix.SOL_SOCKET, unix.SO_COOKIE)
+		if cookieErr != nil {
+			continue
+		}
+		current[cookie] = true
+		if firewall.current[cookie] {
+			continue
+		}
+		wasFiltered, updateErr := firewall.updateSocket(descriptor)
+		hasStaleFilter = hasStaleFilter || wasFiltered
+		// The socket's owner may close the descriptor at any time.
+		if updateErr != nil && !errors.Is(updateErr, unix.EBADF) && !errors.Is(updateErr, unix.ENOTSOCK) {
+			err = fmt.Errorf("filter socket %d: %w", descriptor, updateErr)
+		}
+	}
+	firewall.current = current
+	if firewall.filter != nil || hasStaleFilter {
+		firewall.scheduleRescan(minRescanInterval + rescanIdleFactor*time.Since(start))
+	}
+	return err
+}
+
+func (firewall *Firewall) scheduleRescan(delay time.Duration) {
+	if firewall.rescan != nil {
+		firewall.rescan.Stop()
+	}
+	firewall.rescan = time.AfterFunc(delay, func() {
+		firewall.mutex.Lock()
+		defer firewall.mutex.Unlock()
+		if err := firewall.scanSockets(); err != nil {
+			slog.Error("update the socket filters", "error", err)
+		}
+	})
+}
+
+// updateSocket attaches or removes the filter of one socket, and reports whether it removed one.
+func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err error) {
+	local, _ := unix.Getsockname(descriptor)
+	if local, ok := local.(*unix.SockaddrInet4); !ok || slices.Contains(firewall.exemptPorts, uint16(local.Port)) {
+		return false, nil
+	}
+	var peer netip.Addr
+	if address, _ := unix.Getpeername(descriptor); address != nil {
+		if address, ok := address.(*unix.SockaddrInet4); ok {
+			peer = netip.AddrFrom4(address.Addr)
+		}
+	}
+	// The kernel compiles a filter for each socket, so connections to other peers get none.
+	if firewall.filter == nil || peer.IsValid() && !firewall.blocked.Contains(peer) {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) == nil, nil
+	}
+	if kind, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TYPE); firewall.isLost && peer.IsValid() && kind == unix.SOCK_STREAM {
+		return false, invalidateSegments(descriptor, peer)
+	}
+	return false, attachFilter(descriptor, firewall.filter)
+}
+
+func attachFilter(descriptor int, filter *unix.SockFprog) error {
+	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter)
+}
+
+// invalidateSegments gives a connection a TCP MD5 key (RFC 2385) that its peer lacks. Each kernel
+// then silently discards the other's segments. A socket filter alone cannot drop outgoing ones.
+func invalidateSegments(descriptor int, peer netip.Addr) error {
+	signature := unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: unix.AF_INET}, Keylen: 1}
+	const addressOffset = 2 // Data starts with the port.
+	copy(signature.Addr.Data[addressOffset:], peer.AsSlice())
+	return unix.SetsockoptTCPMD5Sig(descriptor, unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature)
+}

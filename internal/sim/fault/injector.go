@@ -1,0 +1,165 @@
+package fault
+
+import (
+	"bytes"
+	"hash/fnv"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// outerHeaderSize is the size of the IPv4 and UDP headers of a tunnel datagram.
+const outerHeaderSize = 20 + 8
+
+// Injector applies Settings to the tunnel datagrams and location records of one process.
+// It is safe for concurrent use.
+type Injector struct {
+	nodeName string
+	state    atomic.Pointer[injectorState]
+	// Location records have their own queue, so that applying one never delays a datagram.
+	datagrams, records *delayQueue
+
+	mutex  sync.Mutex
+	random *rand.Rand
+}
+
+type injectorState struct {
+	Settings
+	// perDatagram is false if whole messages can pass, which preserves segmentation offload.
+	perDatagram bool
+}
+
+// NewInjector returns an Injector without faults for one process of the named node.
+func NewInjector(seed uint64, nodeName string, processIndex int) *Injector {
+	hash := fnv.New64a()
+	hash.Write([]byte(nodeName))
+	injector := &Injector{
+		nodeName:  nodeName,
+		datagrams: newDelayQueue(),
+		records:   newDelayQueue(),
+		random:    rand.New(rand.NewPCG(seed, hash.Sum64()+uint64(processIndex))),
+	}
+	injector.Apply(Settings{})
+	return injector
+}
+
+// Close discards everything that is delayed.
+func (injector *Injector) Close() {
+	injector.datagrams.close()
+	injector.records.close()
+}
+
+// Apply replaces the settings. What is already delayed keeps its delivery time.
+func (injector *Injector) Apply(settings Settings) {
+	network, paths := settings.Network, settings.DisabledPaths
+	injector.state.Store(&injectorState{
+		Settings:    settings,
+		perDatagram: network != Network{MTUBytes: network.MTUBytes} || paths.Announcement || paths.Forwarding,
+	})
+}
+
+// Intercept implements tunnel.Interceptor.
+func (injector *Injector) Intercept(destination netip.AddrPort, message []byte, segmentSize int, send tunnel.SendFunc) bool {
+	state := injector.state.Load()
+	if !state.perDatagram && state.fitsMTU(segmentSize) {
+		return false
+	}
+	for datagram := range slices.Chunk(message, segmentSize) {
+		if !state.fitsMTU(len(datagram)) || state.usesDisabledPath(datagram) {
+			continue
+		}
+		delays, copyCount := injector.drawDatagramDelays(&state.Network)
+		for _, delay := range delays[:copyCount] {
+			if delay == 0 {
+				send(destination, datagram)
+				continue
+			}
+			retained := bytes.Clone(datagram)
+			injector.datagrams.schedule(delay, func() { send(destination, retained) })
+		}
+	}
+	return true
+}
+
+func (state *injectorState) fitsMTU(datagramSize int) bool {
+	return state.Network.MTUBytes == 0 || outerHeaderSize+datagramSize <= state.Network.MTUBytes
+}
+
+func (state *injectorState) usesDisabledPath(datagram []byte) bool {
+	paths := state.DisabledPaths
+	if !paths.Announcement && !paths.Forwarding {
+		return false
+	}
+	var header tunnel.Header
+	payload, err := tunnel.Parse(datagram, &header)
+	if err != nil {
+		return false
+	}
+	if !header.Control {
+		return paths.Forwarding && header.HopCount > 0
+	}
+	message, err := mesh.ParseMessage(payload)
+	if err != nil {
+		return false
+	}
+	cause := message.GetLocationUpdate().GetCause()
+	return paths.Announcement && cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT ||
+		paths.Forwarding && cause == ovgatev1.LocationCause_LOCATION_CAUSE_REDIRECT
+}
+
+// drawDatagramDelays returns the delay of each copy of a datagram. A lost datagram has no copy.
+func (injector *Injector) drawDatagramDelays(network *Network) (delays [2]time.Duration, copyCount int) {
+	injector.mutex.Lock()
+	defer injector.mutex.Unlock()
+	copyCount = injector.drawCopyCount(network.LossFraction, network.DuplicateFraction)
+	for index := range copyCount {
+		delays[index] = network.OneWayDelay + time.Duration(injector.random.Int64N(int64(network.Jitter)+1))
+		if injector.random.Float64() < network.ReorderFraction {
+			delays[index] += network.ReorderDelay
+		}
+	}
+	return delays, copyCount
+}
+
+// drawCopyCount requires injector.mutex.
+func (injector *Injector) drawCopyCount(dropFraction, duplicateFraction float64) int {
+	switch {
+	case injector.random.Float64() < dropFraction:
+		return 0
+	case injector.random.Float64() < duplicateFraction:
+		return 2
+	}
+	return 1
+}
+
+// InterceptRecord is a feed.Interceptor. It calls deliver up to two times.
+func (injector *Injector) InterceptRecord(_ model.Location, deliver func()) {
+	state := injector.state.Load()
+	if state.DisabledPaths.Feed {
+		return
+	}
+	delays, copyCount := injector.drawRecordDelays(&state.LocationUpdates)
+	for _, delay := range delays[:copyCount] {
+		if delay == 0 {
+			deliver()
+		} else {
+			injector.records.schedule(delay, deliver)
+		}
+	}
+}
+
+func (injector *Injector) drawRecordDelays(updates *LocationUpdates) (delays [2]time.Duration, copyCount int) {
+	injector.mutex.Lock()
+	defer injector.mutex.Unlock()
+	delays[0] = updates.DelayMS.SampleMilliseconds(injector.random) + updates.ExtraDelay[injector.nodeName]
+	delays[1] = delays[0] + updates.DuplicateDelayMS.SampleMilliseconds(injector.random)
+	return delays, injector.drawCopyCount(updates.DropFraction, updates.DuplicateFraction)
+}
