@@ -304,6 +304,104 @@ func (x *GetVerdictResponse) GetVerdict() *Signed {
 	return nil
 }
 
+type GetAuthorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token's admission hint.
+	TokenHint     string `protobuf:"bytes,1,opt,name=token_hint,json=tokenHint,proto3" json:"token_hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuthorityRequest) Reset() {
+	*x = GetAuthorityRequest{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuthorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuthorityRequest) ProtoMessage() {}
+
+func (x *GetAuthorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuthorityRequest.ProtoReflect.Descriptor instead.
+func (*GetAuthorityRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetAuthorityRequest) GetTokenHint() string {
+	if x != nil {
+		return x.TokenHint
+	}
+	return ""
+}
+
+type GetAuthorityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	CaPem []byte                 `protobuf:"bytes,1,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
+	// A message authentication code of ca_pem, keyed with the token's hash.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuthorityResponse) Reset() {
+	*x = GetAuthorityResponse{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuthorityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuthorityResponse) ProtoMessage() {}
+
+func (x *GetAuthorityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuthorityResponse.ProtoReflect.Descriptor instead.
+func (*GetAuthorityResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetAuthorityResponse) GetCaPem() []byte {
+	if x != nil {
+		return x.CaPem
+	}
+	return nil
+}
+
+func (x *GetAuthorityResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_ovgate_v1_broker_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_broker_proto_rawDesc = "" +
@@ -325,11 +423,18 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x11GetVerdictRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"A\n" +
 	"\x12GetVerdictResponse\x12+\n" +
-	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict2\xab\x01\n" +
+	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"4\n" +
+	"\x13GetAuthorityRequest\x12\x1d\n" +
+	"\n" +
+	"token_hint\x18\x01 \x01(\tR\ttokenHint\"C\n" +
+	"\x14GetAuthorityResponse\x12\x15\n" +
+	"\x06ca_pem\x18\x01 \x01(\fR\x05caPem\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof2\xfc\x01\n" +
 	"\rBrokerService\x12O\n" +
 	"\fIssueTickets\x12\x1e.ovgate.v1.IssueTicketsRequest\x1a\x1f.ovgate.v1.IssueTicketsResponse\x12I\n" +
 	"\n" +
-	"GetVerdict\x12\x1c.ovgate.v1.GetVerdictRequest\x1a\x1d.ovgate.v1.GetVerdictResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"GetVerdict\x12\x1c.ovgate.v1.GetVerdictRequest\x1a\x1d.ovgate.v1.GetVerdictResponse\x12O\n" +
+	"\fGetAuthority\x12\x1e.ovgate.v1.GetAuthorityRequest\x1a\x1f.ovgate.v1.GetAuthorityResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_broker_proto_rawDescOnce sync.Once
@@ -343,25 +448,29 @@ func file_ovgate_v1_broker_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_broker_proto_rawDescData
 }
 
-var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ovgate_v1_broker_proto_goTypes = []any{
 	(*IssueTicketsRequest)(nil),  // 0: ovgate.v1.IssueTicketsRequest
 	(*IssueTicketsResponse)(nil), // 1: ovgate.v1.IssueTicketsResponse
 	(*Offer)(nil),                // 2: ovgate.v1.Offer
 	(*GetVerdictRequest)(nil),    // 3: ovgate.v1.GetVerdictRequest
 	(*GetVerdictResponse)(nil),   // 4: ovgate.v1.GetVerdictResponse
-	(*Signed)(nil),               // 5: ovgate.v1.Signed
+	(*GetAuthorityRequest)(nil),  // 5: ovgate.v1.GetAuthorityRequest
+	(*GetAuthorityResponse)(nil), // 6: ovgate.v1.GetAuthorityResponse
+	(*Signed)(nil),               // 7: ovgate.v1.Signed
 }
 var file_ovgate_v1_broker_proto_depIdxs = []int32{
 	2, // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
-	5, // 1: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
-	5, // 2: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
+	7, // 1: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
+	7, // 2: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
 	0, // 3: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
 	3, // 4: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
-	1, // 5: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
-	4, // 6: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	5, // 5: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
+	1, // 6: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
+	4, // 7: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
+	6, // 8: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -379,7 +488,7 @@ func file_ovgate_v1_broker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_broker_proto_rawDesc), len(file_ovgate_v1_broker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

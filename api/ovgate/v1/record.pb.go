@@ -219,11 +219,9 @@ func (*Record_Gateway) isRecord_Body() {}
 func (*Record_Drain) isRecord_Body() {}
 
 type StoredToken struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Token        *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	SecretSha256 []byte                 `protobuf:"bytes,2,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
-	// What a client that holds the token sends before its TLS handshake.
-	AdmissionHint string `protobuf:"bytes,3,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	SecretSha256  []byte                 `protobuf:"bytes,2,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,13 +268,6 @@ func (x *StoredToken) GetSecretSha256() []byte {
 		return x.SecretSha256
 	}
 	return nil
-}
-
-func (x *StoredToken) GetAdmissionHint() string {
-	if x != nil {
-		return x.AdmissionHint
-	}
-	return ""
 }
 
 type StoredVM struct {
@@ -512,11 +503,10 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x04node\x18\a \x01(\v2\x15.ovgate.v1.StoredNodeH\x00R\x04node\x124\n" +
 	"\agateway\x18\b \x01(\v2\x18.ovgate.v1.StoredGatewayH\x00R\agateway\x12(\n" +
 	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drainB\x06\n" +
-	"\x04body\"\x81\x01\n" +
+	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\x12%\n" +
-	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\"\xb4\x01\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xb4\x01\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +

@@ -39,6 +39,9 @@ const (
 	// BrokerServiceGetVerdictProcedure is the fully-qualified name of the BrokerService's GetVerdict
 	// RPC.
 	BrokerServiceGetVerdictProcedure = "/ovgate.v1.BrokerService/GetVerdict"
+	// BrokerServiceGetAuthorityProcedure is the fully-qualified name of the BrokerService's
+	// GetAuthority RPC.
+	BrokerServiceGetAuthorityProcedure = "/ovgate.v1.BrokerService/GetAuthority"
 )
 
 // BrokerServiceClient is a client for the ovgate.v1.BrokerService service.
@@ -47,6 +50,9 @@ type BrokerServiceClient interface {
 	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
 	// GetVerdict serves clients that cannot send UDP, such as those behind an HTTP proxy.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
+	// GetAuthority gives the cluster's CA to a client that has only a token, and proves that the
+	// broker knows that token. Neither this call nor GetVerdict needs the Authorization header.
+	GetAuthority(context.Context, *v1.GetAuthorityRequest) (*v1.GetAuthorityResponse, error)
 }
 
 // NewBrokerServiceClient constructs a client for the ovgate.v1.BrokerService service. By default,
@@ -72,6 +78,12 @@ func NewBrokerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(brokerServiceMethods.ByName("GetVerdict")),
 			connect.WithClientOptions(opts...),
 		),
+		getAuthority: connect.NewClient[v1.GetAuthorityRequest, v1.GetAuthorityResponse](
+			httpClient,
+			baseURL+BrokerServiceGetAuthorityProcedure,
+			connect.WithSchema(brokerServiceMethods.ByName("GetAuthority")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -79,6 +91,7 @@ func NewBrokerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type brokerServiceClient struct {
 	issueTickets *connect.Client[v1.IssueTicketsRequest, v1.IssueTicketsResponse]
 	getVerdict   *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
+	getAuthority *connect.Client[v1.GetAuthorityRequest, v1.GetAuthorityResponse]
 }
 
 // IssueTickets calls ovgate.v1.BrokerService.IssueTickets.
@@ -99,12 +112,24 @@ func (c *brokerServiceClient) GetVerdict(ctx context.Context, req *v1.GetVerdict
 	return nil, err
 }
 
+// GetAuthority calls ovgate.v1.BrokerService.GetAuthority.
+func (c *brokerServiceClient) GetAuthority(ctx context.Context, req *v1.GetAuthorityRequest) (*v1.GetAuthorityResponse, error) {
+	response, err := c.getAuthority.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BrokerServiceHandler is an implementation of the ovgate.v1.BrokerService service.
 type BrokerServiceHandler interface {
 	// IssueTickets returns up to three gateways that cover the target, best first.
 	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
 	// GetVerdict serves clients that cannot send UDP, such as those behind an HTTP proxy.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
+	// GetAuthority gives the cluster's CA to a client that has only a token, and proves that the
+	// broker knows that token. Neither this call nor GetVerdict needs the Authorization header.
+	GetAuthority(context.Context, *v1.GetAuthorityRequest) (*v1.GetAuthorityResponse, error)
 }
 
 // NewBrokerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +151,20 @@ func NewBrokerServiceHandler(svc BrokerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(brokerServiceMethods.ByName("GetVerdict")),
 		connect.WithHandlerOptions(opts...),
 	)
+	brokerServiceGetAuthorityHandler := connect.NewUnaryHandlerSimple(
+		BrokerServiceGetAuthorityProcedure,
+		svc.GetAuthority,
+		connect.WithSchema(brokerServiceMethods.ByName("GetAuthority")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.BrokerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BrokerServiceIssueTicketsProcedure:
 			brokerServiceIssueTicketsHandler.ServeHTTP(w, r)
 		case BrokerServiceGetVerdictProcedure:
 			brokerServiceGetVerdictHandler.ServeHTTP(w, r)
+		case BrokerServiceGetAuthorityProcedure:
+			brokerServiceGetAuthorityHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +180,8 @@ func (UnimplementedBrokerServiceHandler) IssueTickets(context.Context, *v1.Issue
 
 func (UnimplementedBrokerServiceHandler) GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.BrokerService.GetVerdict is not implemented"))
+}
+
+func (UnimplementedBrokerServiceHandler) GetAuthority(context.Context, *v1.GetAuthorityRequest) (*v1.GetAuthorityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.BrokerService.GetAuthority is not implemented"))
 }

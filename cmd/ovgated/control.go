@@ -1,0 +1,29 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/daemon"
+)
+
+func newControlCommand() *cobra.Command {
+	config := control.DefaultConfig()
+	command := &cobra.Command{
+		Use:   "control",
+		Short: "Run a control node: store, directory, broker and API",
+		Example: `  # A trial with one control node
+  ovgated control --credentials cluster/nodes/control-0 --data-dir data --cluster-listen 10.0.0.1:7444
+
+  # One of three
+  ovgated control --credentials /etc/ovgate/credentials --cluster-listen 10.0.0.1:7444 \
+    --members control-0=10.0.0.1:7445,control-1=10.0.0.2:7445,control-2=10.0.0.3:7445`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return control.Run(command.Context(), config, control.Options{})
+		},
+	}
+	config.AddFlags(command.Flags())
+	daemon.BindConfig(command, &config, &config.Config)
+	return command
+}

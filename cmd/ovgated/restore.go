@@ -1,0 +1,37 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/daemon"
+)
+
+func newRestoreCommand() *cobra.Command {
+	config := control.DefaultConfig()
+	command := &cobra.Command{
+		Use:   "restore BACKUP_FILE",
+		Short: "Write a control node's data directory from a backup",
+		Long: `Write a control node's data directory from a backup.
+
+Stop every control node and move its data directory away. Run this command on one
+of them, with the settings of "ovgated control". Then start all control nodes: the
+others copy the restored data.`,
+		Example: "  ovgated restore ovgate.backup --config /etc/ovgate/control.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			backup, err := os.Open(arguments[0])
+			if err != nil {
+				return fmt.Errorf("open the backup: %w", err)
+			}
+			defer backup.Close()
+			return control.Restore(config, backup)
+		},
+	}
+	config.AddFlags(command.Flags())
+	daemon.BindConfig(command, &config, &config.Config)
+	return command
+}

@@ -1,0 +1,169 @@
+package broker
+
+import (
+	"context"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	probeInterval = time.Second
+	probeTimeout  = time.Second
+	// probeRetryInterval also is the period at which new incarnations are found.
+	probeRetryInterval = 50 * time.Millisecond
+	// observationRetention keeps the last report of a silent incarnation for listings.
+	observationRetention = 10 * time.Minute
+)
+
+// Directory gives access to the control node's records.
+type Directory interface {
+	// Read calls its argument with the current records.
+	Read(func(*directory.State))
+	// Synchronize returns once the records include every change committed before the call.
+	Synchronize(context.Context) error
+	// CheckQuorum fails if the records may be too old to answer from.
+	CheckQuorum() (time.Duration, error)
+}
+
+// DialFunc opens a TCP connection to a gateway.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Fleet collects the gateways' reports and probes their client listeners. It is safe for concurrent use.
+type Fleet struct {
+	// isDead reports the verdicts that may not have reached the store yet.
+	isDead func(model.IncarnationID) bool
+
+	mutex        sync.RWMutex // taken after the directory's lock
+	incarnations map[model.IncarnationID]*observedGateway
+}
+
+type observedGateway struct {
+	Observation
+	name              string // from the reporter's certificate
+	heardHostsVersion uint64
+	isProbing         bool
+	nextProbeAt       time.Time
+}
+
+// NewFleet returns a Fleet that ignores the reports of incarnations for which isDead holds.
+func NewFleet(isDead func(model.IncarnationID) bool) *Fleet {
+	return &Fleet{isDead: isDead, incarnations: map[model.IncarnationID]*observedGateway{}}
+}
+
+// RecordReport takes over the report of the named gateway, and returns the version of the heard
+// hosts that the Fleet holds. It needs no store, so coverage is known by the time the store opens.
+func (fleet *Fleet) RecordReport(name string, report *ovgatev1.ReportGatewayRequest, now time.Time) uint64 {
+	var heardHosts map[string]bool
+	if report.HeardHosts != nil {
+		heardHosts = make(map[string]bool, len(report.HeardHosts.Names))
+		for _, host := range report.HeardHosts.Names {
+			heardHosts[host] = true
+		}
+		report.HeardHosts = nil
+	}
+	incarnation := model.IncarnationID(report.Incarnation)
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	if fleet.isDead(incarnation) {
+		return report.HeardHostsVersion
+	}
+	observed := fleet.incarnations[incarnation]
+	if observed == nil || observed.name != name {
+		observed = &observedGateway{name: name}
+		fleet.incarnations[incarnation] = observed
+	}
+	isCurrent := report.UptimeMs >= observed.Report.GetUptimeMs()
+	if isCurrent && heardHosts != nil {
+		observed.HeardHosts, observed.heardHostsVersion = heardHosts, report.HeardHostsVersion
+	}
+	// Without the matching set of hosts, the report is incomplete. The gateway repeats it at once.
+	if isCurrent && observed.heardHostsVersion == report.HeardHostsVersion {
+		observed.Report, observed.ReportedAt = report, now
+	}
+	return observed.heardHostsVersion
+}
+
+// RemoveGateway forgets an incarnation for which isDead has begun to hold.
+func (fleet *Fleet) RemoveGateway(incarnation model.IncarnationID) {
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	delete(fleet.incarnations, incarnation)
+}
+
+// ListGateways returns every registered incarnation without a stored verdict.
+func (fleet *Fleet) ListGateways(state *directory.State) []Gateway {
+	fleet.mutex.RLock()
+	defer fleet.mutex.RUnlock()
+	gateways := make([]Gateway, 0, len(fleet.incarnations))
+	for incarnation, record := range state.Gateways {
+		if record.Verdict != nil {
+			continue
+		}
+		gateway := Gateway{Record: record, Drain: state.Drains[record.Registration.Name]}
+		if observed := fleet.incarnations[incarnation]; observed != nil && observed.name == record.Registration.Name {
+			gateway.Observation = observed.Observation
+		}
+		gateways = append(gateways, gateway)
+	}
+	return gateways
+}
+
+// Run probes the client listener of each reporting gateway, until ctx ends.
+func (fleet *Fleet) Run(ctx context.Context, records Directory, dial DialFunc) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for ticks := time.Tick(probeRetryInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		records.Read(func(state *directory.State) {
+			for observed, endpoint := range fleet.takeDueProbes(state, time.Now()) {
+				probes.Go(func() { fleet.probeListener(ctx, dial, observed, endpoint) })
+			}
+		})
+	}
+}
+
+// takeDueProbes returns the endpoints to probe now, and removes the expired observations.
+func (fleet *Fleet) takeDueProbes(state *directory.State, now time.Time) map[*observedGateway]string {
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	due := map[*observedGateway]string{}
+	for incarnation, observed := range fleet.incarnations {
+		record, reportAge := state.Gateways[incarnation], now.Sub(observed.ReportedAt)
+		if reportAge > observationRetention {
+			delete(fleet.incarnations, incarnation)
+		} else if record != nil && reportAge <= maxReportAge && !observed.isProbing && !now.Before(observed.nextProbeAt) {
+			observed.isProbing = true
+			due[observed] = record.Registration.ClientEndpoint
+		}
+	}
+	return due
+}
+
+func (fleet *Fleet) probeListener(ctx context.Context, dial DialFunc, observed *observedGateway, endpoint string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := dial(ctx, "tcp", endpoint)
+	if err == nil {
+		conn.Close()
+	}
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	observed.isProbing = false
+	// A timeout may be one lost SYN, so it only lets the last success age. A refusal is certain.
+	if err == nil {
+		observed.ReachedAt = time.Now()
+		observed.nextProbeAt = observed.ReachedAt.Add(probeInterval)
+	} else if !os.IsTimeout(err) {
+		observed.ReachedAt = time.Time{}
+	}
+}

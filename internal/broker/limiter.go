@@ -1,0 +1,60 @@
+package broker
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// burstSeconds lets a tenant reconnect all its sessions of a lost gateway without a refusal.
+	burstSeconds  = 2
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	sweepInterval = time.Minute
+)
+
+// tenantLimiter limits each tenant's rate of requests. Admission control shares the handshakes;
+// this covers requests on connections that are already open.
+type tenantLimiter struct {
+	ratePerSecond int
+
+	mutex   sync.Mutex
+	tenants map[string]*tenantBucket
+	sweptAt time.Time
+}
+
+type tenantBucket struct {
+	*rate.Limiter
+	// lastRetryAt is the latest time for which a retry was scheduled.
+	lastRetryAt time.Time
+}
+
+func newTenantLimiter(ratePerSecond int) *tenantLimiter {
+	return &tenantLimiter{ratePerSecond: ratePerSecond, tenants: map[string]*tenantBucket{}}
+}
+
+// admitRequest returns zero, or the delay after which to retry. Consecutive refusals are spaced at
+// the permitted rate, so that the retries do not arrive together.
+func (limiter *tenantLimiter) admitRequest(tenant string, now time.Time) time.Duration {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if now.Sub(limiter.sweptAt) > sweepInterval {
+		limiter.sweptAt = now
+		maps.DeleteFunc(limiter.tenants, func(_ string, bucket *tenantBucket) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
+	}
+	bucket := limiter.tenants[tenant]
+	if bucket == nil {
+		bucket = &tenantBucket{Limiter: rate.NewLimiter(rate.Limit(limiter.ratePerSecond), burstSeconds*limiter.ratePerSecond)}
+		limiter.tenants[tenant] = bucket
+	}
+	if bucket.AllowN(now, 1) {
+		return 0
+	}
+	delay := bucket.lastRetryAt.Add(time.Second / time.Duration(limiter.ratePerSecond)).Sub(now)
+	delay = min(max(delay, minRetryDelay), maxRetryDelay)
+	bucket.lastRetryAt = now.Add(delay)
+	return delay
+}

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/control/mirror"
+)
+
+const (
+	// lastTicketExpiry is the time from a drain's commit until no ticket for the node is valid. A broker
+	// may answer from older records for MaxQuorumAge. The last second covers differences in clock rates.
+	lastTicketExpiry = mirror.MaxQuorumAge + broker.TicketLifetime + time.Second
+	// undrainWait bounds a wait that only makes the result visible at once.
+	undrainWait       = 2 * time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// DrainGateway implements AdminService. It returns once every live incarnation of the node has
+// confirmed the drain, or every ticket that could still be issued has expired.
+func (server *Server) DrainGateway(ctx context.Context, request *ovgatev1.DrainGatewayRequest) (*ovgatev1.DrainGatewayResponse, error) {
+	drain := &ovgatev1.Drain{Gateway: request.Name, Draining: true}
+	if request.Deadline != nil {
+		deadline := request.Deadline.AsDuration()
+		if deadline < 0 {
+			return nil, directory.NewError(connect.CodeInvalidArgument, "deadline is %s, expected a duration that is not negative", deadline)
+		}
+		drain.DeadlineUnixMs = time.Now().Add(deadline).UnixMilli()
+	}
+	return &ovgatev1.DrainGatewayResponse{}, server.setDrain(ctx, drain, lastTicketExpiry)
+}
+
+// UndrainGateway implements AdminService.
+func (server *Server) UndrainGateway(ctx context.Context, request *ovgatev1.UndrainGatewayRequest) (*ovgatev1.UndrainGatewayResponse, error) {
+	return &ovgatev1.UndrainGatewayResponse{}, server.setDrain(ctx, &ovgatev1.Drain{Gateway: request.Name}, undrainWait)
+}
+
+// setDrain commits drain, and waits up to maxWait for the node's confirmation.
+func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWait time.Duration) error {
+	if err := server.writeTenant(ctx, "", drain.Gateway, func(transaction *directory.Transaction, _ string) error {
+		return transaction.SetDrain(drain)
+	}); err != nil {
+		return err
+	}
+	for commitTime := time.Now(); ; {
+		var current *ovgatev1.Drain
+		var gateways []broker.Gateway
+		server.Mirror.Read(func(state *directory.State) {
+			current, gateways = state.Drains[drain.Gateway], server.Fleet.ListGateways(state)
+		})
+		if current.GetDraining() != drain.Draining {
+			return directory.NewError(connect.CodeAborted, "another request has changed the drain state of gateway %q", drain.Gateway)
+		}
+		if isDrainConfirmed(current, gateways) || time.Since(commitTime) >= maxWait {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return directory.NewError(connect.CodeDeadlineExceeded, "the drain state of gateway %q is stored, but the gateway has not confirmed it", drain.Gateway)
+		case <-time.After(drainPollInterval):
+		}
+	}
+}
+
+// isDrainConfirmed reports whether each live incarnation of the node has applied drain. One that
+// registers later finds it in its first snapshot, before which it accepts no session.
+func isDrainConfirmed(drain *ovgatev1.Drain, gateways []broker.Gateway) bool {
+	return !slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool {
+		return gateway.Record.Registration.Name == drain.GetGateway() && gateway.Report.GetDrainRevision() < drain.GetRevision()
+	})
+}

@@ -1,0 +1,168 @@
+// Package admin implements AdminService. Every call is linearizable at any control node: it starts
+// with a quorum round, and a write returns after its commit.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// maxOperatorRequestBytes admits an import of several hundred thousand VMs.
+	maxOperatorRequestBytes = 128 << 20
+	maxTenantRequestBytes   = 4 << 20
+)
+
+// requiredRoles holds the least role for each procedure that is not reserved to operators.
+var requiredRoles = map[string]string{
+	ovgatev1connect.AdminServiceGetIdentityProcedure:           directory.RoleMember,
+	ovgatev1connect.AdminServiceListTenantsProcedure:           directory.RoleMember,
+	ovgatev1connect.AdminServiceListOverlaysProcedure:          directory.RoleMember,
+	ovgatev1connect.AdminServiceListVMsProcedure:               directory.RoleMember,
+	ovgatev1connect.AdminServiceListServicesProcedure:          directory.RoleMember,
+	ovgatev1connect.AdminServiceCreateOverlayProcedure:         directory.RoleAdmin,
+	ovgatev1connect.AdminServiceDeleteOverlayProcedure:         directory.RoleAdmin,
+	ovgatev1connect.AdminServiceCreateTokenProcedure:           directory.RoleAdmin,
+	ovgatev1connect.AdminServiceListTokensProcedure:            directory.RoleAdmin,
+	ovgatev1connect.AdminServiceDeleteTokenProcedure:           directory.RoleAdmin,
+	ovgatev1connect.AdminServiceDeleteVMsProcedure:             directory.RoleAdmin,
+	ovgatev1connect.AdminServiceCreateServiceProcedure:         directory.RoleAdmin,
+	ovgatev1connect.AdminServiceUpdateServiceBackendsProcedure: directory.RoleAdmin,
+	ovgatev1connect.AdminServiceDeleteServiceProcedure:         directory.RoleAdmin,
+	ovgatev1connect.AdminServiceListSessionsProcedure:          directory.RoleAdmin,
+	ovgatev1connect.AdminServiceDeleteSessionProcedure:         directory.RoleAdmin,
+}
+
+// Server holds the dependencies of AdminService.
+type Server struct {
+	Mirror        *mirror.Mirror
+	Fleet         *broker.Fleet
+	IngressRanges []netip.Prefix
+	// GetReleaseTime returns the end of a dead incarnation's quarantine.
+	GetReleaseTime func(model.IncarnationID) time.Time
+	// GatewayClient reaches GatewayService over mutual TLS.
+	GatewayClient *http.Client
+	Logger        *slog.Logger
+}
+
+type callerKey struct{}
+
+// NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.
+func (server *Server) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
+	path, handler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxOperatorRequestBytes))...)
+	_, tenantHandler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxTenantRequestBytes))...)
+	errorWriter := connect.NewErrorWriter()
+	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, err := server.authorizeRequest(request)
+		if err != nil {
+			_ = errorWriter.Write(writer, request, err) // It fails only if the client has gone.
+			return
+		}
+		// The server's read timeout is meant for unauthenticated clients.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+		request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
+		if caller.Role == directory.RoleOperator {
+			handler.ServeHTTP(writer, request)
+		} else {
+			tenantHandler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (server *Server) authorizeRequest(request *http.Request) (caller directory.Caller, err error) {
+	if err := server.Mirror.Synchronize(request.Context()); err != nil {
+		return caller, err
+	}
+	server.Mirror.Read(func(state *directory.State) {
+		caller, err = state.Authenticate(request.Header.Get("Authorization"), time.Now())
+	})
+	if err != nil {
+		return caller, err
+	}
+	return caller, caller.RequireRole(cmp.Or(requiredRoles[request.URL.Path], directory.RoleOperator))
+}
+
+func getCaller(ctx context.Context) directory.Caller {
+	caller, _ := ctx.Value(callerKey{}).(directory.Caller) // NewHandler has set it.
+	return caller
+}
+
+// readTenant calls read with the tenant to which the request is limited, or "" for all tenants.
+func (server *Server) readTenant(ctx context.Context, requested string, read func(state *directory.State, tenant string)) error {
+	tenant, err := getCaller(ctx).SelectTenant(requested)
+	if err != nil {
+		return err
+	}
+	server.Mirror.Read(func(state *directory.State) {
+		if tenant != "" {
+			err = state.CheckTenant(tenant)
+		}
+		if err == nil {
+			read(state, tenant)
+		}
+	})
+	return err
+}
+
+// writeTenant commits mutate, with the tenant as in readTenant, and logs the change to the named object.
+func (server *Server) writeTenant(ctx context.Context, requested, name string, mutate func(transaction *directory.Transaction, tenant string) error) error {
+	tenant, err := getCaller(ctx).SelectTenant(requested)
+	if err == nil {
+		err = server.Mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error { return mutate(transaction, tenant) })
+	}
+	if err == nil {
+		server.logChange(ctx, slog.String("tenant", tenant), slog.String("name", name))
+	}
+	return err
+}
+
+func (server *Server) logChange(ctx context.Context, details ...slog.Attr) {
+	caller := getCaller(ctx)
+	attributes := []slog.Attr{slog.String("event", "change"), slog.String("user", caller.User), slog.String("token", caller.Name)}
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		attributes = append(attributes, slog.String("procedure", call.Spec().Procedure), slog.String("client", call.Peer().Addr))
+	}
+	server.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(attributes, details...)...)
+}
+
+type tenantObject interface {
+	GetTenant() string
+	GetName() string
+}
+
+func sortByTenantAndName[Object tenantObject](objects []Object) {
+	slices.SortFunc(objects, func(a, b Object) int {
+		return cmp.Or(cmp.Compare(a.GetTenant(), b.GetTenant()), cmp.Compare(a.GetName(), b.GetName()))
+	})
+}
+
+// backupWriter sends each write as one message.
+type backupWriter struct {
+	stream *connect.ServerStream[ovgatev1.BackupResponse]
+}
+
+func (writer backupWriter) Write(data []byte) (int, error) {
+	if err := writer.stream.Send(&ovgatev1.BackupResponse{Data: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// Backup implements AdminService.
+func (server *Server) Backup(ctx context.Context, _ *ovgatev1.BackupRequest, stream *connect.ServerStream[ovgatev1.BackupResponse]) error {
+	return server.Mirror.Backup(ctx, backupWriter{stream})
+}

@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+const gatewayCallTimeout = 5 * time.Second
+
+var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
+
+// callGateways calls every live incarnation of the named gateway, or of all, concurrently. It
+// returns the sorted names of those for which call failed.
+func (server *Server) callGateways(ctx context.Context, name string, call func(context.Context, ovgatev1connect.GatewayServiceClient) error) (failed []string) {
+	ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	server.Mirror.Read(func(state *directory.State) {
+		for _, record := range state.Gateways {
+			registration := record.Registration
+			if record.Verdict != nil || !directory.MatchesFilter(name, registration.Name) {
+				continue
+			}
+			group.Go(func() {
+				client := ovgatev1connect.NewGatewayServiceClient(server.GatewayClient, "https://"+registration.Endpoint, connect.WithAcceptCompression("gzip", nil, nil))
+				if err := call(ctx, client); err != nil {
+					server.Logger.Warn("gateway did not answer", "gateway", registration.Name, "error", err)
+					mutex.Lock()
+					defer mutex.Unlock()
+					failed = append(failed, registration.Name)
+				}
+			})
+		}
+	})
+	group.Wait()
+	slices.Sort(failed)
+	return slices.Compact(failed)
+}
+
+// ListSessions implements AdminService.
+func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
+	filter := proto.CloneOf(request)
+	if err := server.readTenant(ctx, request.Tenant, func(_ *directory.State, tenant string) { filter.Tenant = tenant }); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.ListSessionsResponse{}
+	var mutex sync.Mutex
+	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, client ovgatev1connect.GatewayServiceClient) error {
+		part, err := client.ListSessions(ctx, filter)
+		mutex.Lock()
+		defer mutex.Unlock()
+		response.Sessions = append(response.Sessions, part.GetSessions()...)
+		return err
+	})
+	// A successor at a dead incarnation's endpoint answers for both until the verdict.
+	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
+	})
+	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
+	return response, nil
+}
+
+// DeleteSession implements AdminService.
+func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.DeleteSessionRequest) (*ovgatev1.DeleteSessionResponse, error) {
+	if !sessionIDPattern.MatchString(request.Id) {
+		return nil, directory.NewError(connect.CodeInvalidArgument, "session ID %.80q is not 16 hexadecimal digits", request.Id)
+	}
+	tenant, err := getCaller(ctx).SelectTenant(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	var deleted atomic.Bool
+	failed := server.callGateways(ctx, "", func(ctx context.Context, client ovgatev1connect.GatewayServiceClient) error {
+		_, err := client.DeleteSession(ctx, &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
+		if err == nil {
+			deleted.Store(true)
+		} else if connect.CodeOf(err) == connect.CodeNotFound {
+			return nil
+		}
+		return err
+	})
+	switch {
+	case deleted.Load():
+		server.logChange(ctx, slog.String("session", request.Id))
+		return &ovgatev1.DeleteSessionResponse{}, nil
+	case len(failed) > 0:
+		return nil, directory.NewError(connect.CodeDeadlineExceeded, "session %s was not found, but these gateways did not answer: %s", request.Id, strings.Join(failed, ", "))
+	}
+	return nil, directory.NewError(connect.CodeNotFound, "session %s does not exist", request.Id)
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// CreateVMs implements AdminService. A request that exceeds one store transaction is validated as
+// a whole first, so only a failure or a concurrent change can leave it partly committed.
+func (server *Server) CreateVMs(ctx context.Context, request *ovgatev1.CreateVMsRequest) (*ovgatev1.CreateVMsResponse, error) {
+	// An allocation must not take an address that a later VM names.
+	var order, allocated []int
+	for index, vm := range request.Vms {
+		if vm.Address != "" {
+			order = append(order, index)
+		} else {
+			allocated = append(allocated, index)
+		}
+	}
+	order = append(order, allocated...)
+
+	response, created := &ovgatev1.CreateVMsResponse{Vms: make([]*ovgatev1.VM, len(order))}, make([]bool, len(order))
+	createVM := func(transaction *directory.Transaction, position int) error {
+		index := order[position]
+		vm, isNew, err := transaction.CreateVM(request.Vms[index])
+		if err != nil {
+			return directory.NewError(connect.CodeOf(err), "VM %.80q (%d of %d): %s", request.Vms[index].Name, index+1, len(order), directory.GetErrorMessage(err))
+		}
+		response.Vms[index], created[index] = transaction.DescribeVM(vm), isNew
+		return nil
+	}
+	if request.DryRun || len(order) > server.Mirror.Catalog.MaxWriteCount() {
+		if err := server.Mirror.Simulate(func(transaction *directory.Transaction) (err error) {
+			for position := 0; position < len(order) && err == nil; position++ {
+				err = createVM(transaction, position)
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if !request.DryRun {
+		if err := server.Mirror.Catalog.WriteEach(ctx, len(order), createVM); err != nil {
+			return nil, err
+		}
+		server.logChange(ctx, slog.Int("vm_count", len(order)))
+	}
+	response.CreatedCount = countTrue(created)
+	return response, nil
+}
+
+func countTrue(flags []bool) (count uint32) {
+	for _, flag := range flags {
+		if flag {
+			count++
+		}
+	}
+	return count
+}
+
+// ListVMs implements AdminService.
+func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequest) (*ovgatev1.ListVMsResponse, error) {
+	caller, response := getCaller(ctx), &ovgatev1.ListVMsResponse{}
+	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
+		for vm := range state.FindVMs(request.Name) {
+			if directory.MatchesFilter(tenant, vm.Tenant) && directory.MatchesFilter(request.Host, vm.Location.Host) && caller.AllowsVM(vm.Name) {
+				response.Vms = append(response.Vms, state.DescribeVM(vm))
+			}
+		}
+	})
+	sortByTenantAndName(response.Vms)
+	return response, err
+}
+
+// DeleteVMs implements AdminService. Another tenant's VM is ignored like an unknown one.
+func (server *Server) DeleteVMs(ctx context.Context, request *ovgatev1.DeleteVMsRequest) (*ovgatev1.DeleteVMsResponse, error) {
+	ids, err := feed.DecodeEach(request.Ids, model.ParseVMID)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	tenant, deleted := getCaller(ctx).Tenant, make([]bool, len(ids))
+	if err := server.Mirror.Catalog.WriteEach(ctx, len(ids), func(transaction *directory.Transaction, index int) error {
+		deleted[index] = transaction.DeleteVM(tenant, ids[index])
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	for index, id := range ids {
+		if deleted[index] {
+			server.logChange(ctx, slog.String("vm_id", id.String()))
+		}
+	}
+	return &ovgatev1.DeleteVMsResponse{DeletedCount: countTrue(deleted)}, nil
+}
+
+// CreateService implements AdminService.
+func (server *Server) CreateService(ctx context.Context, request *ovgatev1.CreateServiceRequest) (*ovgatev1.CreateServiceResponse, error) {
+	response := &ovgatev1.CreateServiceResponse{}
+	return response, server.writeTenant(ctx, request.Service.GetTenant(), request.Service.GetName(), func(transaction *directory.Transaction, tenant string) (err error) {
+		response.Service, err = transaction.CreateService(tenant, request.Service)
+		return err
+	})
+}
+
+// ListServices implements AdminService.
+func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListServicesRequest) (*ovgatev1.ListServicesResponse, error) {
+	response := &ovgatev1.ListServicesResponse{}
+	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
+		for _, service := range state.Services {
+			if directory.MatchesFilter(tenant, service.Tenant) {
+				response.Services = append(response.Services, service)
+			}
+		}
+	})
+	sortByTenantAndName(response.Services)
+	return response, err
+}
+
+// UpdateServiceBackends implements AdminService.
+func (server *Server) UpdateServiceBackends(ctx context.Context, request *ovgatev1.UpdateServiceBackendsRequest) (*ovgatev1.UpdateServiceBackendsResponse, error) {
+	response := &ovgatev1.UpdateServiceBackendsResponse{}
+	return response, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) (err error) {
+		response.Service, err = transaction.UpdateBackends(tenant, request.Name, request.Add, request.Remove)
+		return err
+	})
+}
+
+// DeleteService implements AdminService.
+func (server *Server) DeleteService(ctx context.Context, request *ovgatev1.DeleteServiceRequest) (*ovgatev1.DeleteServiceResponse, error) {
+	return &ovgatev1.DeleteServiceResponse{}, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) error {
+		return transaction.DeleteService(tenant, request.Name)
+	})
+}

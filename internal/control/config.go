@@ -1,0 +1,171 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+const (
+	defaultStorePort = 7445
+	// The store's limits on the operations in a transaction. The external one is etcd's default.
+	embeddedOperationLimit = 1024
+	externalOperationLimit = 128
+)
+
+// Config holds the settings of a control node. Each YAML key equals the name of its flag.
+type Config struct {
+	daemon.Config `yaml:",inline"`
+
+	DataDirectory string   `yaml:"data-dir"`
+	Listen        string   `yaml:"listen"`
+	Advertise     string   `yaml:"advertise"`
+	ClusterListen string   `yaml:"cluster-listen"`
+	Members       []string `yaml:"members"`
+	AssumeLost    []string `yaml:"assume-lost"`
+
+	EtcdEndpoints       []string `yaml:"etcd-endpoints"`
+	EtcdCAFile          string   `yaml:"etcd-ca-file"`
+	EtcdCertificateFile string   `yaml:"etcd-cert-file"`
+	EtcdKeyFile         string   `yaml:"etcd-key-file"`
+
+	IngressRanges     []string      `yaml:"ingress-range"`
+	IngressQuarantine time.Duration `yaml:"ingress-quarantine"`
+	TenantTicketRate  int           `yaml:"tenant-ticket-rate"`
+}
+
+// Options are the simulator's hooks. The zero value is production.
+type Options struct {
+	TunnelInterceptor tunnel.Interceptor
+	// DialContext opens the TCP connections to gateways.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// DefaultConfig returns the default settings.
+func DefaultConfig() Config {
+	return Config{
+		Config:        daemon.Config{MetricsListen: "127.0.0.1:7440"},
+		DataDirectory: "/var/lib/ovgate/control",
+		Listen:        "0.0.0.0:7443",
+		IngressRanges: []string{"198.19.240.0/20"},
+		// It exceeds the default client timeout, after which no end of a session can be waiting.
+		IngressQuarantine: 15 * time.Minute,
+		TenantTicketRate:  10000,
+	}
+}
+
+// AddFlags defines the flags for the fields other than the embedded daemon.Config, with their
+// current values as the defaults.
+func (config *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.DataDirectory, "data-dir", config.DataDirectory, "`directory` of the embedded store")
+	flags.StringVar(&config.Listen, "listen", config.Listen, "`IP:PORT` for clients: the API over TCP, and verdict queries over UDP")
+	flags.StringVar(&config.Advertise, "advertise", config.Advertise,
+		"`HOST:PORT` at which clients reach --listen (default: --listen, with the IP of --cluster-listen in place of 0.0.0.0)")
+	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "`IP:PORT` for gateways and hosts, TCP and UDP, such as 10.0.0.1:7444")
+	flags.StringSliceVar(&config.Members, "members", config.Members,
+		fmt.Sprintf("`NAME=IP:PORT` of the store of every control node (default: this node alone, on port %d)", defaultStorePort))
+	flags.StringSliceVar(&config.AssumeLost, "assume-lost", config.AssumeLost, "`names` of lost members, for which a cold start does not wait")
+	flags.StringSliceVar(&config.EtcdEndpoints, "etcd-endpoints", config.EtcdEndpoints, "`URLs` of an external etcd, which replaces the embedded store")
+	flags.StringVar(&config.EtcdCAFile, "etcd-ca-file", config.EtcdCAFile, "`file` with the CA of the external etcd")
+	flags.StringVar(&config.EtcdCertificateFile, "etcd-cert-file", config.EtcdCertificateFile, "`file` with the client certificate for the external etcd")
+	flags.StringVar(&config.EtcdKeyFile, "etcd-key-file", config.EtcdKeyFile, "`file` with the client key for the external etcd")
+	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "`prefixes` from which gateways lease their addresses, in order of preference")
+	flags.DurationVar(&config.IngressQuarantine, "ingress-quarantine", config.IngressQuarantine, "time for which a dead gateway's address is not leased again")
+	flags.IntVar(&config.TenantTicketRate, "tenant-ticket-rate", config.TenantTicketRate, "ticket requests per second that this broker accepts from one tenant")
+}
+
+// settings are the validated values of a Config.
+type settings struct {
+	listen, clusterListen netip.AddrPort
+	ingressRanges         []netip.Prefix
+}
+
+func (config *Config) parseSettings() (parsed settings, err error) {
+	if config.Credentials == "" {
+		return parsed, errors.New(`credentials is empty, expected the node's directory from "ovgated init"`)
+	}
+	if parsed.listen, err = parseEndpoint("listen", config.Listen); err != nil {
+		return parsed, err
+	}
+	if parsed.clusterListen, err = parseEndpoint("cluster-listen", config.ClusterListen); err != nil {
+		return parsed, err
+	}
+	if parsed.clusterListen.Addr().IsUnspecified() {
+		return parsed, fmt.Errorf("cluster-listen is %q, expected the IP address at which other nodes reach this one", config.ClusterListen)
+	}
+	if _, _, err := net.SplitHostPort(config.Advertise); err != nil && config.Advertise != "" {
+		return parsed, fmt.Errorf("advertise is %q, expected HOST:PORT", config.Advertise)
+	}
+	for _, text := range config.IngressRanges {
+		prefix, err := directory.ParsePrefix("ingress-range", text)
+		if err != nil {
+			return parsed, errors.New(directory.GetErrorMessage(err))
+		}
+		parsed.ingressRanges = append(parsed.ingressRanges, prefix)
+	}
+	switch {
+	case len(parsed.ingressRanges) == 0:
+		return parsed, errors.New("ingress-range is empty, expected at least one prefix")
+	case config.IngressQuarantine <= 0:
+		return parsed, fmt.Errorf("ingress-quarantine is %s, expected a positive duration", config.IngressQuarantine)
+	case config.TenantTicketRate <= 0:
+		return parsed, fmt.Errorf("tenant-ticket-rate is %d, expected a positive number", config.TenantTicketRate)
+	}
+	return parsed, nil
+}
+
+// parseEndpoint also accepts :PORT for every address.
+func parseEndpoint(parameter, text string) (netip.AddrPort, error) {
+	complete := text
+	if len(text) > 0 && text[0] == ':' {
+		complete = "0.0.0.0" + text
+	}
+	endpoint, err := netip.ParseAddrPort(complete)
+	if err != nil || !endpoint.Addr().Is4() {
+		return endpoint, fmt.Errorf("%s is %q, expected an IPv4 address and a port, such as 10.0.0.1:7444", parameter, text)
+	}
+	return endpoint, nil
+}
+
+// newStoreConfig describes the store of the named node, whose cluster address is clusterAddress.
+func (config *Config) newStoreConfig(name string, clusterAddress netip.Addr) (store.Config, error) {
+	if len(config.EtcdEndpoints) > 0 {
+		if len(config.Members) > 0 {
+			return store.Config{}, errors.New("both etcd-endpoints and members are set, expected one of them")
+		}
+		files := store.TLSFiles{CAFile: config.EtcdCAFile, CertificateFile: config.EtcdCertificateFile, KeyFile: config.EtcdKeyFile}
+		return store.Config{ExternalEndpoints: config.EtcdEndpoints, TLS: files, SchemaVersion: directory.SchemaVersion}, nil
+	}
+	if config.DataDirectory == "" {
+		return store.Config{}, errors.New("data-dir is empty, expected the directory of the embedded store")
+	}
+	specifications := config.Members
+	if len(specifications) == 0 {
+		specifications = []string{name + "=" + netip.AddrPortFrom(clusterAddress, defaultStorePort).String()}
+	}
+	members, err := store.ParseMembers(specifications)
+	return store.Config{
+		Name: name, Members: members, AssumeLost: config.AssumeLost, SchemaVersion: directory.SchemaVersion,
+		DataDirectory: filepath.Join(config.DataDirectory, "store"),
+		TLS: store.TLSFiles{
+			CAFile:          filepath.Join(config.Credentials, pki.CAFile),
+			CertificateFile: filepath.Join(config.Credentials, pki.CertificateFile),
+			KeyFile:         filepath.Join(config.Credentials, pki.KeyFile),
+		},
+	}, err
+}

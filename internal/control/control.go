@@ -1,0 +1,217 @@
+// Package control runs a control node: the store, the directory and its feed, the broker and the
+// administration API.
+//
+// The listeners and the mesh start before the store opens, which can take any time. Until then the
+// node answers verdict queries, collects the gateways' reports and refuses everything else at once.
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/store"
+)
+
+// node is one running control node.
+type node struct {
+	settings
+	config      Config
+	options     Options
+	logger      *slog.Logger
+	credentials *pki.Credentials
+	storeConfig store.Config
+	bootstrap   *ovgatev1.StoredToken
+	registry    *prometheus.Registry
+
+	self   *ovgatev1.StoredNode
+	mesh   *mesh.Mesh
+	mirror *mirror.Mirror
+	hub    *feed.Hub
+	fleet  *broker.Fleet
+
+	// The triggers have capacity one and are never closed.
+	peersChanged, verdictLearned chan struct{}
+	// waitReason says why the store is not open. It is nil once it is.
+	waitReason   atomic.Pointer[string]
+	isRegistered atomic.Bool
+
+	janitorMutex sync.Mutex // taken before the mirror's lock
+	janitor      *directory.Janitor
+}
+
+func newNode(config Config, options Options) (*node, error) {
+	parsed, err := config.parseSettings()
+	if err != nil {
+		return nil, err
+	}
+	n := &node{
+		settings: parsed, config: config, options: options, logger: cmp.Or(options.Logger, slog.Default()),
+		peersChanged: make(chan struct{}, 1), verdictLearned: make(chan struct{}, 1),
+	}
+	if n.credentials, err = pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_CONTROL); err != nil {
+		return nil, err
+	}
+	if n.bootstrap, err = loadBootstrapToken(config.Credentials); err != nil {
+		return nil, err
+	}
+	if n.storeConfig, err = config.newStoreConfig(n.credentials.Name, parsed.clusterListen.Addr()); err != nil {
+		return nil, err
+	}
+	n.storeConfig.Logger = n.logger
+	n.storeConfig.OnWait = func(reason string) { n.waitReason.Store(&reason) }
+	if options.DialContext == nil {
+		n.options.DialContext = (&net.Dialer{}).DialContext
+	}
+	return n, nil
+}
+
+// Run serves until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config, options Options) error {
+	n, err := newNode(config, options)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	public, err := listenOnBoth("listen", n.listen, nil)
+	if err != nil {
+		return err
+	}
+	defer public.Close()
+	cluster, err := listenOnBoth("cluster-listen", n.clusterListen, options.TunnelInterceptor)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := n.createComponents(public, cluster); err != nil {
+		return err
+	}
+	monitoring, err := daemon.StartMonitoring(config.MetricsListen, n.registry, n.checkReady)
+	if err != nil {
+		return err
+	}
+	defer monitoring.Close()
+
+	group.Go(func() { n.credentials.Watch(ctx, config.Credentials) })
+	group.Go(func() { n.mesh.Run(ctx) })
+	group.Go(n.mesh.Serve)
+	group.Go(func() { n.mesh.ServeVerdictQueries(public.udp) })
+	group.Go(func() { n.servePublicAPI(ctx, public.tcp) })
+	group.Go(func() { n.serveClusterAPI(ctx, cluster.tcp) })
+	group.Go(func() { n.fleet.Run(ctx, n.mirror, n.options.DialContext) })
+	group.Go(func() { n.runMaintenance(ctx) })
+	n.logger.Info("control node started", "name", n.credentials.Name, "listen", public.udp.Endpoint(),
+		"cluster_listen", cluster.udp.Endpoint(), "metrics_listen", monitoring.Addr)
+	return n.runStore(ctx)
+}
+
+func (n *node) createComponents(public, cluster listeners) error {
+	n.registry, n.hub = daemon.NewRegistry(), feed.NewHub()
+	n.janitor = directory.NewJanitor(n.config.IngressQuarantine, mesh.VerdictRetention)
+	n.fleet = broker.NewFleet(func(incarnation model.IncarnationID) bool { return n.mesh.GetVerdict(incarnation) != nil })
+	operationLimit := embeddedOperationLimit
+	if len(n.config.EtcdEndpoints) > 0 {
+		operationLimit = externalOperationLimit
+	}
+	n.mirror = mirror.New(mirror.Config{MaxOperationCount: operationLimit, OnChanges: n.publishChanges, Metrics: n.registry, Logger: n.logger})
+	n.registry.MustRegister(stateCollector{n})
+	n.storeConfig.OnWait("starting")
+
+	identity, err := mesh.NewIdentity()
+	if err != nil {
+		return err
+	}
+	advertised := public.udp.Endpoint()
+	if advertised.Addr().IsUnspecified() {
+		advertised = netip.AddrPortFrom(n.clusterListen.Addr(), advertised.Port())
+	}
+	n.self = &ovgatev1.StoredNode{Registration: identity.NewRegistration(n.credentials.Identity, cluster.udp.Endpoint())}
+	n.self.Registration.ClientEndpoint = cmp.Or(n.config.Advertise, advertised.String())
+	if n.self.Signed, err = n.credentials.Sign(n.self.Registration); err != nil {
+		return err
+	}
+	n.mesh, err = mesh.New(mesh.Config{
+		Identity: identity, Credentials: n.credentials, Registration: n.self.Signed, Socket: cluster.udp,
+		Callbacks: mesh.Callbacks{Verdict: n.handleVerdict, Dropped: n.newReasonCounter("ovgate_control_dropped_datagrams_total", "Dropped control messages.")},
+	})
+	return err
+}
+
+// runStore opens the store again whenever its member stops, since Open rejoins the cluster.
+func (n *node) runStore(ctx context.Context) error {
+	for {
+		source, err := store.Open(ctx, n.storeConfig)
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		n.waitReason.Store(nil)
+		n.mirror.Run(ctx, source)
+		if ctx.Err() != nil {
+			return source.Close()
+		}
+		n.storeConfig.OnWait("the store's member has stopped")
+		n.logger.Error("opening the store again", "error", errors.Join(source.Err(), source.Close()))
+		sleepFor(ctx, time.Second)
+	}
+}
+
+func (n *node) checkReady() error {
+	if reason := n.waitReason.Load(); reason != nil {
+		return errors.New("waiting for the store: " + *reason)
+	}
+	if _, err := n.mirror.CheckQuorum(); err != nil {
+		return err
+	}
+	if !n.isRegistered.Load() {
+		return errors.New("this control node has not stored its registration yet")
+	}
+	return nil
+}
+
+// Restore writes the data directory of a stopped control node from a backup.
+func Restore(config Config, backup io.Reader) error {
+	n, err := newNode(config, Options{})
+	if err != nil {
+		return err
+	}
+	return store.Restore(n.storeConfig, backup)
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func notifyChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

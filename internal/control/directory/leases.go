@@ -1,0 +1,93 @@
+package directory
+
+import (
+	"net/netip"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// A lease is part of the record of a gateway incarnation, and has no TTL:
+//
+//	RegisterGateway ─▶ held ─ RecordVerdict ─▶ in quarantine ─ Janitor ─▶ released ─ Janitor ─▶ forgotten
+
+// SignFunc signs a document with the control node's key.
+type SignFunc func(proto.Message) (*ovgatev1.Signed, error)
+
+func getIngressAddress(gateway *ovgatev1.StoredGateway) netip.Addr {
+	address, _ := netip.ParseAddr(gateway.Registration.IngressAddress) // RegisterGateway has formatted it.
+	return address
+}
+
+func (transaction *Transaction) setGateway(gateway *ovgatev1.StoredGateway) {
+	key := gatewayKey + model.IncarnationID(gateway.Registration.Incarnation).String()
+	transaction.setRecord(key, &ovgatev1.Record{Body: &ovgatev1.Record_Gateway{Gateway: gateway}})
+}
+
+// RegisterGateway leases an address from ranges to a new incarnation, and returns its signed
+// registration. A repeated request returns the first result.
+func (transaction *Transaction) RegisterGateway(request *ovgatev1.Registration, ranges []netip.Prefix, sign SignFunc) (*ovgatev1.Signed, error) {
+	incarnation := model.IncarnationID(request.Incarnation)
+	if existing := transaction.Gateways[incarnation]; existing != nil {
+		if existing.Verdict != nil || existing.Registration.Name != request.Name {
+			return nil, NewError(connect.CodeFailedPrecondition, "incarnation %s is dead or belongs to another gateway: register a new one", incarnation)
+		}
+		return existing.Signed, nil
+	}
+	address, err := transaction.findIngressAddress(ranges)
+	if err != nil {
+		return nil, err
+	}
+	registration := proto.CloneOf(request)
+	registration.IngressAddress = address.String()
+	signed, err := sign(registration)
+	if err != nil {
+		return nil, err
+	}
+	transaction.setGateway(&ovgatev1.StoredGateway{Registration: registration, Signed: signed, Generation: transaction.GetLastGeneration(request.Name) + 1})
+	return signed, nil
+}
+
+// findIngressAddress returns the first address that has no lease and is in no overlay. An overlay
+// can overlap a range that was added after it.
+func (state *State) findIngressAddress(ranges []netip.Prefix) (netip.Addr, error) {
+	leased := map[netip.Addr]bool{}
+	for _, gateway := range state.Gateways {
+		if !gateway.Released {
+			leased[getIngressAddress(gateway)] = true
+		}
+	}
+	for _, prefix := range ranges {
+		overlapping := map[netip.Prefix]struct{}{}
+		for _, overlay := range state.Overlays {
+			if overlay.Prefix.Overlaps(prefix) {
+				overlapping[overlay.Prefix] = struct{}{}
+			}
+		}
+		if address, ok := newHostRange(prefix).findAddress(0, func(address netip.Addr) bool {
+			for used := range overlapping {
+				if used.Contains(address) {
+					return false
+				}
+			}
+			return !leased[address]
+		}); ok {
+			return address, nil
+		}
+	}
+	return netip.Addr{}, NewError(connect.CodeResourceExhausted,
+		"every address of the ingress ranges %v is held, in quarantine or inside an overlay: add an --ingress-range", ranges)
+}
+
+// RecordVerdict stores the first verified verdict on an incarnation. An unknown incarnation has
+// been forgotten, and its verdict is ignored.
+func (transaction *Transaction) RecordVerdict(incarnation model.IncarnationID, verdict *ovgatev1.Signed) {
+	if gateway := transaction.Gateways[incarnation]; gateway != nil && gateway.Verdict == nil {
+		gateway = proto.CloneOf(gateway)
+		gateway.Verdict = verdict
+		transaction.setGateway(gateway)
+	}
+}

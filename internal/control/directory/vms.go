@@ -1,0 +1,175 @@
+package directory
+
+import (
+	"iter"
+	"maps"
+	"net/netip"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// ResolveVM returns the named VM of tenant, if caller may see it. An empty tenant matches every tenant.
+func (state *State) ResolveVM(caller Caller, tenant, name string) (*ovgatev1.StoredVM, error) {
+	if !caller.AllowsVM(name) {
+		return nil, newNotFoundError("VM", name)
+	}
+	return state.vmsByName.resolveName("VM", tenant, name)
+}
+
+// FindVMs returns the VMs of all tenants that have the given name, or every VM if it is empty.
+func (state *State) FindVMs(name string) iter.Seq[*ovgatev1.StoredVM] {
+	if name == "" {
+		return maps.Values(state.VMs)
+	}
+	return maps.Values(state.vmsByName[name])
+}
+
+// DescribeVM returns the API's form of vm.
+func (state *State) DescribeVM(vm *ovgatev1.StoredVM) *ovgatev1.VM {
+	overlay := state.Overlays[vm.Vni]
+	return &ovgatev1.VM{
+		Name: vm.Name, Id: GetVMID(vm.Location).String(), Tenant: vm.Tenant, ProviderId: vm.ProviderId,
+		Overlay: overlay.Name, Vni: vm.Vni, Cidr: overlay.Cidr, Address: vm.Address,
+		Host: vm.Location.Host, Epoch: vm.Location.Epoch, State: vm.Location.State,
+	}
+}
+
+// CreateVM registers a VM, or returns the one that has the request's provider ID or VM ID.
+func (transaction *Transaction) CreateVM(request *ovgatev1.VM) (vm *ovgatev1.StoredVM, created bool, err error) {
+	if err := ValidateName("VM", request.GetName()); err != nil {
+		return nil, false, err
+	}
+	if len(request.ProviderId) > maxTextLength {
+		return nil, false, NewError(connect.CodeInvalidArgument, "provider_id has %d bytes, expected at most %d", len(request.ProviderId), maxTextLength)
+	}
+	overlay, err := transaction.ResolveOverlay(request.Tenant, request.Overlay)
+	if err != nil {
+		return nil, false, err
+	}
+	id := model.NewVMID()
+	if request.Id != "" {
+		if id, err = model.ParseVMID(request.Id); err != nil {
+			return nil, false, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	for _, existing := range []*ovgatev1.StoredVM{transaction.vmsByProviderID[request.ProviderId], transaction.VMs[id]} {
+		if existing != nil {
+			return existing, false, checkSameVM(existing, request, id, overlay.Vni)
+		}
+	}
+	if transaction.Tombstones[id] != nil {
+		return nil, false, NewError(connect.CodeFailedPrecondition, "VM ID %s was deleted, and IDs are never reused", id)
+	}
+	if transaction.vmsByName[request.Name][overlay.Tenant] != nil {
+		return nil, false, NewError(connect.CodeAlreadyExists, "VM %q already exists in tenant %q", request.Name, overlay.Tenant)
+	}
+	address, err := transaction.selectVMAddress(overlay, request.Address)
+	if err != nil {
+		return nil, false, err
+	}
+	location := &ovgatev1.Location{VmId: id[:]}
+	if request.Host != "" {
+		host := transaction.Hosts[request.Host]
+		if host == nil {
+			return nil, false, newNotFoundError("host", request.Host)
+		}
+		location.Epoch, location.State = 1, ovgatev1.State_STATE_RUNNING
+		location.Host, location.Endpoint = request.Host, host.Registration.Endpoint
+	}
+	vm = &ovgatev1.StoredVM{
+		Name: request.Name, Tenant: overlay.Tenant, Vni: overlay.Vni, Address: address.String(), ProviderId: request.ProviderId, Location: location,
+	}
+	transaction.setVM(vm)
+	return vm, true, nil
+}
+
+func (transaction *Transaction) setVM(vm *ovgatev1.StoredVM) {
+	transaction.setRecord(vmKey+GetVMID(vm.Location).String(), &ovgatev1.Record{Body: &ovgatev1.Record_Vm{Vm: vm}})
+}
+
+// checkSameVM fails unless request repeats the creation of existing. The host may have changed since.
+func checkSameVM(existing *ovgatev1.StoredVM, request *ovgatev1.VM, id model.VMID, vni uint32) error {
+	existingID := GetVMID(existing.Location)
+	if existing.Name == request.Name && existing.Vni == vni && (request.Id == "" || id == existingID) &&
+		MatchesFilter(request.Address, existing.Address) && MatchesFilter(request.ProviderId, existing.ProviderId) {
+		return nil
+	}
+	return NewError(connect.CodeAlreadyExists, "it conflicts with VM %q of tenant %q (ID %s, provider ID %q, VNI %d, address %s): delete that one first",
+		existing.Name, existing.Tenant, existingID, existing.ProviderId, existing.Vni, existing.Address)
+}
+
+// selectVMAddress validates requested, or finds a free address if it is empty.
+func (state *State) selectVMAddress(overlay *Overlay, requested string) (netip.Addr, error) {
+	hosts := newHostRange(overlay.Prefix)
+	getOwner := func(address netip.Addr) *ovgatev1.StoredVM {
+		return state.vmsByAddress[overlayAddress{overlay.Vni, address.String()}]
+	}
+	if requested == "" {
+		// The first address is conventionally the router's, so it is allocated last.
+		startIndex := uint32(state.vmCountByVNI[overlay.Vni]) + 1
+		if address, ok := hosts.findAddress(startIndex, func(address netip.Addr) bool {
+			return getOwner(address) == nil && (hosts.contains(address.Prev()) || startIndex >= hosts.count)
+		}); ok {
+			return address, nil
+		}
+		return netip.Addr{}, NewError(connect.CodeResourceExhausted, "overlay %q (%s) has no free address", overlay.Name, overlay.Cidr)
+	}
+	address, err := netip.ParseAddr(requested)
+	if err != nil || !hosts.contains(address) {
+		return netip.Addr{}, NewError(connect.CodeInvalidArgument, "address %.80q is not a host address of overlay %q (%s)", requested, overlay.Name, overlay.Cidr)
+	}
+	if owner := getOwner(address); owner != nil {
+		return netip.Addr{}, NewError(connect.CodeAlreadyExists, "address %s of overlay %q belongs to VM %q", address, overlay.Name, owner.Name)
+	}
+	return address, nil
+}
+
+// DeleteVM replaces a VM of tenant with a tombstone, and reports whether there was one.
+// An empty tenant matches every tenant.
+func (transaction *Transaction) DeleteVM(tenant string, id model.VMID) bool {
+	vm := transaction.VMs[id]
+	if vm == nil || !MatchesFilter(tenant, vm.Tenant) {
+		return false
+	}
+	tombstone := &ovgatev1.Location{VmId: id[:], Epoch: vm.Location.Epoch, State: ovgatev1.State_STATE_DELETED}
+	transaction.setRecord(vmKey+id.String(), &ovgatev1.Record{Body: &ovgatev1.Record_Tombstone{Tombstone: tombstone}})
+	return true
+}
+
+// GetLocation returns the location or tombstone of a VM, and whether its ID is known. The location
+// is nil for a VM that no host has reported.
+func (state *State) GetLocation(id model.VMID) (location *ovgatev1.Location, known bool) {
+	if vm := state.VMs[id]; vm != nil {
+		if vm.Location.State == ovgatev1.State_STATE_UNSPECIFIED {
+			return nil, true
+		}
+		return vm.Location, true
+	}
+	return state.Tombstones[id], state.Tombstones[id] != nil
+}
+
+// ReportLocation stores reported if it supersedes the directory's location. If the directory's
+// supersedes it instead, that is returned as newer. A report never creates a VM.
+func (transaction *Transaction) ReportLocation(reported model.Location) (newer *ovgatev1.Location, known bool) {
+	stored, known := transaction.GetLocation(reported.VM)
+	current := model.Location{Epoch: model.Epoch(stored.GetEpoch()), State: model.State(stored.GetState())}
+	switch {
+	case !known:
+		return nil, false
+	case current.Supersedes(reported):
+		return stored, true
+	case !reported.Supersedes(current):
+	case reported.State == model.StateDeleted:
+		transaction.DeleteVM("", reported.VM)
+	default:
+		vm := transaction.VMs[reported.VM]
+		transaction.setVM(&ovgatev1.StoredVM{
+			Name: vm.Name, Tenant: vm.Tenant, Vni: vm.Vni, Address: vm.Address, ProviderId: vm.ProviderId, Location: wire.EncodeLocation(reported),
+		})
+	}
+	return nil, true
+}

@@ -1,0 +1,162 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// minTaskInterval bounds the rate at which a triggered task repeats.
+	minTaskInterval = 50 * time.Millisecond
+	verdictInterval = 250 * time.Millisecond
+	janitorInterval = time.Second
+	// peerInterval repeats the registrations that the mesh declined because it still heard a predecessor.
+	peerInterval = 5 * time.Second
+)
+
+// runMaintenance registers this node, and then keeps the mesh and the store consistent until ctx ends.
+func (n *node) runMaintenance(ctx context.Context) {
+	for n.registerSelf(ctx) != nil {
+		if sleepFor(ctx, minTaskInterval); ctx.Err() != nil {
+			return
+		}
+	}
+	n.isRegistered.Store(true)
+	n.logger.Info("control node ready")
+	var group sync.WaitGroup
+	group.Go(func() {
+		var hosts map[string]*ovgatev1.StoredNode
+		repeatTask(ctx, peerInterval, n.peersChanged, func() { hosts = n.updateMesh(hosts) })
+	})
+	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
+	group.Go(func() { repeatTask(ctx, janitorInterval, nil, func() { n.removeExpired(ctx) }) })
+	group.Wait()
+}
+
+// repeatTask runs task at once, after each interval and after each trigger, until ctx ends.
+func repeatTask(ctx context.Context, interval time.Duration, trigger <-chan struct{}, task func()) {
+	for ctx.Err() == nil {
+		task()
+		sleepFor(ctx, minTaskInterval)
+		select {
+		case <-ctx.Done():
+		case <-trigger:
+		case <-time.After(interval - minTaskInterval):
+		}
+	}
+}
+
+func (n *node) registerSelf(ctx context.Context) error {
+	err := n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
+		transaction.RegisterNode(n.self)
+		return transaction.Bootstrap(n.bootstrap)
+	})
+	if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && ctx.Err() == nil {
+		n.logger.Warn("registration not stored", "error", err)
+	}
+	return err
+}
+
+// publishChanges passes committed changes to the feed and the mesh.
+func (n *node) publishChanges(changes []directory.Change) {
+	published := make([]feed.Change, 0, len(changes))
+	for _, change := range changes {
+		if described, ok := change.DescribeForFeed(); ok {
+			published = append(published, described)
+		}
+		if change.Current.Record.GetNode() != nil || change.Previous.Record.GetNode() != nil || change.Current.Record.GetGateway() != nil {
+			notifyChannel(n.peersChanged)
+		}
+	}
+	n.hub.Publish(published...)
+}
+
+// updateMesh gives the mesh the stored registrations and verdicts. It returns the stored hosts,
+// which the next call takes as previousHosts.
+func (n *node) updateMesh(previousHosts map[string]*ovgatev1.StoredNode) (hosts map[string]*ovgatev1.StoredNode) {
+	var nodes []*ovgatev1.StoredNode
+	var verdicts []*ovgatev1.Signed
+	n.mirror.Read(func(state *directory.State) {
+		for _, gateway := range state.Gateways {
+			if gateway.Verdict != nil {
+				verdicts = append(verdicts, gateway.Verdict)
+			} else {
+				nodes = append(nodes, &ovgatev1.StoredNode{Registration: gateway.Registration, Signed: gateway.Signed})
+			}
+		}
+		nodes, hosts = slices.AppendSeq(nodes, maps.Values(state.Controls)), maps.Clone(state.Hosts)
+	})
+	for _, verdict := range verdicts {
+		if err := n.mesh.AddVerdict(verdict); err != nil {
+			n.logger.Warn("stored verdict refused", "error", err)
+		}
+	}
+	for _, stored := range slices.AppendSeq(nodes, maps.Values(hosts)) {
+		if n.mesh.GetPeer(model.IncarnationID(stored.Registration.Incarnation)) != nil {
+			continue
+		}
+		if _, err := n.mesh.AddRegistration(stored.Signed); err != nil {
+			n.logger.Warn("stored registration refused", "name", stored.Registration.Name, "error", err)
+		}
+	}
+	for name := range previousHosts {
+		if peer := n.mesh.GetHost(name); hosts[name] == nil && peer != nil {
+			n.mesh.RemovePeer(peer.Incarnation)
+		}
+	}
+	n.mesh.SetKnowsAllHosts()
+	return hosts
+}
+
+// handleVerdict ends the incarnation's coverage at once, without waiting for the store.
+func (n *node) handleVerdict(verdict *ovgatev1.Verdict, _ *ovgatev1.Signed) {
+	n.fleet.RemoveGateway(model.IncarnationID(verdict.Incarnation))
+	notifyChannel(n.verdictLearned)
+}
+
+// storeLearnedVerdicts persists the verdicts that only the mesh has, such as those from an outage of the store.
+func (n *node) storeLearnedVerdicts(ctx context.Context) {
+	var gateways map[model.IncarnationID]*ovgatev1.StoredGateway
+	n.mirror.Read(func(state *directory.State) { gateways = maps.Clone(state.Gateways) })
+	for incarnation, gateway := range gateways {
+		// After a failure, the next run tries again.
+		if verdict := n.mesh.GetVerdict(incarnation); verdict != nil && gateway.Verdict == nil && n.storeVerdict(ctx, incarnation, verdict) == nil {
+			n.logger.Info("verdict stored", "gateway", gateway.Registration.Name, "incarnation", incarnation)
+		}
+	}
+}
+
+func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID, verdict *ovgatev1.Signed) error {
+	return n.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+		transaction.RecordVerdict(incarnation, verdict)
+		return nil
+	})
+}
+
+func (n *node) removeExpired(ctx context.Context) {
+	var mutations []directory.Mutation
+	n.janitorMutex.Lock()
+	n.mirror.Read(func(state *directory.State) { mutations = n.janitor.FindExpired(state, time.Now()) })
+	n.janitorMutex.Unlock()
+	if err := n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
+		return mutations[index](transaction)
+	}); err != nil {
+		n.logger.Debug("expired records not removed", "error", err)
+	}
+}
+
+func (n *node) getReleaseTime(incarnation model.IncarnationID) time.Time {
+	n.janitorMutex.Lock()
+	defer n.janitorMutex.Unlock()
+	return n.janitor.GetReleaseTime(incarnation, time.Now())
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+var (
+	quorumMetric      = prometheus.NewDesc("ovgate_control_quorum", "1 if this node has confirmed store quorum within 5 s.", nil, nil)
+	subscriberMetric  = prometheus.NewDesc("ovgate_control_feed_subscribers", "Open feed streams.", nil, nil)
+	recordMetric      = prometheus.NewDesc("ovgate_control_records", "Records in the directory.", []string{"kind"}, nil)
+	leaseMetric       = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
+	gatewayMetric     = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
+	certificateMetric = prometheus.NewDesc("ovgate_certificate_expiry_timestamp_seconds", "The end of the node certificate's validity.", nil, nil)
+)
+
+// stateCollector derives the gauges from the node's state at each scrape.
+type stateCollector struct{ *node }
+
+func (collector stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(collector, descriptions)
+}
+
+func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
+	var recordCounts map[string]int
+	leaseCounts := map[string]int{"held": 0, "quarantine": 0}
+	gatewayCounts := map[string]int{"starting": 0, "ready": 0, "draining": 0, "drained": 0, "unavailable": 0}
+	collector.mirror.Read(func(state *directory.State) {
+		recordCounts = map[string]int{
+			"tenant": len(state.Tenants), "overlay": len(state.Overlays), "token": len(state.Tokens), "vm": len(state.VMs),
+			"tombstone": len(state.Tombstones), "service": len(state.Services), "host": len(state.Hosts), "gateway": len(state.Gateways),
+		}
+		for _, gateway := range state.Gateways {
+			if gateway.Verdict == nil {
+				leaseCounts["held"]++
+			} else if !gateway.Released {
+				leaseCounts["quarantine"]++
+			}
+		}
+		for _, gateway := range collector.fleet.ListGateways(state) {
+			gatewayCounts[gateway.GetState(time.Now())]++
+		}
+	})
+	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts} {
+		for label, count := range counts {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), label)
+		}
+	}
+	hasQuorum := 0.0
+	if _, err := collector.mirror.CheckQuorum(); err == nil {
+		hasQuorum = 1
+	}
+	metrics <- prometheus.MustNewConstMetric(quorumMetric, prometheus.GaugeValue, hasQuorum)
+	metrics <- prometheus.MustNewConstMetric(subscriberMetric, prometheus.GaugeValue, float64(collector.hub.CountSubscribers()))
+	metrics <- prometheus.MustNewConstMetric(certificateMetric, prometheus.GaugeValue, float64(collector.credentials.ExpiresAt().Unix()))
+}
+
+// newReasonCounter registers a counter with the label "reason", and returns the function that increments it.
+func (n *node) newReasonCounter(name, help string) func(reason string) {
+	counter := promauto.With(n.registry).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"reason"})
+	return func(reason string) { counter.WithLabelValues(reason).Inc() }
+}

@@ -1,0 +1,199 @@
+// Package mirror keeps a directory.State equal to the store, and commits mutations to the store.
+//
+// Reads come from memory. Synchronize makes the next read linearizable, and concurrent callers
+// share one quorum round. Mutations are committed in groups; see writer.go.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store"
+)
+
+const keyPrefix = "records/"
+
+// Config configures a Mirror.
+type Config struct {
+	// MaxOperationCount is the store's limit on the operations in one transaction.
+	MaxOperationCount int
+	// OnChanges receives committed changes in order, before any Synchronize that covers them returns.
+	OnChanges func([]directory.Change)
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
+}
+
+// Mirror is safe for concurrent use. Until Run has confirmed quorum, its State may be empty and
+// every operation that needs the store fails with connect.CodeUnavailable.
+type Mirror struct {
+	// Catalog commits mutations that depend on records other than those they write. They are
+	// serializable across all control nodes.
+	Catalog *Writer
+	// Reports commits mutations that depend only on the records that they write. Those of
+	// different control nodes conflict only on the same record.
+	Reports *Writer
+
+	config       Config
+	store        atomic.Pointer[store.Store]
+	confirmedAt  atomic.Pointer[time.Time] // the start of the last successful quorum round
+	roundTrigger chan struct{}             // never closed
+	commitCount  *prometheus.CounterVec
+
+	stateMutex sync.RWMutex
+	state      *directory.State
+
+	progressMutex    sync.Mutex
+	revision         int64
+	revisionAdvanced chan struct{} // closed and replaced when revision changes
+	nextRound        chan struct{} // closed when a quorum round that has not yet started succeeds
+}
+
+// New returns a Mirror without a store.
+func New(config Config) *Mirror {
+	mirror := &Mirror{
+		config:           config,
+		state:            directory.NewState(),
+		roundTrigger:     make(chan struct{}, 1),
+		revisionAdvanced: make(chan struct{}),
+		nextRound:        make(chan struct{}),
+		commitCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "ovgate_control_commits_total", Help: "Store transactions by result: committed, conflict or failed.",
+		}, []string{"result"}),
+	}
+	mirror.Catalog, mirror.Reports = newWriter(mirror, true), newWriter(mirror, false)
+	return mirror
+}
+
+// Run follows source until ctx ends or source stops. It may be called again with another store.
+func (mirror *Mirror) Run(ctx context.Context, source *store.Store) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mirror.store.Store(source)
+	var group sync.WaitGroup
+	group.Go(func() {
+		defer cancel()
+		if err := source.Follow(ctx, keyPrefix, mirror.applyUpdate); err != nil && ctx.Err() == nil {
+			mirror.config.Logger.Error("stopped following the store", "error", err)
+		}
+	})
+	group.Go(func() { mirror.runQuorumRounds(ctx, source) })
+	group.Go(func() { mirror.Catalog.run(ctx, source) })
+	group.Go(func() { mirror.Reports.run(ctx, source) })
+	select {
+	case <-ctx.Done():
+	case <-source.Done():
+	}
+	mirror.confirmedAt.Store(nil)
+	cancel()
+	group.Wait()
+}
+
+// Read calls read with the State, which it must not modify or retain. It may retain records.
+func (mirror *Mirror) Read(read func(*directory.State)) {
+	mirror.stateMutex.RLock()
+	defer mirror.stateMutex.RUnlock()
+	read(mirror.state)
+}
+
+// Simulate runs mutation and discards its writes.
+func (mirror *Mirror) Simulate(mutation directory.Mutation) error {
+	mirror.stateMutex.Lock()
+	defer mirror.stateMutex.Unlock()
+	transaction := mirror.state.Begin()
+	defer transaction.Rollback()
+	return mutation(transaction)
+}
+
+// Backup writes a consistent copy of the store to output.
+func (mirror *Mirror) Backup(ctx context.Context, output io.Writer) error {
+	if err := mirror.Synchronize(ctx); err != nil {
+		return err
+	}
+	return mirror.store.Load().Backup(ctx, output)
+}
+
+func (mirror *Mirror) applyUpdate(update store.Update) {
+	if changes := mirror.decodeChanges(update.Changes); len(changes) > 0 || update.Reset {
+		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset))
+	}
+	mirror.progressMutex.Lock()
+	defer mirror.progressMutex.Unlock()
+	mirror.revision = update.Revision
+	close(mirror.revisionAdvanced)
+	mirror.revisionAdvanced = make(chan struct{})
+}
+
+func (mirror *Mirror) decodeChanges(encoded []store.Change) []directory.Change {
+	changes := make([]directory.Change, len(encoded))
+	for index, change := range encoded {
+		changes[index].Key = strings.TrimPrefix(change.Key, keyPrefix)
+		if change.Deleted {
+			continue
+		}
+		record := &ovgatev1.Record{}
+		if err := proto.Unmarshal(change.Value, record); err != nil {
+			mirror.config.Logger.Error("ignoring a record that does not decode", "key", change.Key, "error", err)
+			record.Reset()
+		}
+		changes[index].Current = directory.Entry{Record: record, Revision: change.ModRevision}
+	}
+	return changes
+}
+
+// applyChanges returns the changes that altered the State. If isComplete, every other key is deleted.
+func (mirror *Mirror) applyChanges(changes []directory.Change, isComplete bool) (applied []directory.Change) {
+	mirror.stateMutex.Lock()
+	defer mirror.stateMutex.Unlock()
+	if isComplete {
+		present := make(map[string]bool, len(changes))
+		for _, change := range changes {
+			present[change.Key] = true
+		}
+		for _, key := range mirror.state.ListKeys() {
+			if !present[key] {
+				changes = append(changes, directory.Change{Key: key})
+			}
+		}
+	}
+	for _, change := range changes {
+		previous := mirror.state.GetEntry(change.Key)
+		if previous.Revision != change.Current.Revision || !proto.Equal(previous.Record, change.Current.Record) {
+			change.Previous = mirror.state.SetEntry(change.Key, change.Current)
+			applied = append(applied, change)
+		}
+	}
+	return applied
+}
+
+func (mirror *Mirror) waitForRevision(ctx context.Context, revision int64) error {
+	for {
+		mirror.progressMutex.Lock()
+		reached, advanced := mirror.revision >= revision, mirror.revisionAdvanced
+		mirror.progressMutex.Unlock()
+		if reached {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+var errNoQuorum = errors.New("this control node has no confirmed store quorum")
+
+func newNoQuorumError() error { return connect.NewError(connect.CodeUnavailable, errNoQuorum) }

@@ -1,0 +1,230 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store"
+)
+
+const (
+	// versionKey is compared and written by every transaction of the catalog.
+	versionKey = "version"
+	// contentionKey is written by a catalog transaction that loses, to make the winner yield.
+	contentionKey = "contention"
+
+	queueLength   = 4096
+	maxGroupBytes = 1 << 20
+	commitTimeout = 5 * time.Second
+)
+
+var errGroupFull = errors.New("the group is full")
+
+// Writer commits mutations with optimistic concurrency control. It runs all waiting mutations in
+// order against the State, and commits their writes in one store transaction on the condition that
+// the store has not changed since. After a conflict it runs them again.
+type Writer struct {
+	mirror    *Mirror
+	isCatalog bool
+	queue     chan *writeRequest // never closed; a sender waits while it is full
+}
+
+type writeRequest struct {
+	ctx      context.Context
+	mutation directory.Mutation
+	result   chan error // has capacity for the one result
+}
+
+// group is the outcome of running mutations against the State.
+type group struct {
+	// results has one element for each request of a prefix of the pending ones.
+	results         []error
+	changes         []directory.Change
+	versionRevision int64
+}
+
+func newWriter(mirror *Mirror, isCatalog bool) *Writer {
+	return &Writer{mirror: mirror, isCatalog: isCatalog, queue: make(chan *writeRequest, queueLength)}
+}
+
+// MaxWriteCount returns the number of writes that one mutation may make.
+func (writer *Writer) MaxWriteCount() int { return writer.mirror.config.MaxOperationCount - 1 }
+
+// Write commits mutation or returns its error. connect.CodeUnavailable means that nothing was
+// written, and connect.CodeDeadlineExceeded that the outcome is unknown. In that case mutation
+// may still run, and the caller must not read its results.
+func (writer *Writer) Write(ctx context.Context, mutation directory.Mutation) error {
+	if _, err := writer.mirror.CheckQuorum(); err != nil {
+		return err
+	}
+	request := &writeRequest{ctx: ctx, mutation: mutation, result: make(chan error, 1)}
+	select {
+	case writer.queue <- request:
+	case <-ctx.Done():
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("wait for the write queue: %w", ctx.Err()))
+	}
+	select {
+	case err := <-request.result:
+		return err
+	case <-ctx.Done():
+		return newUnknownOutcomeError(ctx.Err())
+	}
+}
+
+// WriteEach commits apply for each index below count, in order. Each call makes at most one write.
+// The whole is atomic if count is at most MaxWriteCount.
+func (writer *Writer) WriteEach(ctx context.Context, count int, apply func(transaction *directory.Transaction, index int) error) error {
+	for first := 0; first < count; first += writer.MaxWriteCount() {
+		err := writer.Write(ctx, func(transaction *directory.Transaction) error {
+			for index := first; index < min(count, first+writer.MaxWriteCount()); index++ {
+				if err := apply(transaction, index); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if first > 0 && connect.CodeOf(err) == connect.CodeUnavailable {
+			return newUnknownOutcomeError(fmt.Errorf("stopped after %d of %d items: %w", first, count, errNoQuorum))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newUnknownOutcomeError(cause error) error {
+	return connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("the write may or may not have been committed: %w", cause))
+}
+
+func (writer *Writer) run(ctx context.Context, source *store.Store) {
+	var pending []*writeRequest
+	for {
+		if len(pending) == 0 {
+			select {
+			case request := <-writer.queue:
+				pending = append(pending, request)
+			case <-ctx.Done():
+				return
+			}
+		}
+		syncErr := writer.mirror.Synchronize(ctx)
+		for len(pending) < queueLength && len(writer.queue) > 0 {
+			pending = append(pending, <-writer.queue)
+		}
+		if syncErr != nil {
+			for _, request := range pending {
+				request.result <- syncErr
+			}
+			pending = nil
+			continue
+		}
+		pending = writer.processRequests(ctx, source, pending)
+	}
+}
+
+// processRequests commits one group, and returns the requests that have no result yet.
+func (writer *Writer) processRequests(ctx context.Context, source *store.Store, pending []*writeRequest) []*writeRequest {
+	startTime, contention := time.Now(), writer.getContentionRevision()
+	prepared := writer.prepareGroup(pending)
+	committed, err := writer.commitGroup(ctx, source, prepared)
+	if err == nil && !committed {
+		return pending
+	}
+	for index, result := range prepared.results {
+		if err != nil {
+			// Even a refusal may have depended on an earlier write of the group.
+			result = newUnknownOutcomeError(err)
+		}
+		pending[index].result <- result
+	}
+	// A busy winner always has its next group ready before a loser has run its own again.
+	if writer.isCatalog && err == nil && writer.getContentionRevision() != contention {
+		sleepFor(ctx, 2*time.Since(startTime))
+	}
+	return slices.Delete(pending, 0, len(prepared.results))
+}
+
+func (writer *Writer) getContentionRevision() (revision int64) {
+	writer.mirror.Read(func(state *directory.State) { revision = state.GetEntry(contentionKey).Revision })
+	return revision
+}
+
+func (writer *Writer) prepareGroup(pending []*writeRequest) group {
+	writer.mirror.stateMutex.Lock()
+	defer writer.mirror.stateMutex.Unlock()
+	transaction := writer.mirror.state.Begin()
+	prepared := group{versionRevision: transaction.GetEntry(versionKey).Revision}
+	for index, request := range pending {
+		err := transaction.Apply(func(transaction *directory.Transaction) error {
+			if err := request.ctx.Err(); err != nil {
+				return err
+			}
+			if err := request.mutation(transaction); err != nil {
+				return err
+			}
+			if writeCount, byteCount := transaction.Size(); index > 0 && (writeCount > writer.MaxWriteCount() || byteCount > maxGroupBytes) {
+				return errGroupFull
+			}
+			return nil
+		})
+		if errors.Is(err, errGroupFull) {
+			break
+		}
+		prepared.results = append(prepared.results, err)
+	}
+	prepared.changes = transaction.Rollback()
+	return prepared
+}
+
+// commitGroup reports false after a conflict. When it returns, the State includes the outcome.
+func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prepared group) (bool, error) {
+	if len(prepared.changes) == 0 {
+		return true, nil // Synchronize has made the results linearizable.
+	}
+	var conditions []clientv3.Cmp
+	var writes, fallback []clientv3.Op
+	for _, change := range prepared.changes {
+		key := keyPrefix + change.Key
+		if !writer.isCatalog {
+			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
+		}
+		if change.Current.Record == nil {
+			writes = append(writes, clientv3.OpDelete(key))
+			continue
+		}
+		value, err := proto.Marshal(change.Current.Record)
+		if err != nil {
+			return false, fmt.Errorf("encode record %s: %w", change.Key, err)
+		}
+		writes = append(writes, clientv3.OpPut(key, string(value)))
+	}
+	if writer.isCatalog {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(keyPrefix+versionKey), "=", prepared.versionRevision))
+		writes = append(writes, clientv3.OpPut(keyPrefix+versionKey, ""))
+		fallback = append(fallback, clientv3.OpPut(keyPrefix+contentionKey, ""))
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	response, err := source.Client().Txn(ctx).If(conditions...).Then(writes...).Else(fallback...).Commit()
+	if err == nil {
+		err = writer.mirror.waitForRevision(ctx, response.Header.Revision)
+	}
+	result := "committed"
+	if err != nil {
+		result = "failed"
+	} else if !response.Succeeded {
+		result = "conflict"
+	}
+	writer.mirror.commitCount.WithLabelValues(result).Inc()
+	return err == nil && response.Succeeded, err
+}

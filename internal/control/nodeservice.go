@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+const x25519KeySize = 32
+
+// nodeService implements NodeService and FeedService.
+type nodeService struct{ *node }
+
+type peerKey struct{}
+
+// addPeerIdentity puts the subject of the verified client certificate into each request's context.
+func addPeerIdentity(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		identity := pki.GetIdentity(request.TLS.PeerCertificates[0])
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, identity)))
+	})
+}
+
+func getPeer(ctx context.Context) pki.Identity {
+	identity, _ := ctx.Value(peerKey{}).(pki.Identity) // addPeerIdentity has set it.
+	return identity
+}
+
+func requirePeerRole(ctx context.Context, role ovgatev1.Role) error {
+	if peer := getPeer(ctx); peer.Role != role {
+		return directory.NewError(connect.CodePermissionDenied, "node %q has the role %s, expected %s", peer.Name, wire.FormatRole(peer.Role), wire.FormatRole(role))
+	}
+	return nil
+}
+
+// validateRegistration checks that the caller registers itself, in a form that every peer can use.
+func validateRegistration(ctx context.Context, registration *ovgatev1.Registration, role ovgatev1.Role) error {
+	if err := requirePeerRole(ctx, role); err != nil {
+		return err
+	}
+	if peer := getPeer(ctx); registration.GetRole() != role || registration.Name != peer.Name {
+		return directory.NewError(connect.CodePermissionDenied, "node %q may not register %s %.80q", peer.Name, wire.FormatRole(registration.GetRole()), registration.GetName())
+	}
+	if _, err := netip.ParseAddrPort(registration.Endpoint); err != nil {
+		return directory.NewError(connect.CodeInvalidArgument, "endpoint is %.80q, expected IP:PORT", registration.Endpoint)
+	}
+	if registration.Incarnation == 0 || len(registration.PublicKey) != x25519KeySize {
+		return directory.NewError(connect.CodeInvalidArgument, "the registration lacks an incarnation or a public key")
+	}
+	if _, _, err := net.SplitHostPort(registration.ClientEndpoint); role == ovgatev1.Role_ROLE_GATEWAY && (err != nil || len(registration.DataPorts) == 0) {
+		return directory.NewError(connect.CodeInvalidArgument, "a gateway needs data ports and a client endpoint, found %v and %.80q", registration.DataPorts, registration.ClientEndpoint)
+	}
+	return directory.ValidateName("node", registration.Name)
+}
+
+func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev1.RegisterGatewayRequest) (*ovgatev1.RegisterGatewayResponse, error) {
+	if err := validateRegistration(ctx, request.Registration, ovgatev1.Role_ROLE_GATEWAY); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.RegisterGatewayResponse{}
+	return response, service.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) (err error) {
+		response.Registration, err = transaction.RegisterGateway(request.Registration, service.ingressRanges, service.credentials.Sign)
+		return err
+	})
+}
+
+func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.RegisterHostRequest) (*ovgatev1.RegisterHostResponse, error) {
+	if _, err := service.mirror.CheckQuorum(); err != nil {
+		return nil, err // Thousands of hosts retry while the store opens, so this precedes the signature check.
+	}
+	registration, err := service.credentials.VerifyRegistration(request.Registration)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := validateRegistration(ctx, registration, ovgatev1.Role_ROLE_HOST); err != nil {
+		return nil, err
+	}
+	return &ovgatev1.RegisterHostResponse{}, service.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: registration, Signed: request.Registration})
+		return nil
+	})
+}
+
+func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.ReportGatewayRequest) (*ovgatev1.ReportGatewayResponse, error) {
+	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_GATEWAY); err != nil {
+		return nil, err
+	}
+	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())}, nil
+}
+
+func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev1.ReportLocationsRequest) (*ovgatev1.ReportLocationsResponse, error) {
+	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_HOST); err != nil {
+		return nil, err
+	}
+	locations, err := feed.DecodeEach(request.Locations, wire.DecodeLocation)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	newer, known := make([]*ovgatev1.Location, len(locations)), make([]bool, len(locations))
+	if err := service.mirror.Reports.WriteEach(ctx, len(locations), func(transaction *directory.Transaction, index int) error {
+		newer[index], known[index] = transaction.ReportLocation(locations[index])
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.ReportLocationsResponse{}
+	for index, location := range request.Locations {
+		if newer[index] != nil {
+			response.Newer = append(response.Newer, newer[index])
+		} else if !known[index] && location.State != ovgatev1.State_STATE_DELETED {
+			response.UnknownVmIds = append(response.UnknownVmIds, location.VmId)
+		}
+	}
+	return response, nil
+}
+
+func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev1.LookupLocationsRequest) (*ovgatev1.LookupLocationsResponse, error) {
+	ids, err := feed.DecodeEach(request.VmIds, model.DecodeVMID)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := service.mirror.Synchronize(ctx); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.LookupLocationsResponse{}
+	service.mirror.Read(func(state *directory.State) {
+		for _, id := range ids {
+			if location, known := state.GetLocation(id); location != nil {
+				response.Locations = append(response.Locations, location)
+			} else if !known {
+				response.Locations = append(response.Locations, wire.EncodeLocation(model.Location{VM: id, State: model.StateDeleted}))
+			}
+		}
+	})
+	return response, nil
+}
+
+func (service nodeService) ReportVerdict(ctx context.Context, request *ovgatev1.ReportVerdictRequest) (*ovgatev1.ReportVerdictResponse, error) {
+	verdict, err := service.credentials.VerifyVerdict(request.Verdict)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return &ovgatev1.ReportVerdictResponse{}, service.storeVerdict(ctx, model.IncarnationID(verdict.Incarnation), request.Verdict)
+}
+
+func (service nodeService) Subscribe(ctx context.Context, stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) error {
+	return service.hub.Serve(ctx, getPeer(ctx).Role, service.mirror, stream)
+}
