@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,7 +103,8 @@ type Config struct {
 	DataDirectory string
 	// Members lists 1, 3 or 5 control nodes, the same on every node.
 	Members []Member
-	// ListenAddress defaults to the address of this node in Members.
+	// ListenAddress defaults to the address of this node in Members. A specific
+	// IP address in it is also the source of connections to the other members.
 	ListenAddress string
 	// TLS holds this node's credentials or, with ExternalEndpoints, the
 	// optional client credentials for that cluster.
@@ -159,6 +162,18 @@ func (c Config) memberNames() []string {
 // self returns this node's entry in Members. The Config must be valid.
 func (c Config) self() Member {
 	return c.Members[slices.IndexFunc(c.Members, func(member Member) bool { return member.Name == c.Name })]
+}
+
+func (c Config) listenAddress() string { return cmp.Or(c.ListenAddress, c.self().Address) }
+
+// sourceHost returns the listener's IP address in the host form of host:port,
+// or "" if the listener has a wildcard address or a DNS name.
+func (c Config) sourceHost() string {
+	address, err := netip.ParseAddrPort(c.listenAddress())
+	if err != nil || address.Addr().IsUnspecified() {
+		return ""
+	}
+	return strings.TrimSuffix(address.String(), fmt.Sprint(":", address.Port()))
 }
 
 // peers returns the members other than this node.

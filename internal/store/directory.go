@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
@@ -33,7 +33,7 @@ const (
 // dataDirectory is the locked data directory of member config.Name.
 type dataDirectory struct {
 	config Config
-	lock   *fileutil.LockedFile
+	lock   *os.File
 	// generations holds the N of each replica in ascending order.
 	generations []uint64
 }
@@ -50,15 +50,18 @@ func openDataDirectory(config Config) (*dataDirectory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	lock, err := os.OpenFile(filepath.Join(path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+		return nil, fmt.Errorf("lock data directory: %w", err)
 	}
-	generations, err := listGenerations(path)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read data directory %s: %w", path, err), lock.Close())
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err), lock.Close())
 	}
-	return &dataDirectory{config: config, lock: lock, generations: generations}, nil
+	directory := &dataDirectory{config: config, lock: lock}
+	if directory.generations, err = listGenerations(path); err != nil {
+		return nil, errors.Join(fmt.Errorf("read data directory %s: %w", path, err), directory.close())
+	}
+	return directory, nil
 }
 
 func listGenerations(path string) ([]uint64, error) {
@@ -81,7 +84,10 @@ func listGenerations(path string) ([]uint64, error) {
 	return generations, nil
 }
 
-func (d *dataDirectory) close() error { return d.lock.Close() }
+// close unlocks explicitly, because a child process shares the descriptor between fork and exec.
+func (d *dataDirectory) close() error {
+	return errors.Join(syscall.Flock(int(d.lock.Fd()), syscall.LOCK_UN), d.lock.Close())
+}
 
 func (d *dataDirectory) isEmpty() bool { return len(d.generations) == 0 }
 

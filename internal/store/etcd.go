@@ -28,6 +28,8 @@ const (
 	// A follower starts an election after 1 to 2 s without a heartbeat.
 	raftTickMilliseconds = 50
 	raftElectionTicks    = 20
+	// A single member has no leader to wait for, so it uses Raft's minimum.
+	singleMemberElectionTicks = 2
 
 	// defaultCompactionRetention is both the minimum age of compacted history
 	// and the interval between compactions.
@@ -52,15 +54,19 @@ type etcdMember struct {
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
 func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMember, error) {
 	logger := newEtcdLogger(config.Logger)
+	electionTicks := raftElectionTicks
+	if len(config.Members) == 1 {
+		electionTicks = singleMemberElectionTicks
+	}
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                        config.Name,
 		DataDir:                     replicaPath,
 		PeerURLs:                    types.MustNewURLs([]string{config.self().url()}),
-		PeerTLSInfo:                 newPeerTLSInfo(config.TLS),
+		PeerTLSInfo:                 newPeerTLSInfo(config),
 		Logger:                      logger,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(config.Name, logger),
 		TickMs:                      raftTickMilliseconds,
-		ElectionTicks:               raftElectionTicks,
+		ElectionTicks:               electionTicks,
 		InitialElectionTickAdvance:  true,
 		PreVote:                     true,
 		AutoCompactionMode:          v3compactor.ModePeriodic,

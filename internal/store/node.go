@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -46,7 +45,7 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err := config.validateEmbedded(); err != nil {
 		return nil, err
 	}
-	tlsConfig, err := newListenerTLSConfig(config.TLS)
+	tlsConfig, err := newListenerTLSConfig(config)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +64,7 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err := n.loadStoredReplica(); err != nil {
 		return nil, err
 	}
-	address := cmp.Or(config.ListenAddress, config.self().Address)
+	address := config.listenAddress()
 	listener, err := transport.NewListenerWithOpts(address, "http", transport.WithTimeout(0, peerIdleTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("listen for store peers on %s: %w", address, err)

@@ -46,7 +46,7 @@ type peerClient struct {
 }
 
 func newPeerClient(config Config) (*peerClient, error) {
-	roundTripper, err := transport.NewTransport(newPeerTLSInfo(config.TLS), statusTimeout)
+	roundTripper, err := transport.NewTransport(newPeerTLSInfo(config), statusTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files %+v: %w", config.TLS, err)
 	}

@@ -99,17 +99,25 @@ func TestStaleMemberWaitsForTheOnlyCurrentMember(t *testing.T) {
 	}
 }
 
+// The remaining member considers itself the leader for at least one more
+// election timeout, but cannot commit the barrier.
 func TestRestartedMemberDoesNotCompleteAQuorum(t *testing.T) {
 	c := newCluster(t, 3)
-	c.stop(0, 1)
-	c.eraseDisk(1)
-	c.start(1)
-	c.requireWaiting("waiting for control-0", 1)
-	if c.tryWrite(2) {
-		t.Fatal("member 2 confirmed a write, expected no quorum")
+	var leader int
+	waitUntil(t, "a member leads", func() bool {
+		leader = slices.IndexFunc(c.allIndexes(), func(index int) bool { return c.store(index).IsLeader() })
+		return leader >= 0
+	})
+	restarted, absent := (leader+1)%3, (leader+2)%3
+	c.stop(restarted, absent)
+	c.eraseDisk(restarted)
+	c.start(restarted)
+	c.requireWaiting("waiting for "+c.configs[absent].Name, restarted)
+	if c.tryWrite(leader) {
+		t.Fatalf("member %d confirmed a write, expected no quorum", leader)
 	}
-	c.start(0)
-	c.waitUntilReady(0, 1)
+	c.start(absent)
+	c.waitUntilReady(restarted, absent)
 	c.verifyRecords(0, 1, 2)
 }
 

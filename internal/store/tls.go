@@ -16,8 +16,9 @@ const (
 
 // newPeerTLSInfo configures connections between members. etcd reads the
 // certificate and key files at each handshake, so renewal needs no restart.
-func newPeerTLSInfo(files TLSFiles) transport.TLSInfo {
-	info := files.info()
+func newPeerTLSInfo(config Config) transport.TLSInfo {
+	info := config.TLS.info()
+	info.LocalAddr = config.sourceHost()
 	info.ServerName = controlDNSName
 	info.ClientCertAuth = true
 	info.MinVersion = tls.VersionTLS13
@@ -25,12 +26,13 @@ func newPeerTLSInfo(files TLSFiles) transport.TLSInfo {
 }
 
 // newListenerTLSConfig admits only clients with a control node's certificate.
-func newListenerTLSConfig(files TLSFiles) (*tls.Config, error) {
+func newListenerTLSConfig(nodeConfig Config) (*tls.Config, error) {
+	files := nodeConfig.TLS
 	// Without a CA file, crypto/tls would trust the system's roots.
 	if files.CAFile == "" {
 		return nil, fmt.Errorf("TLS files %+v: CA file is not set", files)
 	}
-	config, err := newPeerTLSInfo(files).ServerConfig()
+	config, err := newPeerTLSInfo(nodeConfig).ServerConfig()
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files %+v: %w", files, err)
 	}

@@ -42,7 +42,7 @@ func NewConfigs(t testing.TB, memberCount int) []store.Config {
 }
 
 // ReserveAddress returns an unused address on a random loopback IP address.
-// Outgoing connections use 127.0.0.1, so none takes the port while it is unbound.
+// Other programs' connections use 127.0.0.1, so none takes the port while it is unbound.
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+mathrand.IntN(254), mathrand.IntN(256), 1+mathrand.IntN(254)))
