@@ -229,7 +229,7 @@ func (c *testCluster) startWriteLoad() {
 		writers.Go(func() {
 			for c.t.Context().Err() == nil {
 				c.tryWrite(index)
-				time.Sleep(5 * time.Millisecond)
+				time.Sleep(10 * time.Millisecond)
 			}
 		})
 	}

@@ -81,7 +81,7 @@ func isPeerAddress(address string) bool {
 		return false
 	}
 	urls, err := types.NewURLs([]string{Member{Address: address}.url()})
-	return err == nil && urls[0].Host == address
+	return err == nil && urls[0].String() == Member{Address: address}.url()
 }
 
 // TLSFiles holds the paths of PEM files.

@@ -3,8 +3,8 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/store/storetest"
 )
@@ -83,9 +84,9 @@ func TestListenerAdmitsOnlyControlNodes(t *testing.T) {
 		files          store.TLSFiles
 		expectAdmitted bool
 	}{
-		{"control", authority.IssueCertificate(t, "control"), true},
-		{"gateway", authority.IssueCertificate(t, "gateway"), false},
-		{"other CA", storetest.NewAuthority(t).IssueCertificate(t, "control"), false},
+		{"control", authority.IssueCertificate(t, ovgatev1.Role_ROLE_CONTROL, "node"), true},
+		{"gateway", authority.IssueCertificate(t, ovgatev1.Role_ROLE_GATEWAY, "node"), false},
+		{"other CA", storetest.NewAuthority(t).IssueCertificate(t, ovgatev1.Role_ROLE_CONTROL, "node"), false},
 		{"no certificate", store.TLSFiles{}, false},
 	} {
 		roundTripper, err := transport.NewTransport(transport.TLSInfo{
@@ -104,10 +105,12 @@ func TestListenerAdmitsOnlyControlNodes(t *testing.T) {
 	}
 }
 
-// startExternalEtcd starts an ordinary etcd server that requires client certificates of authority.
-func startExternalEtcd(t *testing.T, authority storetest.Authority) (server *embed.Etcd, endpoint string) {
+// startExternalEtcd starts an ordinary etcd server that requires the returned client credentials.
+func startExternalEtcd(t *testing.T) (server *embed.Etcd, endpoint string, files store.TLSFiles) {
 	clientURL := url.URL{Scheme: "https", Host: storetest.ReserveAddress(t)}
-	files := authority.IssueCertificate(t, "etcd", net.ParseIP(clientURL.Hostname()))
+	selfSigned, err := transport.SelfCert(zap.NewNop(), filepath.Join(t.TempDir(), "tls"), []string{clientURL.Host}, 1, x509.ExtKeyUsageClientAuth)
+	requireSuccess(t, err)
+	files = store.TLSFiles{CAFile: selfSigned.CertFile, CertificateFile: selfSigned.CertFile, KeyFile: selfSigned.KeyFile}
 	config := embed.NewConfig()
 	config.Dir = t.TempDir()
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
@@ -117,17 +120,16 @@ func startExternalEtcd(t *testing.T, authority storetest.Authority) (server *emb
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	config.EnableGRPCGateway = false
 	config.ClientTLSInfo = transport.TLSInfo{TrustedCAFile: files.CAFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile, ClientCertAuth: true}
-	server, err := embed.StartEtcd(config)
+	server, err = embed.StartEtcd(config)
 	requireSuccess(t, err)
 	t.Cleanup(server.Close)
-	return server, clientURL.String()
+	return server, clientURL.String(), files
 }
 
 func TestExternalCluster(t *testing.T) {
 	t.Parallel()
-	authority := storetest.NewAuthority(t)
-	server, endpoint := startExternalEtcd(t, authority)
-	c := newStoppedCluster(t, []store.Config{{ExternalEndpoints: []string{endpoint}, TLS: authority.IssueCertificate(t, "client"), SchemaVersion: 1}})
+	server, endpoint, files := startExternalEtcd(t)
+	c := newStoppedCluster(t, []store.Config{{ExternalEndpoints: []string{endpoint}, TLS: files, SchemaVersion: 1}})
 	c.startAndWait(0)
 	cache := startFollower(t, c.store(0), nil)
 	c.writeRecords(0, 5)

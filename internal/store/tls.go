@@ -3,15 +3,11 @@ package store
 import (
 	"crypto/tls"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-)
 
-const (
-	// controlDNSName is in the certificates of control nodes and of no other role.
-	controlDNSName = "control.ovgate"
-	controlRole    = "control"
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/pki"
 )
 
 // newPeerTLSInfo configures connections between members. etcd reads the
@@ -19,7 +15,7 @@ const (
 func newPeerTLSInfo(config Config) transport.TLSInfo {
 	info := config.TLS.info()
 	info.LocalAddr = config.sourceHost()
-	info.ServerName = controlDNSName
+	info.ServerName = pki.GetServerName(ovgatev1.Role_ROLE_CONTROL)
 	info.ClientCertAuth = true
 	info.MinVersion = tls.VersionTLS13
 	return info
@@ -38,8 +34,8 @@ func newListenerTLSConfig(nodeConfig Config) (*tls.Config, error) {
 	}
 	config.NextProtos = nil // etcd's peer protocol uses HTTP/1.1.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if roles := state.PeerCertificates[0].Subject.OrganizationalUnit; !slices.Equal(roles, []string{controlRole}) {
-			return fmt.Errorf("client certificate has roles %q, expected %q", roles, controlRole)
+		if peer := pki.GetIdentity(state.PeerCertificates[0]); peer.Role != ovgatev1.Role_ROLE_CONTROL {
+			return fmt.Errorf("certificate of %q has role %s, expected a control node", peer.Name, peer.Role)
 		}
 		return nil
 	}

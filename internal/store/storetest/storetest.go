@@ -3,20 +3,16 @@ package storetest
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"fmt"
 	"log/slog"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/store"
 )
 
@@ -45,7 +41,7 @@ func NewConfigs(t testing.TB, memberCount int) []store.Config {
 // Other programs' connections use 127.0.0.1, so none takes the port while it is unbound.
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+mathrand.IntN(254), mathrand.IntN(256), 1+mathrand.IntN(254)))
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
 	requireSuccess(t, err)
 	requireSuccess(t, listener.Close())
 	return listener.Addr().String()
@@ -53,27 +49,15 @@ func ReserveAddress(t testing.TB) string {
 
 // Authority is a temporary certificate authority.
 type Authority struct {
-	certificate *x509.Certificate
-	key         ed25519.PrivateKey
+	authority *pki.Authority
 }
 
 // NewAuthority returns an Authority with a new key.
 func NewAuthority(t testing.TB) Authority {
 	t.Helper()
-	publicKey, key, err := ed25519.GenerateKey(nil)
+	authority, err := pki.NewAuthority()
 	requireSuccess(t, err)
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "test CA"},
-		NotAfter:              time.Now().Add(24 * time.Hour),
-		KeyUsage:              x509.KeyUsageCertSign,
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
-	requireSuccess(t, err)
-	certificate, err := x509.ParseCertificate(encoded)
-	requireSuccess(t, err)
-	return Authority{certificate: certificate, key: key}
+	return Authority{authority: authority}
 }
 
 // NewConfigs is like the function NewConfigs, with certificates issued by a.
@@ -88,7 +72,7 @@ func (a Authority) NewConfigs(t testing.TB, memberCount int) []store.Config {
 			Name:          name,
 			DataDirectory: filepath.Join(t.TempDir(), "store"),
 			Members:       members,
-			TLS:           a.IssueCertificate(t, "control"),
+			TLS:           a.IssueCertificate(t, ovgatev1.Role_ROLE_CONTROL, name),
 			SchemaVersion: 1,
 			Logger:        slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 		}
@@ -96,33 +80,17 @@ func (a Authority) NewConfigs(t testing.TB, memberCount int) []store.Config {
 	return configs
 }
 
-// IssueCertificate writes the credentials of a node with role, valid for the
-// DNS name ROLE.ovgate and for ipAddresses.
-func (a Authority) IssueCertificate(t testing.TB, role string, ipAddresses ...net.IP) store.TLSFiles {
+// IssueCertificate writes the credentials of a node into a temporary directory.
+func (a Authority) IssueCertificate(t testing.TB, role ovgatev1.Role, name string) store.TLSFiles {
 	t.Helper()
-	publicKey, key, err := ed25519.GenerateKey(nil)
-	requireSuccess(t, err)
-	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: role, OrganizationalUnit: []string{role}},
-		DNSNames:    []string{role + ".ovgate"},
-		IPAddresses: ipAddresses,
-		NotAfter:    a.certificate.NotAfter,
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, a.certificate, publicKey, a.key)
-	requireSuccess(t, err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	files, err := a.authority.Issue(role, name)
 	requireSuccess(t, err)
 	directory := t.TempDir()
-	writePEM := func(name, blockType string, content []byte) string {
-		path := filepath.Join(directory, name)
-		requireSuccess(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600))
-		return path
-	}
+	requireSuccess(t, files.Save(directory))
 	return store.TLSFiles{
-		CAFile:          writePEM("ca.pem", "CERTIFICATE", a.certificate.Raw),
-		CertificateFile: writePEM("node.pem", "CERTIFICATE", certificate),
-		KeyFile:         writePEM("node-key.pem", "PRIVATE KEY", encodedKey),
+		CAFile:          filepath.Join(directory, pki.CAFile),
+		CertificateFile: filepath.Join(directory, pki.CertificateFile),
+		KeyFile:         filepath.Join(directory, pki.KeyFile),
 	}
 }
 
