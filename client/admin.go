@@ -1,0 +1,89 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+)
+
+// trustPeriod is the time after a broker's answer for which admin requests go to it without a probe.
+const trustPeriod = time.Second
+
+// Admin returns a client of the management API. Its errors are *connect.Error.
+//
+// Each call goes to a broker that has just answered, and moves to another if that broker is
+// unavailable. A mutation whose connection breaks after it was sent is not repeated: it fails
+// with connect.CodeUnknown, because it may have been committed.
+func (client *Client) Admin() ovgatev1connect.AdminServiceClient {
+	probe := ovgatev1connect.NewAdminServiceClient(client.brokers, placeholderURL)
+	return ovgatev1connect.NewAdminServiceClient(&adminTransport{client, probe}, placeholderURL)
+}
+
+type adminTransport struct {
+	client *Client
+	probe  ovgatev1connect.AdminServiceClient
+}
+
+// Do implements connect.HTTPClient.
+func (transport *adminTransport) Do(request *http.Request) (*http.Response, error) {
+	ctx, pool := request.Context(), transport.client.brokers
+	body, err := io.ReadAll(request.Body)
+	if err := errors.Join(err, request.Body.Close()); err != nil {
+		return nil, err
+	}
+	method := path.Base(request.URL.Path)
+	isRead := strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Get")
+	for remainingCount := len(pool.brokers) - 1; ; remainingCount-- {
+		broker, err := transport.selectBroker(ctx)
+		if err != nil {
+			return nil, err
+		}
+		attempt := request.WithContext(withRoute(ctx, transport.client.credential, broker))
+		attempt.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+		attempt.Body = io.NopCloser(bytes.NewReader(body))
+		response, err := pool.Do(attempt)
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			broker.trustedUntil.Store(int64(readClock() + trustPeriod))
+			return response, nil
+		}
+		broker.recordFailure()
+		if _, isUnsent := errors.AsType[dialError](err); err != nil && !isUnsent && !isRead && ctx.Err() == nil {
+			return nil, connect.NewError(connect.CodeUnknown, fmt.Errorf("%s may or may not have been applied: broker %s: %w", method, broker.address, err))
+		}
+		if remainingCount == 0 || ctx.Err() != nil {
+			return response, err
+		}
+		if err == nil {
+			response.Body.Close()
+		}
+	}
+}
+
+// selectBroker returns a broker that answers. A hedged probe finds it, because a mutation itself
+// must not be sent to several brokers at once.
+func (transport *adminTransport) selectBroker(ctx context.Context) (*broker, error) {
+	pool := transport.client.brokers
+	for _, broker := range pool.brokers {
+		if broker.trustedUntil.Load() > int64(readClock()) {
+			return broker, nil
+		}
+	}
+	_, broker, failure := callBrokers(ctx, pool, transport.client.credential, func(ctx context.Context) (*ovgatev1.GetIdentityResponse, error) {
+		return transport.probe.GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
+	})
+	if failure != nil && failure.isTransient() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New(failure.Message))
+	}
+	return broker, nil
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/admission"
+)
+
+const (
+	// attemptTimeout limits one request to a broker or one handshake with a gateway.
+	attemptTimeout = 4 * time.Second
+	// failurePenalty is the time for which a broker that failed or was silent is tried last.
+	failurePenalty = 5 * time.Second
+	// placeholderURL is the base URL of the generated clients. brokerPool.Do replaces its host.
+	placeholderURL = "https://broker"
+)
+
+// clockOrigin is the zero of readClock.
+var clockOrigin = time.Now()
+
+// readClock returns the monotonic time.
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+type broker struct {
+	address string
+	// Both are values of readClock.
+	penalizedUntil atomic.Int64
+	trustedUntil   atomic.Int64
+}
+
+func (broker *broker) recordFailure() {
+	broker.penalizedUntil.Store(int64(readClock() + failurePenalty))
+	broker.trustedUntil.Store(0)
+}
+
+// brokerPool holds the connections to the brokers and what is known of their health.
+type brokerPool struct {
+	options   Options
+	tlsConfig *tls.Config
+	brokers   []*broker
+	transport *http.Transport
+	service   ovgatev1connect.BrokerServiceClient
+}
+
+// route directs one request. It travels in the request's context.
+type route struct {
+	credential
+	broker *broker
+	// requestCtx is the request's own context: the one that net/http passes to a dial is not cancelled with it.
+	requestCtx context.Context
+}
+
+type routeKey struct{}
+
+func withRoute(ctx context.Context, credential credential, broker *broker) context.Context {
+	return context.WithValue(ctx, routeKey{}, route{credential, broker, ctx})
+}
+
+// dialError means that a request was not sent.
+type dialError struct{ error }
+
+func (err dialError) Unwrap() error { return err.error }
+
+func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (*brokerPool, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("the list of brokers is empty")
+	}
+	pool := &brokerPool{options: options, tlsConfig: tlsConfig}
+	for _, text := range addresses {
+		address, err := parseBrokerAddress(text)
+		if err != nil {
+			return nil, err
+		}
+		pool.brokers = append(pool.brokers, &broker{address: address})
+	}
+	pool.transport = &http.Transport{DialTLSContext: pool.dial, DisableCompression: true, DisableKeepAlives: options.FreshBrokerConnection}
+	if !options.FreshBrokerConnection {
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		pool.transport.ForceAttemptHTTP2 = true
+		// Without a limit, every request that finds no connection would run its own handshake.
+		pool.transport.MaxConnsPerHost = 16
+		pool.transport.IdleConnTimeout = 30 * time.Second
+		pool.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout}
+	}
+	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
+	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil))
+	return pool, nil
+}
+
+func (pool *brokerPool) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	route := ctx.Value(routeKey{}).(route)
+	if pool.options.FreshBrokerConnection {
+		ctx = route.requestCtx
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	socket, err := pool.options.dialTCP(ctx, address)
+	if err != nil {
+		return nil, dialError{err}
+	}
+	config := pool.tlsConfig.Clone()
+	config.ServerName = route.serverName
+	conn := tls.Client(socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, dialError{fmt.Errorf("TLS handshake: %w", err)}
+	}
+	return conn, nil
+}
+
+// Do implements connect.HTTPClient for requests whose context has a route.
+func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
+	route := request.Context().Value(routeKey{}).(route)
+	request = request.Clone(request.Context())
+	request.Host, request.URL.Host = route.broker.address, route.broker.address
+	if route.token != "" {
+		request.Header.Set("Authorization", "Bearer "+route.token)
+	}
+	return pool.transport.RoundTrip(request)
+}
+
+// listByPreference returns the brokers in random order, with those that failed recently last.
+func (pool *brokerPool) listByPreference() []*broker {
+	now := int64(readClock())
+	var healthy, penalized []*broker
+	for _, index := range rand.Perm(len(pool.brokers)) {
+		if broker := pool.brokers[index]; broker.penalizedUntil.Load() > now {
+			penalized = append(penalized, broker)
+		} else {
+			healthy = append(healthy, broker)
+		}
+	}
+	return append(healthy, penalized...)
+}
+
+// callBrokers sends an idempotent request to the brokers until one answers with anything but
+// ingress_unavailable, and returns that broker. A refusal by admission control is final too,
+// because trying the others at once would multiply the load of a stampede.
+func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
+	brokers := pool.listByPreference()
+	refusals := make([]*Error, len(brokers))
+	response, index, err := hedge[Response]{
+		count:   len(brokers),
+		isFinal: func(err error) bool { return GetCode(err) != CodeIngressUnavailable },
+		attempt: func(ctx context.Context, index int) (Response, error) {
+			attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			start := readClock()
+			response, err := call(withRoute(attemptCtx, credential, brokers[index]))
+			if err == nil {
+				return response, nil
+			}
+			failure := decodeBrokerError(err, brokers[index].address)
+			if connect.IsWireError(err) {
+				refusals[index] = failure
+			} else if failure.Code == CodeIngressUnavailable && (ctx.Err() == nil || readClock()-start >= hedgeDelay) {
+				brokers[index].recordFailure()
+			}
+			return response, failure
+		},
+	}.run(ctx)
+	failure, _ := errors.AsType[*Error](err)
+	if failure != nil && failure.Code == CodeIngressUnavailable {
+		// A broker's own reason says more than another broker's being unreachable.
+		failure = cmp.Or(cmp.Or(refusals...), failure)
+	}
+	return response, brokers[index], failure
+}
+
+func decodeBrokerError(err error, address string) *Error {
+	if delay, ok := admission.ParseRefusal(err); ok {
+		return &Error{Code: CodeResourceExhausted, Step: StepBroker, Message: fmt.Sprintf("broker %s is overloaded", address), RetryAfter: delay}
+	}
+	connectError, ok := errors.AsType[*connect.Error](err)
+	if !ok || !connect.IsWireError(err) {
+		return &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: fmt.Sprintf("no broker answered: %s: %v", address, cmp.Or(errors.Unwrap(err), err))}
+	}
+	for _, detail := range connectError.Details() {
+		// A detail of an unknown type yields no value.
+		value, _ := detail.Value()
+		if failure, ok := value.(*ovgatev1.Failure); ok {
+			decoded := decodeFailure(failure)
+			decoded.Step, decoded.Message = StepBroker, cmp.Or(decoded.Message, connectError.Message())
+			return decoded
+		}
+	}
+	return &Error{Code: cmp.Or(codesByConnectCode[connectError.Code()], CodeIngressUnavailable), Step: StepBroker, Message: connectError.Message()}
+}
+
+var codesByConnectCode = map[connect.Code]Code{
+	connect.CodeUnauthenticated:   CodeUnauthenticated,
+	connect.CodePermissionDenied:  CodeUnauthenticated,
+	connect.CodeNotFound:          CodeNotFound,
+	connect.CodeResourceExhausted: CodeResourceExhausted,
+	connect.CodeInvalidArgument:   CodeInvalidArgument,
+}

@@ -1,0 +1,119 @@
+// Package client opens ovgate sessions: byte streams to a port of a VM that stay open while the
+// VM migrates.
+//
+// A Client asks a broker for tickets, connects to one of the offered gateways and returns a Conn.
+// A Conn reports io.EOF only after the guest ended its stream in order. Every other end is an
+// *Error with a stable Code.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+// Defaults of Options.
+const (
+	DefaultConnectTimeout = 10 * time.Second
+	DefaultClientTimeout  = 10 * time.Minute
+)
+
+// Options adjusts a Client. A zero field selects its default.
+type Options struct {
+	// DialContext opens "tcp" connections to brokers, gateways and proxies, and "udp" connections
+	// for verdict queries.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Proxy selects an HTTP proxy for each broker and gateway. The default is
+	// http.ProxyFromEnvironment, which reads HTTPS_PROXY and NO_PROXY.
+	Proxy func(*http.Request) (*url.URL, error)
+	// FreshBrokerConnection makes every broker request run its own TLS handshake, as separate
+	// client processes would. It is off because reuse saves two round trips and a handshake per
+	// session. Turn it on in load tests (journal/client-failover.md).
+	FreshBrokerConnection bool
+	// ConnectTimeout limits the time for which Dial looks for a gateway.
+	ConnectTimeout time.Duration
+	// ClientTimeout is the silence of its gateway after which a session is reset without a verdict.
+	ClientTimeout time.Duration
+	// Logger receives retries at debug level and a warning when the network is down. The default
+	// discards them.
+	Logger *slog.Logger
+}
+
+func (options Options) withDefaults() Options {
+	if options.DialContext == nil {
+		options.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	if options.Proxy == nil {
+		options.Proxy = http.ProxyFromEnvironment
+	}
+	options.ConnectTimeout = cmp.Or(options.ConnectTimeout, DefaultConnectTimeout)
+	options.ClientTimeout = cmp.Or(options.ClientTimeout, DefaultClientTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return options
+}
+
+// Client opens sessions with one token. It is safe for concurrent use.
+type Client struct {
+	options       Options
+	defaultTenant string
+	verifier      *pki.Verifier
+	brokers       *brokerPool
+	monitor       *monitor
+	credential    credential
+}
+
+// credential is a token with the TLS server name that carries its admission hint.
+type credential struct {
+	token      string
+	serverName string
+}
+
+func newCredential(token string) credential {
+	hash := sha256.Sum256([]byte(token))
+	return credential{token, admission.FormatServerName(admission.TokenHint(hash[:]), pki.GetServerName(ovgatev1.Role_ROLE_CONTROL))}
+}
+
+// New returns a Client for the cluster that config describes. It opens no connection.
+func New(config Config, options Options) (*Client, error) {
+	verifier, err := pki.NewVerifier([]byte(config.CA))
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	options = options.withDefaults()
+	brokers, err := newBrokerPool(config.Brokers, verifier.NewClientTLS(ovgatev1.Role_ROLE_CONTROL), options)
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	return &Client{
+		options:       options,
+		defaultTenant: config.Tenant,
+		verifier:      verifier,
+		brokers:       brokers,
+		monitor:       newMonitor(options, verifier, brokers),
+		credential:    newCredential(config.Token),
+	}, nil
+}
+
+// WithToken returns a Client that sends another token. It shares the broker connections and the
+// verdict queries of the original, so a process needs only one call of New.
+func (client *Client) WithToken(token string) *Client {
+	derived := *client
+	derived.credential = newCredential(token)
+	return &derived
+}
+
+// Close closes the idle broker connections. Open sessions continue.
+func (client *Client) Close() error {
+	client.brokers.transport.CloseIdleConnections()
+	return nil
+}

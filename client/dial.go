@@ -1,0 +1,180 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+// The range of the exponential backoff between attempts.
+const (
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// Target names the far end of a session.
+type Target struct {
+	// Name is a VM's name, or service/NAME.
+	Name string
+	Port uint16
+	// Tenant resolves an ambiguous name for an operator's token.
+	Tenant string
+}
+
+// Dial opens a session. It retries CodeIngressUnavailable and CodeResourceExhausted with jitter
+// until Options.ConnectTimeout, and then returns the last failure. Once a gateway has accepted
+// the ticket, Dial waits for the guest as long as the gateway does, since the VM may be paused;
+// only ctx limits that wait. The error is an *Error, or wraps the error of ctx.
+func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
+	setupCtx, cancel := context.WithTimeout(ctx, client.options.ConnectTimeout)
+	defer cancel()
+	var previous *Error
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		conn, failure := client.attemptSession(ctx, setupCtx, target)
+		if failure == nil {
+			return conn, nil
+		}
+		if !failure.isTransient() {
+			return nil, explainFailure(ctx, failure)
+		}
+		if setupCtx.Err() != nil {
+			// An attempt that the timeout interrupted says less than the one before it.
+			return nil, explainFailure(ctx, cmp.Or(previous, failure))
+		}
+		previous = failure
+		delay := max(failure.RetryAfter, backoff/2) + rand.N(backoff)
+		client.options.Logger.Debug("retrying", "target", target.Name, "error", failure, "delay", delay)
+		select {
+		case <-time.After(delay):
+		case <-setupCtx.Done():
+			return nil, explainFailure(ctx, failure)
+		}
+	}
+}
+
+// DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
+// start again.
+func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
+	conn, failure := client.attemptSession(ctx, ctx, target)
+	if failure != nil {
+		return nil, explainFailure(ctx, failure)
+	}
+	return conn, nil
+}
+
+func explainFailure(ctx context.Context, failure *Error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ctx.Err(), failure)
+	}
+	return failure
+}
+
+// attemptSession uses setupCtx until it sends a ticket, and ctx while it waits for the guest.
+func (client *Client) attemptSession(ctx, setupCtx context.Context, target Target) (*Conn, *Error) {
+	request := &ovgatev1.IssueTicketsRequest{Target: target.Name, Port: uint32(target.Port), Tenant: cmp.Or(target.Tenant, client.defaultTenant)}
+	tickets, _, failure := callBrokers(setupCtx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
+		return client.brokers.service.IssueTickets(ctx, request)
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	tlsConfig := client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
+	tlsConfig.ServerName = admission.FormatServerName(tickets.AdmissionHint, tlsConfig.ServerName)
+	tlsConfig.NextProtos = []string{frame.ALPN}
+	tlsConfig.DynamicRecordSizingDisabled = true
+
+	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}
+	for offers := tickets.Offers; len(offers) > 0; {
+		// Only the handshakes are hedged. One ticket is presented at a time, so that the guest
+		// never sees a second connection.
+		conn, index, err := hedge[*Conn]{
+			count:   len(offers),
+			discard: (*Conn).Abort,
+			attempt: func(ctx context.Context, index int) (*Conn, error) {
+				return client.connectGateway(ctx, offers[index], tlsConfig)
+			},
+		}.run(setupCtx)
+		if failure, ok := errors.AsType[*Error](err); ok {
+			return nil, failure
+		}
+		if failure = conn.open(ctx, offers[index].Ticket, tickets.Witnesses); failure == nil {
+			client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
+			return conn, nil
+		}
+		if !failure.isTransient() || setupCtx.Err() != nil {
+			break
+		}
+		offers = slices.Delete(offers, index, index+1)
+	}
+	return nil, failure
+}
+
+// connectGateway returns a Conn that has completed its TLS handshake. The error is an *Error.
+func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	socket, err := client.options.dialTCP(ctx, offer.Endpoint)
+	if err == nil {
+		conn := newConn(socket, tlsConfig, client.monitor, Info{Gateway: offer.Gateway, Incarnation: offer.Incarnation, GatewayEndpoint: offer.Endpoint})
+		if err = conn.handshake(ctx); err == nil {
+			return conn, nil
+		}
+	}
+	failure := &Error{Code: CodeIngressUnavailable, Step: StepGateway, Gateway: offer.Gateway, Incarnation: offer.Incarnation}
+	if delay, ok := admission.ParseRefusal(err); ok {
+		failure.RetryAfter, err = delay, errors.New("overloaded")
+	}
+	failure.Message = fmt.Sprintf("gateway %s at %s: %v", offer.Gateway, offer.Endpoint, err)
+	return nil, failure
+}
+
+// open presents ticket and waits until the guest accepts. The Conn has ended if it fails.
+func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses []string) *Error {
+	// The session ID serves error messages until Opened confirms it; the gateway checks the ticket.
+	var content ovgatev1.Ticket
+	if proto.Unmarshal(ticket.GetPayload(), &content) == nil {
+		conn.info.SessionID = formatSessionID(content.Id)
+	}
+	conn.brokerWitnesses = internEndpoints(witnesses)
+	conn.gatewayWitnesses = internEndpoints(nil)
+	request, err := frame.AppendMessage(nil, frame.TypeOpen, &ovgatev1.Open{Ticket: ticket})
+	if err == nil {
+		_, err = conn.tls.Write(request)
+	}
+	if err != nil {
+		conn.fail(CodeGatewayLost, "send ticket to gateway %s: %v", conn.info.Gateway, err)
+	}
+	conn.transport.isQueued = true
+	go conn.receiveFrames()
+
+	stop := context.AfterFunc(ctx, func() { conn.fail(CodeConnectionReset, "cancelled while waiting for the guest") })
+	conn.mutex.Lock()
+	for !conn.isOpened && !conn.hasEnded {
+		conn.readable.Wait()
+	}
+	isOpened := conn.isOpened
+	conn.mutex.Unlock()
+	if stop() && isOpened {
+		return nil
+	}
+	<-conn.done
+	failure := *conn.failure
+	if failure.Code == CodeGatewayLost {
+		// The caller has no session yet, so another gateway serves as well.
+		failure.Code = CodeIngressUnavailable
+	}
+	return &failure
+}
+
+func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }

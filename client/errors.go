@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// Code is the stable cause of a refused or reset session.
+type Code string
+
+// The codes. The first five refuse a session, and the others end one.
+const (
+	CodeIngressUnavailable Code = "ingress_unavailable"
+	CodeUnauthenticated    Code = "unauthenticated"
+	CodeNotFound           Code = "not_found"
+	CodeConnectionRefused  Code = "connection_refused"
+	CodeResourceExhausted  Code = "resource_exhausted"
+	CodeGatewayLost        Code = "gateway_lost"
+	CodeVMGone             Code = "vm_gone"
+	CodeHostTimeout        Code = "host_timeout"
+	CodeClientTimeout      Code = "client_timeout"
+	CodeConnectionReset    Code = "connection_reset"
+	// CodeInvalidArgument means that the broker refused the Target itself, such as an ambiguous name.
+	CodeInvalidArgument Code = "invalid_argument"
+)
+
+// Step names the stage at which a session failed.
+type Step string
+
+// The steps, in order.
+const (
+	StepBroker  Step = "broker"  // asking for tickets
+	StepGateway Step = "gateway" // the TCP and TLS handshakes with a gateway
+	StepGuest   Step = "guest"   // from presenting the ticket until the guest accepts
+	StepSession Step = "session" // after the guest accepted
+)
+
+// Error is the failure of a session, or of an attempt to open one.
+type Error struct {
+	Code    Code
+	Message string
+	Step    Step
+	// SessionID is empty if no gateway received a ticket.
+	SessionID string
+	// Gateway and Incarnation identify the last gateway that was tried, if any.
+	Gateway     string
+	Incarnation uint64
+	// RetryAfter, if not zero, is the delay that the server requested before another attempt.
+	RetryAfter time.Duration
+}
+
+func (err *Error) Error() string {
+	if err.SessionID == "" {
+		return fmt.Sprintf("%s: %s", err.Code, err.Message)
+	}
+	return fmt.Sprintf("%s: %s (session %s)", err.Code, err.Message, err.SessionID)
+}
+
+// GetCode returns the code of the *Error in err's chain, or "" if there is none.
+func GetCode(err error) Code {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+// isTransient reports whether another gateway or a later attempt may succeed.
+func (err *Error) isTransient() bool {
+	return err.Code == CodeIngressUnavailable || err.Code == CodeResourceExhausted
+}
+
+func decodeFailure(failure *ovgatev1.Failure) *Error {
+	code := Code(wire.FormatErrorCode(failure.GetCode()))
+	if _, isKnown := ovgatev1.ErrorCode_name[int32(failure.GetCode())]; !isKnown || failure.GetCode() == 0 {
+		code = CodeConnectionReset
+	}
+	return &Error{Code: code, Message: failure.GetMessage(), RetryAfter: time.Duration(failure.GetRetryAfterMs()) * time.Millisecond}
+}

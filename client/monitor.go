@@ -1,0 +1,295 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unique"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+const (
+	// silenceThreshold is the silence after which a session asks for a verdict on its gateway.
+	silenceThreshold = 2500 * time.Millisecond
+	queryInterval    = 250 * time.Millisecond
+	queryTimeout     = time.Second
+	// witnessesPerRound bounds the datagrams of one round. The rounds rotate through all witnesses.
+	witnessesPerRound = 6
+	// fallbackDelay is the time without any UDP answer after which brokers are asked over TLS too.
+	fallbackDelay = 2 * queryInterval
+	// warningDelay is the time without an answer from anybody after which the user is told.
+	warningDelay = 5 * time.Second
+	// probeInterval separates the Heartbeat frames that a silent session sends while the network works.
+	probeInterval = 5 * time.Second
+	// addressChangeDelay is the time for which a session must stay silent while its gateway
+	// answers queries from another client address.
+	addressChangeDelay = 5 * time.Second
+)
+
+// internEndpoints lets the sessions of a process share one copy of a witness list.
+func internEndpoints(endpoints []string) unique.Handle[string] {
+	return unique.Make(strings.Join(endpoints, " "))
+}
+
+// monitor finds out what became of silent gateways. Sessions that hear their gateway cost it
+// nothing, and all silent sessions of one incarnation share one stream of queries.
+type monitor struct {
+	options  Options
+	verifier *pki.Verifier
+	brokers  *brokerPool
+
+	mutex   sync.Mutex
+	watches map[uint64]*watch // by incarnation
+}
+
+// watch exists, with one goroutine, while an incarnation has silent sessions.
+type watch struct {
+	gateway     string
+	endpoint    string
+	incarnation uint64
+
+	// Guarded by the monitor's mutex.
+	sessions  map[*Conn]*silence
+	witnesses [2]unique.Handle[string] // of the session that was added last
+}
+
+// evidence is what the queries of a watch have shown. All times are values of readClock.
+type evidence struct {
+	isDead        bool
+	answeredAt    time.Duration // by anybody, including the gateway's last frame
+	udpAnsweredAt time.Duration
+	// clientAddress is the source address that the gateway itself reported at gatewayAnsweredAt.
+	clientAddress     string
+	gatewayAnsweredAt time.Duration
+}
+
+// silence is the state of one silent session.
+type silence struct {
+	start           time.Duration
+	clientAddress   string // from Opened; empty before it
+	probedAt        time.Duration
+	mismatchedSince time.Duration // zero unless the gateway reports another client address
+}
+
+type action uint8
+
+const (
+	actionWait action = iota
+	actionProbe
+	actionResetDead
+	actionResetTimeout
+	actionResetMoved
+)
+
+// decideAction returns what a silent session must do at now.
+func (silence *silence) decideAction(now time.Duration, evidence evidence, clientTimeout time.Duration) action {
+	isMismatched := now-evidence.gatewayAnsweredAt < 2*queryTimeout && silence.clientAddress != "" &&
+		evidence.clientAddress != "" && evidence.clientAddress != silence.clientAddress
+	if !isMismatched {
+		silence.mismatchedSince = 0
+	} else if silence.mismatchedSince == 0 {
+		silence.mismatchedSince = now
+	}
+	switch {
+	case evidence.isDead:
+		return actionResetDead
+	case now-silence.start >= clientTimeout:
+		return actionResetTimeout
+	case isMismatched && now-silence.mismatchedSince >= addressChangeDelay:
+		return actionResetMoved
+	case now-evidence.answeredAt < queryTimeout && now-silence.probedAt >= probeInterval:
+		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only
+		// start TCP's retransmission backoff, which would delay the recovery.
+		silence.probedAt = now
+		return actionProbe
+	}
+	return actionWait
+}
+
+func newMonitor(options Options, verifier *pki.Verifier, brokers *brokerPool) *monitor {
+	return &monitor{options: options, verifier: verifier, brokers: brokers, watches: map[uint64]*watch{}}
+}
+
+// add is called by conn's receiving goroutine after silenceThreshold without a frame.
+func (monitor *monitor) add(conn *Conn) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	current := monitor.watches[conn.info.Incarnation]
+	if current == nil {
+		current = &watch{gateway: conn.info.Gateway, endpoint: conn.info.GatewayEndpoint, incarnation: conn.info.Incarnation, sessions: map[*Conn]*silence{}}
+		monitor.watches[current.incarnation] = current
+		go monitor.runWatch(current)
+	}
+	start := readClock() - silenceThreshold
+	current.sessions[conn] = &silence{start: start, probedAt: start, clientAddress: conn.clientAddress}
+	current.witnesses = [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses}
+}
+
+func (monitor *monitor) remove(conn *Conn) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if current := monitor.watches[conn.info.Incarnation]; current != nil {
+		delete(current.sessions, conn)
+	}
+}
+
+// answer is the reply to a query. It is nil for a query to the brokers that failed.
+type answer struct {
+	*ovgatev1.VerdictAnswer
+	isFromBroker bool
+}
+
+func (monitor *monitor) runWatch(watch *watch) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	answers := make(chan answer)
+	startQuery := func(query func() answer) {
+		go func() {
+			select {
+			case answers <- query():
+			case <-ctx.Done():
+			}
+		}()
+	}
+	ticker := time.NewTicker(queryInterval)
+	defer ticker.Stop()
+	state := evidence{answeredAt: readClock() - silenceThreshold, udpAnsweredAt: readClock()}
+	proxy, _ := monitor.options.getProxy(watch.endpoint) // The session's own dial has accepted the proxy.
+	isAskingBrokers, hasWarned := false, false
+
+	for offset := int(rand.Int32()) / 2; ; offset += witnessesPerRound {
+		witnesses, ok := monitor.applyEvidence(watch, state)
+		if !ok {
+			return
+		}
+		if proxy == nil && !state.isDead {
+			for _, endpoint := range append(selectWitnesses(witnesses, offset), watch.endpoint) {
+				startQuery(func() answer { return monitor.queryWitness(ctx, endpoint, watch.incarnation) })
+			}
+		}
+		if !isAskingBrokers && (proxy != nil || readClock()-state.udpAnsweredAt >= fallbackDelay) {
+			isAskingBrokers = true
+			startQuery(func() answer { return monitor.queryBrokers(ctx, watch.incarnation) })
+		}
+		if !hasWarned && readClock()-state.answeredAt >= warningDelay {
+			hasWarned = true
+			monitor.options.Logger.Warn("no gateway or broker answers; waiting for the network", "gateway", watch.gateway, "client_timeout", monitor.options.ClientTimeout)
+		}
+		for isRoundOver := false; !isRoundOver; {
+			select {
+			case <-ticker.C:
+				isRoundOver = true
+			case received := <-answers:
+				isAskingBrokers = isAskingBrokers && !received.isFromBroker
+				isRoundOver = !state.isDead && monitor.recordAnswer(&state, watch.incarnation, received)
+			}
+		}
+	}
+}
+
+func selectWitnesses(witnesses []string, offset int) []string {
+	selected := make([]string, min(len(witnesses), witnessesPerRound))
+	for index := range selected {
+		selected[index] = witnesses[(offset+index)%len(witnesses)]
+	}
+	return selected
+}
+
+// recordAnswer reports whether received proves that incarnation is dead.
+func (monitor *monitor) recordAnswer(state *evidence, incarnation uint64, received answer) bool {
+	if received.VerdictAnswer == nil || received.Incarnation != incarnation {
+		return false
+	}
+	state.answeredAt = readClock()
+	if !received.isFromBroker {
+		state.udpAnsweredAt = state.answeredAt
+	}
+	if received.Witness == incarnation {
+		state.gatewayAnsweredAt, state.clientAddress = state.answeredAt, received.ClientAddress
+	}
+	if received.Verdict != nil {
+		verdict, err := monitor.verifier.VerifyVerdict(received.Verdict)
+		state.isDead = err == nil && verdict.Incarnation == incarnation
+	}
+	return state.isDead
+}
+
+// applyEvidence probes or resets the silent sessions, and returns whom to ask next. It ends the
+// watch and returns false if no session is silent.
+func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses []string, ok bool) {
+	now := readClock()
+	actions := map[*Conn]action{}
+	monitor.mutex.Lock()
+	if ok = len(watch.sessions) > 0; !ok {
+		delete(monitor.watches, watch.incarnation)
+	}
+	for conn, silence := range watch.sessions {
+		if next := silence.decideAction(now, state, monitor.options.ClientTimeout); next != actionWait {
+			actions[conn] = next
+		}
+	}
+	lists := watch.witnesses
+	monitor.mutex.Unlock()
+
+	for conn, next := range actions {
+		switch next {
+		case actionProbe:
+			conn.queueFrame(frame.AppendHeader(nil, frame.TypeHeartbeat, 0))
+		case actionResetDead:
+			conn.fail(CodeGatewayLost, "gateway %s was declared dead", watch.gateway)
+		case actionResetTimeout:
+			conn.fail(CodeClientTimeout, "gateway %s was silent for %v", watch.gateway, monitor.options.ClientTimeout)
+		case actionResetMoved:
+			conn.fail(CodeConnectionReset, "the client's address changed to %s", state.clientAddress)
+		}
+	}
+	endpoints := map[string]bool{}
+	for endpoint := range strings.FieldsSeq(lists[0].Value() + " " + lists[1].Value()) {
+		endpoints[endpoint] = true
+	}
+	delete(endpoints, watch.endpoint)
+	return slices.Sorted(maps.Keys(endpoints)), ok
+}
+
+// queryWitness uses a new socket, so that the query leaves from the machine's current address.
+func (monitor *monitor) queryWitness(ctx context.Context, endpoint string, incarnation uint64) answer {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	socket, err := monitor.options.DialContext(ctx, "udp", endpoint)
+	if err != nil {
+		return answer{}
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	datagram := frame.EncodeVerdictQuery(model.IncarnationID(incarnation))
+	if _, err := socket.Write(datagram); err != nil {
+		return answer{}
+	}
+	count, err := socket.Read(datagram)
+	if err != nil {
+		return answer{}
+	}
+	reply, err := frame.ParseVerdictAnswer(datagram[:count])
+	if err != nil {
+		return answer{}
+	}
+	return answer{VerdictAnswer: reply}
+}
+
+func (monitor *monitor) queryBrokers(ctx context.Context, incarnation uint64) answer {
+	anonymous := credential{serverName: pki.GetServerName(ovgatev1.Role_ROLE_CONTROL)}
+	response, _, failure := callBrokers(ctx, monitor.brokers, anonymous, func(ctx context.Context) (*ovgatev1.GetVerdictResponse, error) {
+		return monitor.brokers.service.GetVerdict(ctx, &ovgatev1.GetVerdictRequest{Incarnation: incarnation})
+	})
+	if failure != nil {
+		return answer{isFromBroker: true}
+	}
+	return answer{VerdictAnswer: &ovgatev1.VerdictAnswer{Incarnation: incarnation, Verdict: response.Verdict}, isFromBroker: true}
+}

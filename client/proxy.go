@@ -1,0 +1,68 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+const maxProxyResponseSize = 64 << 10
+
+// getProxy returns the proxy for address, or nil for a direct connection.
+func (options Options) getProxy(address string) (*url.URL, error) {
+	return options.Proxy(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+}
+
+// dialTCP connects to address, through a CONNECT tunnel if a proxy applies.
+func (options Options) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	proxy, err := options.getProxy(address)
+	if err != nil {
+		return nil, fmt.Errorf("select proxy for %s: %w", address, err)
+	}
+	if proxy == nil {
+		return options.DialContext(ctx, "tcp", address)
+	}
+	if proxy.Scheme != "http" {
+		return nil, fmt.Errorf("proxy %s has scheme %q, expected http", proxy.Host, proxy.Scheme)
+	}
+	conn, err := options.DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+	if err != nil {
+		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+	}
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	err = requestTunnel(conn, proxy, address)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("proxy %s: CONNECT %s: %w", proxy.Host, address, err)
+	}
+	return conn, nil
+}
+
+func requestTunnel(conn net.Conn, proxy *url.URL, address string) error {
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
+	if proxy.User != nil {
+		password, _ := proxy.User.Password()
+		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(proxy.User.Username()+":"+password)))
+	}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	// The buffered reader cannot take bytes of the tunnel, because a TLS server never speaks first.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyResponseSize)), request) //nolint:bodyclose // The body is the tunnel.
+	if err != nil {
+		return err
+	}
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("status %q", response.Status)
+	}
+	return nil
+}

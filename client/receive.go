@@ -1,0 +1,248 @@
+package client
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+const (
+	// resetGracePeriod is the time after a reset for which Read still returns the bytes that came
+	// before it. A prompt reader gets a server's last message, and a slow one learns of the reset
+	// without first working through a whole window.
+	resetGracePeriod = 250 * time.Millisecond
+	// deadlineGranularity limits how often a busy session moves its socket's read deadline.
+	deadlineGranularity = 50 * time.Millisecond
+	// bulkRecordSize is the record size from which another record is expected to follow at once.
+	bulkRecordSize = 8 << 10
+	// maxChunksPerWrite limits the bytes whose credit waits for one write of WriteTo.
+	maxChunksPerWrite = 8
+)
+
+// receiveFrames is the Conn's goroutine. It returns when the session has ended.
+//
+// It waits for a record with a one-byte buffer and borrows a large one for the rest of the record,
+// which crypto/tls has decrypted by then. Only a bulk transfer keeps the large one while waiting.
+func (conn *Conn) receiveFrames() {
+	var (
+		firstByte [1]byte
+		scratch   *chunk
+		isSilent  bool
+		armedAt   = conn.armSilenceTimer()
+	)
+	for {
+		buffer := firstByte[:]
+		if scratch != nil {
+			buffer = scratch.data[:]
+		}
+		count, err := conn.tls.Read(buffer)
+		if count > 0 && (isSilent || readClock()-armedAt > deadlineGranularity) {
+			if isSilent {
+				conn.monitor.remove(conn)
+			}
+			isSilent, armedAt = false, conn.armSilenceTimer()
+		}
+		if err := conn.handleFrames(buffer[:count]); err != nil {
+			conn.fail(CodeConnectionReset, "gateway %s violated the protocol: %v", conn.info.Gateway, err)
+			break
+		}
+		if scratch == nil && count > 0 {
+			scratch = getChunk()
+		} else if scratch != nil && count < bulkRecordSize {
+			scratch.release()
+			scratch = nil
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && !isSilent {
+			isSilent = true
+			conn.monitor.add(conn)
+			err = conn.transport.SetReadDeadline(time.Time{})
+		}
+		if err != nil {
+			conn.handleDisconnect(err)
+			break
+		}
+	}
+	if isSilent {
+		conn.monitor.remove(conn)
+	}
+}
+
+func (conn *Conn) armSilenceTimer() time.Duration {
+	now := readClock()
+	// An error means that the socket is closed, which the next read reports.
+	_ = conn.transport.SetReadDeadline(clockOrigin.Add(now + silenceThreshold))
+	return now
+}
+
+func (conn *Conn) handleDisconnect(err error) {
+	conn.mutex.Lock()
+	isComplete := conn.finSent && (conn.finReceived || conn.isClosed)
+	conn.mutex.Unlock()
+	if isComplete && errors.Is(err, io.EOF) {
+		conn.end(nil)
+		return
+	}
+	if operationError, ok := errors.AsType[*net.OpError](err); ok {
+		err = operationError.Err
+	}
+	conn.fail(CodeGatewayLost, "the connection to gateway %s ended: %v", conn.info.Gateway, err)
+}
+
+func (conn *Conn) handleFrames(input []byte) error {
+	for len(input) > 0 {
+		received, rest, err := conn.decoder.Next(input)
+		if err != nil {
+			return err
+		}
+		input = rest
+		switch received.Type {
+		case frame.TypeData, frame.TypeFin, frame.TypeCredit, frame.TypeOpened:
+			err = conn.handleStreamFrame(received)
+		case frame.TypeReset:
+			var failure ovgatev1.Failure
+			if err = proto.Unmarshal(received.Payload, &failure); err == nil {
+				conn.end(decodeFailure(&failure))
+			}
+		case frame.TypeWitnesses:
+			var witnesses ovgatev1.Witnesses
+			if err = proto.Unmarshal(received.Payload, &witnesses); err == nil {
+				conn.gatewayWitnesses = internEndpoints(witnesses.Endpoints)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (conn *Conn) handleStreamFrame(received frame.Frame) error {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	switch {
+	case conn.hasEnded:
+		return nil
+	case received.Type == frame.TypeCredit:
+		increment, err := frame.ParseCredit(received.Payload)
+		conn.credit += increment
+		conn.writable.Broadcast()
+		return err
+	case conn.finReceived || conn.isOpened == (received.Type == frame.TypeOpened):
+		return fmt.Errorf("unexpected frame of type %d", received.Type)
+	case received.Type == frame.TypeOpened:
+		var opened ovgatev1.Opened
+		if err := proto.Unmarshal(received.Payload, &opened); err != nil {
+			return err
+		}
+		conn.isOpened, conn.clientAddress = true, opened.ClientAddress
+		conn.info.SessionID, conn.info.IngressEndpoint = formatSessionID(opened.SessionId), opened.IngressEndpoint
+		conn.info.VM, conn.info.VMID = opened.Vm, hex.EncodeToString(opened.VmId)
+	case received.Type == frame.TypeFin:
+		conn.finReceived = true
+	case !conn.isClosed:
+		if err := conn.window.Receive(len(received.Payload)); err != nil {
+			return err
+		}
+		conn.received.write(received.Payload)
+	}
+	conn.readable.Broadcast()
+	return nil
+}
+
+// waitForData returns nil once bytes are queued. The caller holds the mutex.
+func (conn *Conn) waitForData() error {
+	for {
+		// A stream that arrived up to its Fin is complete, whatever happens to the session later.
+		isTruncated := conn.hasEnded && !conn.finReceived
+		switch {
+		case conn.isClosed:
+			return net.ErrClosed
+		case isTruncated && (conn.received.isEmpty() || readClock()-conn.endedAt > resetGracePeriod):
+			conn.received.clear()
+			return conn.failure
+		case conn.readDeadline.hasPassed():
+			return os.ErrDeadlineExceeded
+		case !conn.received.isEmpty():
+			return nil
+		case conn.finReceived:
+			return io.EOF
+		}
+		conn.readable.Wait()
+	}
+}
+
+// consumeAndUnlock returns the credit for size bytes that left the queue, and releases the mutex.
+func (conn *Conn) consumeAndUnlock(size int) {
+	increment := conn.window.Consume(size, readClock(), frame.MaxWindow)
+	needsCredit := increment > 0 && !conn.finReceived
+	conn.mutex.Unlock()
+	if needsCredit {
+		var buffer [frame.HeaderSize + 4]byte
+		conn.queueFrame(frame.AppendCredit(buffer[:0], increment))
+	}
+}
+
+// Read implements net.Conn. It returns io.EOF only after the guest ended its stream in order, and
+// an *Error after a reset.
+func (conn *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	conn.mutex.Lock()
+	if err := conn.waitForData(); err != nil {
+		conn.mutex.Unlock()
+		return 0, err
+	}
+	count := conn.received.read(buffer)
+	conn.consumeAndUnlock(count)
+	return count, nil
+}
+
+// WriteTo implements io.WriterTo. It passes the Conn's own buffers to writer, and returns nil
+// only after the guest ended its stream in order.
+func (conn *Conn) WriteTo(writer io.Writer) (total int64, err error) {
+	var (
+		chunks  [maxChunksPerWrite]*chunk
+		vectors [maxChunksPerWrite][]byte
+		batch   net.Buffers
+	)
+	for {
+		conn.mutex.Lock()
+		if err := conn.waitForData(); err != nil {
+			conn.mutex.Unlock()
+			if errors.Is(err, io.EOF) {
+				return total, nil
+			}
+			return total, err
+		}
+		chunkCount, size := 0, 0
+		for ; chunkCount < len(chunks) && !conn.received.isEmpty(); chunkCount++ {
+			chunks[chunkCount] = conn.received.pop()
+			vectors[chunkCount] = chunks[chunkCount].bytes()
+			size += len(vectors[chunkCount])
+		}
+		conn.mutex.Unlock()
+
+		batch = vectors[:chunkCount]
+		written, err := batch.WriteTo(writer)
+		total += written
+		for _, chunk := range chunks[:chunkCount] {
+			chunk.release()
+		}
+		clear(chunks[:])
+		conn.mutex.Lock()
+		conn.consumeAndUnlock(size)
+		if err != nil {
+			return total, err
+		}
+	}
+}
