@@ -347,8 +347,8 @@ type LocationUpdates struct {
 
 // SlowGateway adds a delay to the location records of one gateway node.
 type SlowGateway struct {
-	Gateway      int          `yaml:"gateway" required:"true"`
-	ExtraDelayMs Distribution `yaml:"extra_delay_ms" required:"true"`
+	Gateway      int     `yaml:"gateway" required:"true"`
+	ExtraDelayMs float64 `yaml:"extra_delay_ms" required:"true"`
 }
 
 // Network impairs each tunnel datagram. An MTUBytes of 0 sets no limit.
