@@ -14,6 +14,7 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/gateway/native"
 	"github.com/ovgate/ovgate/internal/gateway/netstack"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -31,7 +32,7 @@ const (
 	maxMTU        = 65535
 )
 
-var engines = map[string]engine.Factory{"netstack": netstack.New}
+var engines = map[string]engine.Factory{"native": native.New, "netstack": netstack.New}
 
 // Config holds the settings of `ovgated gateway`. Start from DefaultConfig.
 type Config struct {
@@ -76,7 +77,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`IP:PORT` for clients: TLS on TCP, verdict queries on UDP")
 	flags.StringVar(&config.Advertise, "advertise", config.Advertise, "`HOST[:PORT]` at which clients reach --listen (default: its IP address, or that of --cluster-listen)")
 	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "underlay `IP:PORT` for other nodes, on TCP and UDP; tunnel data uses the next --loops UDP ports")
-	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg")
+	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg: native or netstack")
 	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
 	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
@@ -98,7 +99,7 @@ func (config *Config) validate() error {
 	require(len(config.Controls) > 0, "controls", "", "the cluster endpoint of each control node")
 	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
 	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
-	require(engines[config.Engine] != nil, "engine", config.Engine, "netstack")
+	require(engines[config.Engine] != nil, "engine", config.Engine, "native or netstack")
 	require(config.Loops >= 0 && config.Loops <= relay.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", relay.MaxLoopCount))
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(config.HostTimeout >= time.Second, "host-timeout", config.HostTimeout.String(), "at least 1s")

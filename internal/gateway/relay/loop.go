@@ -24,6 +24,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/model"
 	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/timerwheel"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -38,6 +39,8 @@ const (
 	readBufferSize    = 128 << 10
 	// strayResetRate bounds, per second, the answers to packets without a connection.
 	strayResetRate = 20000
+	// timerResolution spreads the heartbeats of many sessions over short iterations.
+	timerResolution = 8 * time.Millisecond
 )
 
 // Gateway is what a Loop needs from its incarnation. The methods are called from every loop and must not block.
@@ -102,7 +105,7 @@ type Loop struct {
 	clients []*session
 	// deferred holds the sessions with work for the end of this iteration or the next one.
 	deferred, spareDeferred []*session
-	timers                  timerWheel
+	timers                  *timerwheel.Wheel
 
 	ports       portTable
 	routes      map[model.VMID]*route
@@ -123,6 +126,7 @@ func NewLoop(config Config) (*Loop, error) {
 		sender:       config.Socket.NewSender(),
 		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
 		sessions:     map[*session]struct{}{},
+		timers:       timerwheel.New(timerResolution),
 		ports:        newPortTable(config.Index, config.LoopCount),
 		routes:       map[model.VMID]*route{},
 		readBuffer:   make([]byte, readBufferSize),
@@ -204,6 +208,7 @@ func (loop *Loop) Run() {
 		if loop.config.Gateway.IsFenced(loop.now) {
 			break
 		}
+		loop.timers.Advance(loop.now)
 		loop.runTasks()
 		hasDatagrams := count == len(events)
 		for _, event := range events[:count] {
@@ -250,7 +255,7 @@ func (loop *Loop) runTasks() {
 	}
 }
 
-// finishIteration runs the timers, sends all staged output and returns the next deadline.
+// finishIteration runs the deferred work, sends all staged output and returns the next deadline.
 func (loop *Loop) finishIteration() time.Duration {
 	deferred := loop.deferred
 	loop.deferred = loop.spareDeferred[:0]
@@ -259,24 +264,15 @@ func (loop *Loop) finishIteration() time.Duration {
 	}
 	clear(deferred)
 	loop.spareDeferred = deferred
-	loop.timers.advance(loop.now)
-	deadline := getEarlier(loop.resumeLegs(), loop.expireClosedLegs())
-	deadline = getEarlier(deadline, loop.engine.Poll())
+	deadline := timerwheel.GetEarlier(loop.resumeLegs(), loop.expireClosedLegs())
+	deadline = timerwheel.GetEarlier(deadline, loop.engine.Poll())
 	loop.sender.Flush()
 	loop.output.flush()
 	loop.counters.publish(loop.config.Metrics)
 	if len(loop.deferred) > 0 {
 		return loop.now
 	}
-	return getEarlier(deadline, loop.timers.getDeadline())
-}
-
-// getEarlier returns the earlier of two deadlines, where zero means never.
-func getEarlier(a, b time.Duration) time.Duration {
-	if a == 0 || b != 0 && b < a {
-		return b
-	}
-	return a
+	return timerwheel.GetEarlier(deadline, loop.timers.GetDeadline())
 }
 
 func (loop *Loop) shutDown() {

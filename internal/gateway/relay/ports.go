@@ -7,6 +7,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
 // MaxSessionCount is the limit of one incarnation: each session has its own TCP port.
@@ -120,7 +121,7 @@ func (loop *Loop) expireClosedLegs() time.Duration {
 			resetting.push(leg, loop.now+tickleInterval)
 		}
 	}
-	return getEarlier(timeWait.getDeadline(), resetting.getDeadline())
+	return timerwheel.GetEarlier(timeWait.getDeadline(), resetting.getDeadline())
 }
 
 // sendTickle makes a reset reliable: the RST may have been lost, or withheld during a pause. A guest

@@ -112,7 +112,7 @@ func (s *session) start() {
 	}
 	loop.clients[leg.descriptor] = s
 	loop.sessions[s] = struct{}{}
-	loop.timers.schedule(s, loop.now+connectCheckInterval)
+	loop.timers.Schedule(s, loop.now+connectCheckInterval)
 	if err := loop.watch(leg.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
 		s.reset(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, "watch the client's socket: "+err.Error())
 		s.closeClient()
@@ -258,8 +258,8 @@ func (s *session) runDeferredWork() {
 	}
 }
 
-// handleTimer checks the deadlines, sends a heartbeat if one is due and schedules the next visit.
-func (s *session) handleTimer() {
+// HandleTimer checks the deadlines, sends a heartbeat if one is due and schedules the next visit.
+func (s *session) HandleTimer() {
 	now := s.loop.now
 	switch {
 	case s.state == stateConnecting:
@@ -283,7 +283,7 @@ func (s *session) handleTimer() {
 	if s.state == stateConnecting {
 		next = now + connectCheckInterval
 	}
-	s.loop.timers.schedule(s, next)
+	s.loop.timers.Schedule(s, next)
 }
 
 func (s *session) checkConnectDeadlines() {

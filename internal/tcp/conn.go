@@ -1,0 +1,176 @@
+// Package tcp is the gateway's TCP for the guest leg: a state machine without I/O or a clock,
+// which knows that its peer can be paused and resumed.
+//
+// It implements the active open of RFC 9293 with window scaling and timestamps (RFC 7323), SACK
+// (RFC 2018), RACK-TLP (RFC 8985), Reno congestion control (RFC 5681, RFC 6582 without SACK) and
+// the checks of RFC 5961. It departs from them in these points, because the path is one hop of a
+// data center and the owner decides when to give up:
+//
+//   - There is no passive or simultaneous open, and urgent data is ordinary data.
+//   - The retransmission timeout lies between 200 ms and engine.MaxRetransmissionTimeout.
+//   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
+//   - A segment without a timestamp is accepted, as in Linux.
+//
+// Input and RunTimers change the state and call the engine.Owner. Flush then emits the packets.
+package tcp
+
+import (
+	"net/netip"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/timerwheel"
+)
+
+// Config describes a new connection.
+type Config struct {
+	Local, Remote   netip.AddrPort
+	MTU             int
+	InitialSequence uint32
+	// TimestampOffset is added to the millisecond clock of the timestamps option.
+	TimestampOffset uint32
+}
+
+// state groups the states of RFC 9293. The FIN flags of sender and receiver tell the rest.
+type state uint8
+
+const (
+	stateClosed state = iota
+	stateSynSent
+	// stateSynchronized covers ESTABLISHED, FIN-WAIT-1, FIN-WAIT-2, CLOSE-WAIT, CLOSING and LAST-ACK.
+	stateSynchronized
+	stateTimeWait
+)
+
+// Conn is one connection. It is not safe for concurrent use. Every time is monotonic and positive.
+type Conn struct {
+	// owner is nil after Release, which any callback may cause.
+	owner    engine.Owner
+	state    state
+	isPaused bool
+	hasSACK  bool
+	// isPassiveClose means that the peer's FIN preceded ours, so that the peer keeps TIME-WAIT.
+	isPassiveClose bool
+	pausedAt       time.Duration
+
+	endpoints
+	timestamps timestamps
+	send       sender
+	receive    receiver
+}
+
+// Open starts the handshake. The connection is paused until Resume.
+func (c *Conn) Open(config Config, owner engine.Owner) {
+	*c = Conn{owner: owner, state: stateSynSent, isPaused: true, endpoints: newEndpoints(config.Local, config.Remote)}
+	c.timestamps.offset = config.TimestampOffset
+	initial := seqnum.Value(config.InitialSequence)
+	c.send = sender{unacknowledged: initial, next: initial + 1, mss: int32(config.MTU - baseHeaderSize)}
+}
+
+// Write queues a copy of data.
+func (c *Conn) Write(data []byte) {
+	if c.state != stateClosed && !c.send.isFinQueued {
+		c.send.queue.Append(data)
+	}
+}
+
+// CloseWrite queues the FIN.
+func (c *Conn) CloseWrite() {
+	if !c.send.isFinQueued {
+		c.send.isFinQueued, c.isPassiveClose = true, c.receive.hasFin
+	}
+}
+
+// Pause stops output and timers.
+func (c *Conn) Pause(now time.Duration) {
+	if !c.isPaused {
+		c.isPaused, c.pausedAt = true, now
+	}
+}
+
+// Resume makes the next Flush retransmit everything outstanding and repeat the ACK.
+func (c *Conn) Resume(now time.Duration) {
+	if !c.isPaused {
+		c.pausedAt = now
+	}
+	c.isPaused = false
+	c.send.restart()
+	// The guest's timestamp clock may have stepped.
+	c.timestamps.validUntil = 0
+	if c.state == stateSynchronized || c.state == stateTimeWait {
+		c.receive.isAckDue = true
+		// The guest may be waiting for this ACK with a timer that backed off during the pause.
+		if c.pausedAt-c.receive.lastData < recentActivityPeriod {
+			c.receive.repeatAck(shortRepeatCount)
+		}
+	}
+}
+
+// Abort sends a RST if the connection is open and not paused, and releases it.
+func (c *Conn) Abort(now time.Duration) {
+	if c.state == stateSynchronized && !c.isPaused {
+		c.emit(segment{sequence: c.send.next, flags: header.TCPFlagRst | header.TCPFlagAck}, now)
+	}
+	c.Release()
+}
+
+// Release ends the connection silently.
+func (c *Conn) Release() {
+	c.owner = nil
+	c.enterFinalState(stateClosed)
+}
+
+func (c *Conn) enterFinalState(final state) {
+	c.state = final
+	c.send.queue.Clear()
+	c.send.flights, c.send.timerAt, c.receive.fragments = nil, 0, nil
+}
+
+// finish reports the end of the connection.
+func (c *Conn) finish(final state, err error) {
+	c.enterFinalState(final)
+	c.owner.OnClosed(err)
+}
+
+// GetStatistics implements engine.Conn.
+func (c *Conn) GetStatistics() engine.Statistics {
+	return engine.Statistics{SendWindow: int(c.send.window), RetransmissionCount: uint64(c.send.retransmissionCount)}
+}
+
+// GetDeadline returns the time at which RunTimers and Flush are due, or zero.
+func (c *Conn) GetDeadline() time.Duration {
+	if c.isPaused || c.state == stateClosed {
+		return 0
+	}
+	return timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt)
+}
+
+// RunTimers handles the timers that have expired.
+func (c *Conn) RunTimers(now time.Duration) {
+	if c.isPaused || c.state == stateClosed {
+		return
+	}
+	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
+		c.receive.handleTimer()
+	}
+	if c.send.timerAt != 0 && c.send.timerAt <= now && c.send.handleTimer(now) {
+		c.owner.OnTimeout()
+	}
+}
+
+// Flush emits every packet that is due. It calls only the owner's ReservePacket.
+func (c *Conn) Flush(now time.Duration) {
+	switch {
+	case c.isPaused || c.state == stateClosed:
+	case c.state == stateSynSent:
+		c.flushSyn(now)
+	default:
+		if c.state == stateSynchronized {
+			c.flushData(now)
+		}
+		c.flushAck(now)
+	}
+}

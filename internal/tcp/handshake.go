@@ -1,0 +1,75 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+)
+
+const (
+	// receiveWindowScale lets the window field express engine.MaxWindow.
+	receiveWindowScale = 5
+	// minMSS keeps a hostile MSS option from turning a transfer into tiny packets.
+	minMSS = 88
+	// synTimeout is the first retransmission timeout, before any round trip is known.
+	synTimeout = 100 * time.Millisecond
+)
+
+// flushSyn sends the SYN if its timer is not running.
+func (c *Conn) flushSyn(now time.Duration) {
+	send := &c.send
+	if send.timerAt != 0 {
+		return
+	}
+	options := [...]byte{
+		header.TCPOptionMSS, header.TCPOptionMSSLength, byte(send.mss >> 8), byte(send.mss),
+		header.TCPOptionNOP, header.TCPOptionWS, header.TCPOptionWSLength, receiveWindowScale,
+		header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, header.TCPOptionSackPermittedLength,
+	}
+	c.emit(segment{sequence: send.unacknowledged, flags: header.TCPFlagSyn, options: options[:]}, now)
+	if len(send.flights) == 0 {
+		send.flights = append(send.flights, flight{end: send.next, sentAt: now})
+	} else {
+		send.flights[0].isRetransmitted = true
+		send.retransmissionCount++
+	}
+	send.timer, send.timerAt = timerRetransmission, now+min(synTimeout<<send.backoff, engine.MaxRetransmissionTimeout)
+}
+
+// handleSynSent follows RFC 9293, section 3.10.7.3.
+func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
+	send := &c.send
+	switch isReset := in.flags.Contains(header.TCPFlagRst); {
+	case !in.flags.Contains(header.TCPFlagAck) || len(send.flights) == 0:
+		return
+	case in.acknowledgment != send.next:
+		// The guest still has an older connection with the same ports.
+		if !isReset && !c.isPaused {
+			c.emit(segment{sequence: in.acknowledgment, flags: header.TCPFlagRst}, now)
+			send.timerAt = min(send.timerAt, now+minProbeTimeout)
+		}
+		return
+	case isReset:
+		c.finish(stateClosed, engine.ErrRefused)
+		return
+	case !in.flags.Contains(header.TCPFlagSyn):
+		return
+	}
+	options := header.ParseSynOptions(in.options, true)
+	c.hasSACK = options.SACKPermitted
+	send.mss = max(minMSS, min(send.mss, int32(options.MSS)))
+	if options.TS {
+		c.timestamps.isEnabled, c.timestamps.recent = true, options.TSVal
+		send.mss -= timestampOptionSize
+	}
+	c.receive.open(in.sequence+1, options.WS >= 0, now)
+	send.windowScale = uint8(max(0, options.WS))
+	if syn := send.flights[0]; !syn.isRetransmitted {
+		send.roundTrip.addSample(now - syn.sentAt)
+	}
+	send.open(in)
+	c.state = stateSynchronized
+	c.owner.OnConnected()
+}

@@ -1,0 +1,80 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+)
+
+// challengeInterval limits the answers to unacceptable segments without data, which ends an
+// exchange of ACKs between two confused ends. It is shorter than any peer's window probe interval.
+const challengeInterval = 100 * time.Millisecond
+
+// Input processes an IPv4 packet of this connection, which must hold at least a minimal TCP
+// header and no padding. The steps are those of RFC 9293, section 3.10.7.4.
+func (c *Conn) Input(packet []byte, now time.Duration) {
+	var in incoming
+	if c.state == stateClosed || !c.parse(packet, &in) {
+		return
+	}
+	switch {
+	case c.state == stateSynSent:
+		c.handleSynSent(&in, now)
+	case in.flags.Contains(header.TCPFlagRst):
+		c.handleReset(&in)
+	case in.flags.Contains(header.TCPFlagSyn):
+		c.receive.isAckDue = true // RFC 5961, section 4.2. It also repeats a lost handshake ACK.
+	case !in.flags.Contains(header.TCPFlagAck):
+	case !c.isAcceptable(&in, now):
+		if len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin) || now >= c.receive.nextChallenge {
+			c.receive.isAckDue, c.receive.nextChallenge = true, now+challengeInterval
+		}
+	case c.state == stateSynchronized:
+		c.handleSegment(&in, now)
+	}
+}
+
+// handleReset follows RFC 5961, section 3.2. TIME-WAIT ignores a RST (RFC 1337).
+func (c *Conn) handleReset(in *incoming) {
+	receive := &c.receive
+	switch {
+	case c.state == stateTimeWait:
+	case in.sequence == receive.next:
+		c.finish(stateClosed, engine.ErrReset)
+	case in.sequence.InRange(receive.next-1, receive.edge+1):
+		receive.isAckDue = true
+		receive.repeatAck(shortRepeatCount)
+	}
+}
+
+// isAcceptable checks the timestamp (RFC 7323, section 5.3), the sequence number and the
+// acknowledgment number (RFC 5961, section 5.2). It accepts a segment at the edge of a zero
+// window, for the sake of its acknowledgment.
+func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
+	isOld := in.hasTimestamp && now < c.timestamps.validUntil && int32(in.timestamp-c.timestamps.recent) < 0
+	end := in.sequence.Add(seqnum.Size(len(in.payload)))
+	return !isOld && c.receive.next.LessThanEq(end) && in.sequence.LessThanEq(c.receive.edge) &&
+		in.acknowledgment.InRange(c.send.unacknowledged-seqnum.Value(c.send.maxWindow), c.send.next+1)
+}
+
+func (c *Conn) handleSegment(in *incoming, now time.Duration) {
+	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
+		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
+	}
+	if count := c.send.handleAck(in, c.hasSACK, now); count > 0 {
+		c.owner.OnAcknowledged(count)
+	}
+	if c.state == stateSynchronized && (len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin)) {
+		c.receiveData(in, now)
+	}
+	if c.state == stateSynchronized && c.receive.hasFin && c.send.isFinAcknowledged {
+		final := stateTimeWait
+		if c.isPassiveClose {
+			final = stateClosed
+		}
+		c.finish(final, nil)
+	}
+}

@@ -1,0 +1,227 @@
+package tcp
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+)
+
+const (
+	// ackDelay is the wait for data on which an ACK can travel, in a request-response exchange.
+	ackDelay = 40 * time.Millisecond
+	// An ACK whose loss would leave the guest waiting for its own backed-off timer is repeated, at
+	// intervals that double from repeatInterval, until the guest sends new data.
+	repeatInterval   = 20 * time.Millisecond
+	shortRepeatCount = 2
+	longRepeatCount  = 6
+	// recentActivityPeriod bounds the age of the guest's data at a pause, for which the ACK may have been lost.
+	recentActivityPeriod = time.Second
+	// smallWindow is a window that may keep the guest from sending.
+	smallWindow = engine.InitialWindow / 4
+	// maxFragmentCount bounds the work for a segment that arrives out of order.
+	maxFragmentCount = 128
+)
+
+// fragment is data that arrived out of order.
+type fragment struct {
+	start seqnum.Value
+	data  []byte
+}
+
+func (f *fragment) getEnd() seqnum.Value { return f.start.Add(seqnum.Size(len(f.data))) }
+
+type receiver struct {
+	// next is RCV.NXT, and edge the end of the window that the owner has granted.
+	next, edge seqnum.Value
+	// acknowledged and advertisedEdge are the values in the last packet sent.
+	acknowledged, advertisedEdge seqnum.Value
+	windowScale                  uint8
+	hasFin                       bool
+
+	isAckDue, isSACKDue bool
+	// isInteractive is set while the owner answers the guest's data within ackDelay.
+	isInteractive       bool
+	unackedSegmentCount uint8
+	// repeatsLeft counts down while repeatShift counts up.
+	repeatsLeft, repeatShift uint8
+	timerAt                  time.Duration
+	lastData, nextChallenge  time.Duration
+
+	// fragments are ordered, and neither overlap nor touch. latestFragment lies in the one that grew last.
+	fragments      []fragment
+	latestFragment seqnum.Value
+	// finSequence is valid if hasEarlyFin.
+	finSequence seqnum.Value
+	hasEarlyFin bool
+}
+
+func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duration) {
+	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, isAckDue: true, lastData: now}
+	if hasWindowScale {
+		r.windowScale = receiveWindowScale
+	}
+	// A guest that speaks first waits a second for a lost handshake ACK.
+	r.repeatAck(shortRepeatCount)
+}
+
+// GrantWindow moves the right edge of the receive window.
+func (c *Conn) GrantWindow(increment int) {
+	r := &c.receive
+	r.edge = r.edge.Add(seqnum.Size(increment))
+	remaining := int32(r.advertisedEdge - r.next)
+	if r.hasFin || remaining > int32(r.getWindow())/2 {
+		return
+	}
+	r.isAckDue = true
+	if remaining < smallWindow {
+		r.repeatAck(longRepeatCount)
+	}
+}
+
+func (r *receiver) getWindow() seqnum.Size {
+	return min(r.next.Size(r.edge)>>r.windowScale, 0xFFFF) << r.windowScale
+}
+
+// advertise returns the acknowledgment and window fields of a packet that is being sent.
+func (r *receiver) advertise() (seqnum.Value, uint16) {
+	window := r.getWindow()
+	r.acknowledged, r.advertisedEdge = r.next, r.next.Add(window)
+	r.isAckDue, r.unackedSegmentCount, r.timerAt = false, 0, 0
+	return r.next, uint16(window >> r.windowScale)
+}
+
+func (r *receiver) repeatAck(count uint8) { r.repeatsLeft, r.repeatShift = count, 0 }
+
+func (r *receiver) handleTimer() {
+	r.isAckDue, r.timerAt = true, 0
+	if r.unackedSegmentCount > 0 {
+		r.isInteractive = false
+	} else if r.repeatsLeft > 0 {
+		r.repeatsLeft--
+		r.repeatShift++
+	}
+}
+
+func (c *Conn) flushAck(now time.Duration) {
+	r := &c.receive
+	if r.isAckDue || r.isSACKDue {
+		var options [4 + 8*maxSACKBlockCount]byte
+		c.emit(segment{sequence: c.send.next, flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
+		r.isSACKDue = false
+	}
+	if r.timerAt == 0 && r.repeatsLeft > 0 {
+		r.timerAt = now + repeatInterval<<r.repeatShift
+	}
+}
+
+// appendSACKOption starts with the fragment that grew last, and goes on with those before it (RFC 2018, section 4).
+func (c *Conn) appendSACKOption(option []byte) []byte {
+	fragments := c.receive.fragments
+	if !c.hasSACK || len(fragments) == 0 {
+		return nil
+	}
+	count := min(len(fragments), maxSACKBlockCount)
+	option = append(option, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, byte(2+8*count))
+	first := c.receive.findFragment(c.receive.latestFragment)
+	for offset := range count {
+		f := &fragments[(first+len(fragments)-offset)%len(fragments)]
+		option = binary.BigEndian.AppendUint64(option, uint64(f.start)<<32|uint64(f.getEnd()))
+	}
+	return option
+}
+
+// findFragment returns the index of the first fragment that does not end before sequence.
+func (r *receiver) findFragment(sequence seqnum.Value) int {
+	index, _ := slices.BinarySearchFunc(r.fragments, sequence, func(f fragment, target seqnum.Value) int { return int(int32(f.getEnd() - target)) })
+	return index
+}
+
+// receiveData handles the payload and the FIN of an acceptable segment.
+func (c *Conn) receiveData(in *incoming, now time.Duration) {
+	r := &c.receive
+	if r.hasFin {
+		r.isAckDue = true
+		return
+	}
+	start, data := in.sequence, in.payload
+	if end := start.Add(seqnum.Size(len(data))); r.edge.LessThan(end) {
+		data, r.isAckDue = data[:start.Size(r.edge)], true
+	} else if in.flags.Contains(header.TCPFlagFin) {
+		r.hasEarlyFin, r.finSequence = true, end
+	}
+	if start.LessThan(r.next) {
+		start, data, r.isAckDue = r.next, data[start.Size(r.next):], true
+	}
+	r.lastData = now
+	if start != r.next {
+		r.storeFragment(start, data)
+		r.isSACKDue = true
+		if !c.hasSACK && !c.isPaused {
+			c.flushAck(now) // Without SACK, the guest counts duplicate ACKs.
+		}
+		return
+	}
+	if len(data) > 0 {
+		r.isSACKDue = r.isSACKDue || len(r.fragments) > 0
+		r.scheduleAck(now)
+		c.deliver(data)
+	}
+	for len(r.fragments) > 0 && r.fragments[0].start.LessThanEq(r.next) {
+		first := r.fragments[0]
+		if r.fragments = slices.Delete(r.fragments, 0, 1); len(r.fragments) == 0 {
+			r.fragments = nil
+		}
+		if r.next.LessThan(first.getEnd()) {
+			c.deliver(first.data[first.start.Size(r.next):])
+		}
+	}
+	if c.state == stateSynchronized && r.hasEarlyFin && r.finSequence == r.next {
+		r.next, r.edge, r.fragments = r.next+1, r.edge+1, nil
+		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
+		c.owner.OnFin()
+	}
+}
+
+func (c *Conn) deliver(data []byte) {
+	c.receive.next = c.receive.next.Add(seqnum.Size(len(data)))
+	c.owner.OnData(data)
+}
+
+// scheduleAck delays the ACK only for a single segment in a request-response exchange. Otherwise
+// a guest that uses Nagle's algorithm would wait for it.
+func (r *receiver) scheduleAck(now time.Duration) {
+	r.repeatsLeft, r.timerAt = 0, now+ackDelay
+	if r.unackedSegmentCount > 0 || !r.isInteractive {
+		r.isAckDue = true
+	}
+	r.unackedSegmentCount = 1
+}
+
+// storeFragment merges data, which lies beyond next, into the fragments.
+func (r *receiver) storeFragment(start seqnum.Value, data []byte) {
+	index := r.findFragment(start)
+	isSeparate := index == len(r.fragments) || start.LessThan(r.fragments[index].start)
+	if len(data) == 0 || isSeparate && len(r.fragments) == maxFragmentCount {
+		return
+	}
+	if isSeparate {
+		r.fragments = slices.Insert(r.fragments, index, fragment{start: start})
+	}
+	merged := &r.fragments[index]
+	merged.extend(start, data)
+	end := index + 1
+	for ; end < len(r.fragments) && r.fragments[end].start.LessThanEq(merged.getEnd()); end++ {
+		merged.extend(r.fragments[end].start, r.fragments[end].data)
+	}
+	r.fragments, r.latestFragment = slices.Delete(r.fragments, index+1, end), start
+}
+
+// extend appends the part of data that lies beyond f. start must lie within f or at its end.
+func (f *fragment) extend(start seqnum.Value, data []byte) {
+	f.data = append(f.data, data[min(len(data), int(start.Size(f.getEnd()))):]...)
+}

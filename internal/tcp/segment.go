@@ -1,0 +1,147 @@
+package tcp
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"net/netip"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+const (
+	ipHeaderSize   = header.IPv4MinimumSize
+	baseHeaderSize = ipHeaderSize + header.TCPMinimumSize
+	timeToLive     = 64
+	// timestampPrefix is two NOPs, and the kind and length of the timestamps option.
+	timestampPrefix     = 0x0101080A
+	timestampOptionSize = 12
+	// maxSACKBlockCount is what fits beside the timestamps option.
+	maxSACKBlockCount = 3
+	// timestampLifetime is the age at which a timestamp no longer orders segments (RFC 7323, section 5.5).
+	timestampLifetime = 24 * 24 * time.Hour
+)
+
+// endpoints holds the constant fields of outgoing packets.
+type endpoints struct {
+	addresses uint64 // source and destination
+	ports     uint32
+	// addressSum is the unfolded one's complement sum of addresses.
+	addressSum uint32
+}
+
+func newEndpoints(local, remote netip.AddrPort) endpoints {
+	source, destination := local.Addr().As4(), remote.Addr().As4()
+	addresses := uint64(binary.BigEndian.Uint32(source[:]))<<32 | uint64(binary.BigEndian.Uint32(destination[:]))
+	return endpoints{
+		addresses:  addresses,
+		ports:      uint32(local.Port())<<16 | uint32(remote.Port()),
+		addressSum: uint32(addresses&0xFFFF + addresses>>16&0xFFFF + addresses>>32&0xFFFF + addresses>>48),
+	}
+}
+
+func foldSum(sum uint32) uint16 { return uint16((sum + bits.RotateLeft32(sum, 16)) >> 16) }
+
+// sumSegment returns the sum of a TCP segment with its pseudo-header, which is the same in both directions.
+func (e *endpoints) sumSegment(data []byte) uint16 {
+	return checksum.Checksum(data, foldSum(e.addressSum+uint32(header.TCPProtocolNumber)+uint32(len(data))))
+}
+
+type timestamps struct {
+	isEnabled bool
+	offset    uint32
+	// recent is TS.Recent. It rejects older segments until validUntil.
+	recent     uint32
+	validUntil time.Duration
+}
+
+func (t *timestamps) read(now time.Duration) uint32 { return t.offset + uint32(now/time.Millisecond) }
+
+// segment describes an outgoing packet.
+type segment struct {
+	sequence seqnum.Value
+	flags    header.TCPFlags
+	// payloadSize bytes come from the send queue.
+	payloadSize int
+	// options follow the timestamps option. Their size is a multiple of 4.
+	options []byte
+}
+
+// emit writes one packet. Every packet with the ACK flag carries the current acknowledgment and window.
+func (c *Conn) emit(outgoing segment, now time.Duration) {
+	headerSize := header.TCPMinimumSize + len(outgoing.options)
+	hasTimestamp := c.timestamps.isEnabled || outgoing.flags == header.TCPFlagSyn
+	if hasTimestamp {
+		headerSize += timestampOptionSize
+	}
+	size := ipHeaderSize + headerSize + outgoing.payloadSize
+	packet := c.owner.ReservePacket(size)
+
+	// The DF bit makes the identification field meaningless (RFC 6864).
+	const versionAndLength, dontFragment, timeToLiveAndProtocol = 0x4500, 0x4000, timeToLive<<8 | uint32(header.TCPProtocolNumber)
+	ipSum := ^foldSum(versionAndLength + uint32(size) + dontFragment + timeToLiveAndProtocol + c.addressSum)
+	binary.BigEndian.PutUint64(packet, versionAndLength<<48|uint64(size)<<32|dontFragment)
+	binary.BigEndian.PutUint32(packet[8:], timeToLiveAndProtocol<<16|uint32(ipSum))
+	binary.BigEndian.PutUint64(packet[12:], c.addresses)
+
+	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
+	if outgoing.flags.Contains(header.TCPFlagAck) {
+		acknowledgment, window = c.receive.advertise()
+	}
+	data := packet[ipHeaderSize:]
+	binary.BigEndian.PutUint64(data, uint64(c.ports)<<32|uint64(outgoing.sequence))
+	binary.BigEndian.PutUint64(data[8:], uint64(acknowledgment)<<32|uint64(headerSize/4)<<28|uint64(outgoing.flags)<<16|uint64(window))
+	binary.BigEndian.PutUint32(data[16:], 0)
+	if hasTimestamp {
+		binary.BigEndian.PutUint32(data[20:], timestampPrefix)
+		binary.BigEndian.PutUint64(data[24:], uint64(c.timestamps.read(now))<<32|uint64(c.timestamps.recent))
+	}
+	copy(data[headerSize-len(outgoing.options):], outgoing.options)
+	if outgoing.payloadSize > 0 {
+		c.send.queue.CopyTo(data[headerSize:], int(c.send.unacknowledged.Size(outgoing.sequence)))
+	}
+	binary.BigEndian.PutUint16(data[16:], ^c.sumSegment(data))
+}
+
+// incoming is a decoded segment.
+type incoming struct {
+	sequence, acknowledgment seqnum.Value
+	flags                    header.TCPFlags
+	window                   uint16
+	hasTimestamp             bool
+	timestamp                uint32
+	options, payload         []byte
+	// sackBlocks holds pairs of big-endian sequence numbers.
+	sackBlocks []byte
+}
+
+// parse reports whether packet holds a well-formed segment with a correct checksum.
+func (c *Conn) parse(packet []byte, in *incoming) bool {
+	data := header.TCP(packet[header.IPv4(packet).HeaderLength():])
+	headerSize := int(data.DataOffset())
+	if headerSize < header.TCPMinimumSize || headerSize > len(data) || c.sumSegment(data) != 0xFFFF {
+		return false
+	}
+	in.sequence, in.acknowledgment = seqnum.Value(data.SequenceNumber()), seqnum.Value(data.AckNumber())
+	in.flags, in.window = data.Flags(), data.WindowSize()
+	in.options, in.payload = data[header.TCPMinimumSize:headerSize], data[headerSize:]
+	for options := in.options; len(options) >= 2 && options[0] != header.TCPOptionEOL; {
+		if options[0] == header.TCPOptionNOP {
+			options = options[1:]
+			continue
+		}
+		size := int(options[1])
+		switch {
+		case size < 2 || size > len(options):
+			return false
+		case options[0] == header.TCPOptionTS && size == header.TCPOptionTSLength:
+			in.hasTimestamp, in.timestamp = true, binary.BigEndian.Uint32(options[2:])
+		case options[0] == header.TCPOptionSACK && size%8 == 2:
+			in.sackBlocks = options[2:size]
+		}
+		options = options[size:]
+	}
+	return true
+}

@@ -1,0 +1,242 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/bytequeue"
+)
+
+const (
+	// initialWindowSegments follows RFC 6928.
+	initialWindowSegments = 10
+	// maxCongestionWindow bounds the queue that one connection can build in its host's socket.
+	maxCongestionWindow = 2 << 20
+)
+
+type sender struct {
+	// queue starts at unacknowledged (SND.UNA). next is SND.NXT, which a retransmission does not move back.
+	queue                bytequeue.Queue
+	unacknowledged, next seqnum.Value
+	// window is SND.WND, and windowSequence SND.WL1. SND.WL2 always equals unacknowledged.
+	window, maxWindow uint32
+	windowSequence    seqnum.Value
+	windowScale       uint8
+	// mss is the payload size of a full segment.
+	mss int32
+
+	isFinQueued, hasSentFin, isFinAcknowledged bool
+
+	congestionWindow, slowStartThreshold int32
+	// avoidanceCredit counts acknowledged bytes toward the next increase in congestion avoidance.
+	avoidanceCredit     int32
+	isCongestionLimited bool
+
+	scoreboard
+	roundTrip roundTripEstimator
+
+	timer   timerKind
+	timerAt time.Duration
+	backoff uint8
+	// isProbeDue asks Flush for a tail loss probe or a zero-window probe. hasProbed lasts until the next ACK.
+	isProbeDue, hasProbed bool
+	// isResuming lasts from a resume until the next acknowledgment of new data.
+	isResuming          bool
+	retransmissionCount uint32
+}
+
+// open takes the SYN-ACK, whose window is never scaled.
+func (s *sender) open(synAck *incoming) {
+	s.unacknowledged, s.scoreboard = s.next, scoreboard{flights: s.flights[:0], highestDelivered: s.next}
+	s.window, s.maxWindow, s.windowSequence = uint32(synAck.window), uint32(synAck.window), synAck.sequence
+	s.congestionWindow, s.slowStartThreshold = initialWindowSegments*s.mss, maxCongestionWindow
+	s.timerAt, s.backoff, s.isResuming = 0, 0, false
+}
+
+// restart handles a resume. The packets were lost to the pause, not to congestion.
+func (s *sender) restart() {
+	s.markAllLost(false)
+	s.congestionWindow = max(s.congestionWindow, initialWindowSegments*s.mss)
+	s.timerAt, s.backoff, s.hasProbed, s.isRecovering = 0, 0, false, false
+	s.isResuming = len(s.flights) > 0 || s.queue.Len() > 0
+	// The update that opened a zero window may have been lost as well.
+	s.isProbeDue = len(s.flights) == 0 && s.queue.Len() > 0
+}
+
+func (s *sender) getOutstanding() int32 { return int32(s.next - s.unacknowledged) }
+
+// getPipe estimates the bytes in the network (RFC 6675).
+func (s *sender) getPipe() int32 { return s.getOutstanding() - s.sackedBytes - s.lostBytes }
+
+// handleAck processes the acknowledgment fields of a segment, and returns the number of newly acknowledged data bytes.
+func (s *sender) handleAck(in *incoming, hasSACK bool, now time.Duration) int {
+	if in.acknowledgment.LessThan(s.unacknowledged) {
+		return 0
+	}
+	previousWindow, count := s.window, int32(in.acknowledgment-s.unacknowledged)
+	if count > 0 || s.windowSequence.LessThanEq(in.sequence) {
+		s.window, s.windowSequence = uint32(in.window)<<s.windowScale, in.sequence
+		s.maxWindow = max(s.maxWindow, s.window)
+	}
+	if len(s.flights) == 0 {
+		s.hasProbed = false
+		return 0
+	}
+	if count > 0 {
+		s.acknowledge(in.acknowledgment, now)
+	}
+	switch {
+	case hasSACK:
+		s.applySACK(in.sackBlocks, now)
+		s.detectLoss(now)
+	case count > 0 && s.isRecovering:
+		s.markFirstLost() // A partial acknowledgment (RFC 6582).
+	case count == 0 && len(in.payload) == 0 && s.window == previousWindow:
+		s.countDuplicateAck()
+	}
+	dataCount := min(int(count), s.queue.Len())
+	s.isFinAcknowledged = int(count) > dataCount
+	s.queue.Discard(dataCount)
+	return dataCount
+}
+
+func (s *sender) acknowledge(acknowledgment seqnum.Value, now time.Duration) {
+	count := int32(acknowledgment - s.unacknowledged)
+	s.removeFlights(acknowledgment, now)
+	s.timerAt, s.backoff, s.duplicateAckCount, s.hasProbed, s.isResuming = 0, 0, 0, false, false
+	s.isRecovering = s.isRecovering && acknowledgment.LessThan(s.recoveryPoint)
+	switch {
+	case !s.isCongestionLimited:
+	case s.congestionWindow < s.slowStartThreshold:
+		s.congestionWindow = min(s.congestionWindow+count, s.slowStartThreshold)
+	case !s.isRecovering:
+		if s.avoidanceCredit += count; s.avoidanceCredit >= s.congestionWindow {
+			s.avoidanceCredit = 0
+			s.congestionWindow = min(s.congestionWindow+s.mss, maxCongestionWindow)
+		}
+	}
+}
+
+// enterRecovery reduces the congestion window once for each window of data (RFC 5681, section 3.2).
+func (s *sender) enterRecovery() {
+	if !s.isRecovering {
+		s.isRecovering, s.recoveryPoint = true, s.next
+		s.slowStartThreshold = max(min(s.getOutstanding(), s.congestionWindow)/2, 2*s.mss)
+		s.congestionWindow, s.avoidanceCredit = s.slowStartThreshold, 0
+		s.isFastRetransmitDue = true
+	}
+}
+
+// flushData sends retransmissions, new data and probes, in that order, and starts the timer.
+func (c *Conn) flushData(now time.Duration) {
+	s := &c.send
+	if s.lostBytes > 0 {
+		c.retransmitLost(now)
+	}
+	hasSent := c.sendNewData(now)
+	if s.isProbeDue && !hasSent {
+		c.sendProbe(now)
+	}
+	s.isProbeDue = false
+	// A further segment ends the wait for a delayed ACK, which shortens the probe timeout.
+	if hasSent && (s.timer == timerPersist || s.timer == timerTailProbe && s.timerAt > now+s.getProbeTimeout()) {
+		s.timerAt = 0
+	}
+	if s.timerAt == 0 {
+		s.startTimer(now)
+	}
+}
+
+func (s *sender) getUnsent() int32 {
+	if s.hasSentFin {
+		return 0
+	}
+	return int32(s.queue.Len()) - s.getOutstanding()
+}
+
+func (c *Conn) sendNewData(now time.Duration) bool {
+	s := &c.send
+	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
+	size := max(0, min(unsent, int32(s.window)-s.getOutstanding(), congestionSpace))
+	if size < unsent && len(s.flights) > 0 {
+		size -= size % s.mss // Avoids the silly window syndrome. An ACK will follow.
+	}
+	if size == unsent && s.isFinQueued && !s.hasSentFin {
+		s.hasSentFin = true
+		size++
+	}
+	if unsent > 0 {
+		s.isCongestionLimited = congestionSpace-size < s.congestionWindow/2
+	}
+	if size == 0 {
+		return false
+	}
+	if receive := &c.receive; now-receive.lastData < ackDelay {
+		receive.isInteractive = true
+	}
+	start := s.next
+	s.next = s.next.Add(seqnum.Size(size))
+	s.addFlight(now)
+	c.emitRange(start, s.next, now)
+	return true
+}
+
+func (c *Conn) retransmitLost(now time.Duration) {
+	s := &c.send
+	for index := 0; index < len(s.flights) && s.lostBytes > 0; index++ {
+		if !s.flights[index].isLost {
+			continue
+		}
+		space := s.congestionWindow - s.getPipe()
+		if space -= space % s.mss; space <= 0 {
+			if !s.isFastRetransmitDue {
+				return
+			}
+			space = s.mss
+		}
+		s.isFastRetransmitDue = false
+		s.splitFlight(index, s.getFlightStart(index).Add(seqnum.Size(space)))
+		c.retransmitFlight(index, now)
+	}
+}
+
+func (c *Conn) retransmitFlight(index int, now time.Duration) {
+	s := &c.send
+	s.markRetransmitted(index, now)
+	s.retransmissionCount += c.emitRange(s.getFlightStart(index), s.flights[index].end, now)
+}
+
+// sendProbe retransmits the last segment (RFC 8985, section 7.3), or else probes a zero window with
+// an old sequence number, which makes the guest repeat its window.
+func (c *Conn) sendProbe(now time.Duration) {
+	s := &c.send
+	if len(s.flights) == 0 {
+		c.emit(segment{sequence: s.unacknowledged - 1, flags: header.TCPFlagAck}, now)
+		return
+	}
+	index := len(s.flights) - 1
+	for index > 0 && s.flights[index].isSacked {
+		index--
+	}
+	if s.splitFlight(index, s.flights[index].end-seqnum.Value(s.mss)) {
+		index++
+	}
+	c.retransmitFlight(index, now)
+}
+
+// emitRange sends the sequence numbers from start to end, and returns the number of packets.
+func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint32) {
+	lastFlags := header.TCPFlagAck | header.TCPFlagPsh
+	if c.send.hasSentFin && end == c.send.next {
+		lastFlags |= header.TCPFlagFin
+		end--
+	}
+	for mss := seqnum.Size(c.send.mss); start.Size(end) > mss; start = start.Add(mss) {
+		c.emit(segment{sequence: start, flags: header.TCPFlagAck, payloadSize: int(mss)}, now)
+		count++
+	}
+	c.emit(segment{sequence: start, flags: lastFlags, payloadSize: int(start.Size(end))}, now)
+	return count + 1
+}

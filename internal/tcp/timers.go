@@ -1,0 +1,93 @@
+package tcp
+
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+)
+
+const (
+	minRetransmissionTimeout = 200 * time.Millisecond
+	// minProbeTimeout covers the scheduling delay of a busy guest.
+	minProbeTimeout = 5 * time.Millisecond
+	// guestAckDelay exceeds the usual delay of Linux's ACK for a single segment, which is 40 ms.
+	guestAckDelay = 50 * time.Millisecond
+	maxBackoff    = 4
+)
+
+// timerKind says what the sender's one timer waits for.
+type timerKind uint8
+
+const (
+	timerRetransmission timerKind = iota
+	timerTailProbe
+	timerReordering
+	timerPersist
+)
+
+// roundTripEstimator follows RFC 6298, section 2.
+type roundTripEstimator struct {
+	smoothed, variation, minimum time.Duration
+}
+
+func (e *roundTripEstimator) addSample(sample time.Duration) {
+	if sample = max(sample, 1); e.smoothed == 0 {
+		*e = roundTripEstimator{smoothed: sample, variation: sample / 2, minimum: sample}
+		return
+	}
+	e.variation += ((e.smoothed - sample).Abs() - e.variation) / 4
+	e.smoothed += (sample - e.smoothed) / 8
+	e.minimum = min(e.minimum, sample)
+}
+
+func (s *sender) getRetransmissionTimeout() time.Duration {
+	timeout := max(s.roundTrip.smoothed+4*s.roundTrip.variation, minRetransmissionTimeout)
+	return min(timeout<<s.backoff, engine.MaxRetransmissionTimeout)
+}
+
+// getProbeTimeout follows RFC 8985, section 7.2. After a resume, a user is waiting, so the probe
+// does not allow for a delayed ACK, and the smoothed time may include such delays.
+func (s *sender) getProbeTimeout() time.Duration {
+	timeout := 2*s.roundTrip.smoothed + minProbeTimeout
+	if s.isResuming {
+		timeout = 2*s.roundTrip.minimum + minProbeTimeout
+	} else if s.getPipe() <= s.mss && s.sackedBytes == 0 {
+		timeout += guestAckDelay
+	}
+	return min(timeout, s.getRetransmissionTimeout())
+}
+
+func (s *sender) startTimer(now time.Duration) {
+	switch {
+	case len(s.flights) > 0 && !s.hasProbed:
+		// Unlike RFC 8985, this also probes in recovery, where a lost retransmission would cost a timeout.
+		s.timer, s.timerAt = timerTailProbe, now+s.getProbeTimeout()
+	case len(s.flights) > 0:
+		s.timer, s.timerAt = timerRetransmission, now+s.getRetransmissionTimeout()
+	case s.getUnsent() > 0:
+		s.timer, s.timerAt = timerPersist, now+s.getRetransmissionTimeout()
+	}
+}
+
+// handleTimer reports whether the guest has failed to answer for a retransmission timeout.
+func (s *sender) handleTimer(now time.Duration) (isTimeout bool) {
+	s.timerAt = 0
+	switch s.timer {
+	case timerReordering:
+		s.detectLoss(now)
+	case timerTailProbe:
+		s.isProbeDue, s.hasProbed = true, true
+	case timerPersist:
+		isTimeout = s.hasProbed
+		s.isProbeDue, s.hasProbed, s.backoff = true, true, min(s.backoff+1, maxBackoff)
+	case timerRetransmission:
+		// RFC 5681, section 3.1. Only the first timeout of a series lowers the threshold.
+		if s.backoff == 0 {
+			s.isRecovering = false
+			s.enterRecovery()
+		}
+		s.markAllLost(true)
+		s.congestionWindow, s.backoff, isTimeout = s.mss, min(s.backoff+1, maxBackoff), true
+	}
+	return isTimeout
+}
