@@ -1,0 +1,38 @@
+# Liveness and control messages
+
+## Problem
+
+A dead gateway's sessions must be reset within 5 s, with the control plane down, and a live gateway must never be declared dead. The rule (3 s of silence, confirmed by a majority of the hosts) came with the design. These decisions were open. They were reasoned, not measured, unless a figure is given.
+
+## Which hosts make a majority
+
+| Option | Result |
+| --- | --- |
+| The hosts that the observer hears | Rejected. An observer that reaches one host, which is cut off from the suspect, has a majority of one. |
+| All registered hosts | Chosen. Hosts that are gone for good must be removed, or they count against every verdict. |
+
+A node that has not applied the feed's snapshot knows only some hosts, so it issues no verdict.
+
+## Query load
+
+If 16 gateways are partitioned from each other and each asks 1,200 hosts about 15 suspects four times a second, that is 1.15 million messages a second for as long as the partition lasts. An observer now asks 8 random hosts, and all of them only after one confirms. A real failure costs one more round trip, and the partition 7,700 messages a second.
+
+## Loss
+
+With heartbeats once a second, two or three consecutive losses make a host confirm. At 5% loss in a fleet of one host, that is once in 400 to 8,000 seconds. A gateway therefore repeats an unanswered heartbeat every 250 ms, so that about nine losses are needed.
+
+## Authentication
+
+| Option | Result |
+| --- | --- |
+| One cluster-wide HMAC key | Simplest, but any host could forge any other node's confirmations, and rotation needs a key ring on every node. |
+| A signature on each message | 1,200 heartbeats a second at about 50 µs each for signing and checking. Rejected. |
+| Pairwise keys from an X25519 key in each signed registration | Chosen. Keys are new in each incarnation, so there is nothing to rotate, and a restarted receiver cannot be fed old messages. |
+
+The cost is an introduction: a message to a node that has restarted is lost, and answered with a Hello. Every sender repeats its messages anyway.
+
+The first idea for restarts was to retire the older incarnation at an endpoint when a Hello arrives. A delayed Hello of the older one would then retire the live one for good. Nothing is retired now: whoever last sent an authenticated message owns the endpoint, and a wrong choice heals at the next message.
+
+## Clocks
+
+Tickets expire on the gateway's uptime, which the broker extrapolates from its reports. Wall-clock expiry would have needed a skew check and a "not ready" state.
