@@ -1,0 +1,107 @@
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
+	"github.com/ovgate/ovgate/internal/sim/record"
+)
+
+// maxSourceAddressCount bounds the addresses that are taken from the source prefix.
+const maxSourceAddressCount = 250
+
+// productDialer opens sessions through the client package, as separate users would.
+type productDialer struct {
+	client          *client.Client
+	brokers         []string
+	sourceAddresses []netip.Addr // Used in turn, so that ephemeral ports do not run out.
+	dialCount       atomic.Uint64
+}
+
+// dialTrace collects the gateways that one attempt connects to. It is a context value and its own key.
+type dialTrace struct {
+	mutex sync.Mutex
+	dials []record.GatewayDial
+}
+
+func newProductDialer(config client.Config, sourcePrefix netip.Prefix) (*productDialer, error) {
+	dialer := &productDialer{brokers: config.Brokers}
+	for address := sourcePrefix.Masked().Addr().Next(); sourcePrefix.Contains(address) && len(dialer.sourceAddresses) < maxSourceAddressCount; address = address.Next() {
+		dialer.sourceAddresses = append(dialer.sourceAddresses, address)
+	}
+	var err error
+	dialer.client, err = client.New(config, client.Options{
+		DialContext:           dialer.dialSocket,
+		Proxy:                 func(*http.Request) (*url.URL, error) { return nil, nil },
+		FreshBrokerConnection: true,
+	})
+	return dialer, err
+}
+
+func (dialer *productDialer) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	isTCP := strings.HasPrefix(network, "tcp")
+	if trace, found := ctx.Value((*dialTrace)(nil)).(*dialTrace); found && isTCP && !slices.Contains(dialer.brokers, address) {
+		trace.mutex.Lock()
+		trace.dials = append(trace.dials, record.GatewayDial{Endpoint: address, Time: monotime.Now()})
+		trace.mutex.Unlock()
+	}
+	socketDialer := net.Dialer{KeepAlive: -1}
+	if count := uint64(len(dialer.sourceAddresses)); count > 0 {
+		source := netip.AddrPortFrom(dialer.sourceAddresses[dialer.dialCount.Add(1)%count], 0)
+		socketDialer.LocalAddr = net.UDPAddrFromAddrPort(source)
+		if isTCP {
+			socketDialer.LocalAddr, socketDialer.Control = net.TCPAddrFromAddrPort(source), deferPortSelection
+		}
+	}
+	return socketDialer.DialContext(ctx, network, address)
+}
+
+// deferPortSelection lets connect choose the port, which can reuse one for another destination.
+func deferPortSelection(_, _ string, socket syscall.RawConn) error {
+	var optionError error
+	err := socket.Control(func(descriptor uintptr) {
+		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
+	return errors.Join(err, optionError)
+}
+
+// dialSession is a dialFunction.
+func (dialer *productDialer) dialSession(ctx context.Context, destination target, attempt *record.Attempt) (clientConnection, error) {
+	user, productTarget := dialer.client, client.Target{Name: destination.name, Port: Port, Tenant: destination.tenant}
+	if destination.token != "" {
+		user, productTarget.Tenant = user.WithToken(destination.token), ""
+	}
+	trace := &dialTrace{}
+	connection, err := user.DialOnce(context.WithValue(ctx, (*dialTrace)(nil), trace), productTarget)
+	trace.mutex.Lock()
+	attempt.GatewayDials = slices.Clone(trace.dials)
+	trace.mutex.Unlock()
+	if err != nil {
+		attempt.Code = cmp.Or(string(client.GetCode(err)), "unknown")
+		return nil, err
+	}
+	info := connection.Info()
+	if attempt.VM, err = model.ParseVMID(info.VMID); err != nil {
+		connection.Abort()
+		attempt.Code = "unknown"
+		return nil, fmt.Errorf("session %s: %w", info.SessionID, err)
+	}
+	attempt.ProductID, attempt.Gateway, attempt.GatewayEndpoint, attempt.Incarnation = info.SessionID, info.Gateway, info.GatewayEndpoint, info.Incarnation
+	return connection, nil
+}

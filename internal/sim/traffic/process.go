@@ -1,0 +1,118 @@
+package traffic
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// workerVariable is set in the environment of a worker process, which is a new execution of the
+// current binary. The process reads a workerConfig and then commands from stdin, and writes a
+// workerStatus to stdout at each statusInterval. It ends at the end of stdin.
+const workerVariable = "OVGATE_SIM_CLIENT_WORKER"
+
+const statusInterval = 100 * time.Millisecond
+
+type workerConfig struct {
+	ClientsConfig  // Slots holds only the worker's own slots.
+	WorkerIndex    int
+	WorkerCount    int
+	TotalSlotCount int
+}
+
+// command has exactly one field that is set.
+type command struct {
+	Begin       *Timeline
+	Burst       *burstNotice
+	Pause       *pauseNotice
+	Resume      *resumeNotice
+	Removal     *removalNotice
+	Replacement *replacementNotice
+}
+
+type burstNotice struct {
+	Burst     Burst
+	FirstSlot int
+}
+
+// pauseNotice requests a probe in the blackout.
+type pauseNotice struct {
+	VM       model.VMID
+	Time     int64
+	Blackout time.Duration
+}
+
+// resumeNotice requests a deferred probe.
+type resumeNotice struct {
+	VM         model.VMID
+	PauseIndex int
+	Time       int64
+}
+
+type removalNotice struct {
+	Index          int
+	WillBeReplaced bool
+}
+
+type replacementNotice struct {
+	Index int
+	VM    VM
+	Token string
+}
+
+type workerStatus struct {
+	Progress      Progress
+	SessionCounts map[model.VMID]int // Only the counts that have changed.
+}
+
+// RunWorkerIfRequested never returns in a process that StartClients has started.
+// A program that calls StartClients calls it first in main or TestMain.
+func RunWorkerIfRequested() {
+	if os.Getenv(workerVariable) == "" {
+		return
+	}
+	if err := runWorker(os.Stdin, os.Stdout); err != nil {
+		slog.Error("client worker failed", "error", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func runWorker(input io.Reader, output io.Writer) error {
+	decoder := gob.NewDecoder(input)
+	var config workerConfig
+	if err := decoder.Decode(&config); err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	dialer, err := newProductDialer(config.Client, config.SourcePrefix)
+	if err != nil {
+		return err
+	}
+	environment, err := newEnvironment(config.Setup, fmt.Sprintf("client-%d", config.WorkerIndex))
+	if err != nil {
+		return err
+	}
+	worker := newWorker(config, environment, dialer.dialSession)
+	go func() {
+		// The goroutine ends with the process, or when the parent has closed the pipe.
+		for encoder := gob.NewEncoder(output); encoder.Encode(worker.getStatus()) == nil; {
+			time.Sleep(statusInterval)
+		}
+	}()
+	for {
+		var next command
+		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+			worker.finishRun()
+			return environment.records.Close()
+		} else if err != nil {
+			return fmt.Errorf("read command: %w", err)
+		}
+		worker.applyCommand(next)
+	}
+}
