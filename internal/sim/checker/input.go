@@ -1,0 +1,80 @@
+// Package checker computes the result of a workload run from the records of its sessions and
+// from the runner's log of pauses and faults. docs/workloads.md defines each figure.
+//
+// All times are CLOCK_MONOTONIC nanoseconds of the one machine on which the run took place.
+package checker
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/traffic"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+// Input is everything that the runner has observed.
+type Input struct {
+	Workload        *workload.Workload
+	RecordDirectory string
+	Timeline        traffic.Timeline
+	VMs             []VM    // Every VM that has existed.
+	Pauses          []Pause // Every pause that resumed.
+	Faults          []Fault
+	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
+	AddressLeases []AddressLease
+
+	// MisdeliveredBytes is the payload that guests' stacks received for connections of other VMs.
+	MisdeliveredBytes uint64
+	// LeakedSessions and LeakedAddresses are the gateways' and guests' counts after verification.
+	LeakedSessions             int
+	LeakedAddresses            int
+	GatewayMemoryPerSessionKiB float64
+	// Resources is copied to the report. Its keys end in their unit.
+	Resources map[string]float64
+	// Violations are the runner's own, each starting with "promise: " or "goal: ".
+	Violations []string
+}
+
+// VM is one VM ID's history.
+type VM struct {
+	traffic.VM
+	ID  model.VMID
+	Hot bool
+	// GoneTime is just before the VM's deletion or its host's loss, or 0 if it runs at the end.
+	GoneTime int64
+}
+
+// Pause is a blackout that ended in a resume.
+type Pause struct {
+	Index       int // As passed to traffic.Clients.NotifyResume.
+	VM          model.VMID
+	Source      string
+	Destination string
+	Aborted     bool
+	Mode        workload.ProbeMode
+
+	ScheduledTime int64
+	PauseTime     int64
+	ResumeTime    int64         // The later of the blackout's end and the restoration of the guest.
+	RunningTime   int64         // When the guest really ran again.
+	Blackout      time.Duration // As drawn.
+}
+
+// Fault is a fault as it really happened.
+type Fault struct {
+	Type    workload.FaultType
+	Gateway string
+	// Start is just before the action. For a drain, it is the time of the acknowledgment.
+	Start int64
+	// End is the beginning of a gateway's restart, the time after SIGCONT, the time at which the
+	// control plane serves again, or the end of the fault's duration.
+	End int64
+}
+
+// AddressLease states that a gateway incarnation held an ingress address at a time.
+type AddressLease struct {
+	Address     netip.Addr
+	Incarnation uint64
+	Time        int64
+}

@@ -1,0 +1,232 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+// The names in workload.CountNames.
+const (
+	countLostSessions                 = "lost_sessions"
+	countWrongBytes                   = "wrong_bytes"
+	countMisdeliveredBytes            = "misdelivered_bytes"
+	countSilentHangs                  = "silent_hangs"
+	countFalseEndOfStream             = "false_end_of_stream"
+	countAssignmentsWithoutCoverage   = "assignments_without_coverage"
+	countAssignmentsToDrainingGateway = "assignments_to_draining_gateway"
+	countPrematureAddressReuses       = "premature_address_reuses"
+	countUnreachableOverlays          = "unreachable_overlays"
+	countLeakedSessions               = "leaked_sessions"
+	countLeakedAddresses              = "leaked_addresses"
+)
+
+// The values of Report.Result.
+const (
+	ResultPass        = "pass"
+	ResultFail        = "fail"
+	ResultUnsupported = "unsupported"
+)
+
+const (
+	reportVersion    = 1
+	promisedMaxStall = 2 * time.Second
+)
+
+// Report is the result of a run. A measured limit has the name that it has in the workload's
+// expected section. A name that ends in _s is a time from the start of the first phase.
+type Report struct {
+	Version    int              `json:"version"`
+	Workload   string           `json:"workload"`
+	Seed       int64            `json:"seed"`
+	Result     string           `json:"result"`
+	Violations []string         `json:"violations"`
+	Counts     map[string]int64 `json:"counts"`
+
+	ResetMaxMs       Milliseconds `json:"reset_max_ms"`
+	VMLossResetMaxMs Milliseconds `json:"vm_loss_reset_max_ms"`
+	PauseDelayMaxMs  Milliseconds `json:"pause_delay_max_ms"`
+	// BulkCatchUpMaxMs is the catch-up time minus the drawn blackout, at least 0.
+	BulkCatchUpMaxMs              Milliseconds `json:"bulk_catch_up_max_ms"`
+	ConnectP99Ms                  Milliseconds `json:"connect_p99_ms"`
+	ReconnectMaxMs                Milliseconds `json:"reconnect_max_ms"`
+	GatewayMemoryPerSessionMaxKiB float64      `json:"gateway_memory_per_session_max_kib"`
+
+	// ExpectedSampleCount is derived from the session log and includes the dropped samples.
+	ExpectedSampleCount int          `json:"expected_sample_count"`
+	VMLossResetCount    int          `json:"vm_loss_reset_count"`
+	RestoreOverrun      Distribution `json:"restore_overrun"`
+	// ResumeDelay is the time from resume_time until the guest ran. It is part of the stall.
+	ResumeDelay        Distribution       `json:"resume_delay"`
+	ClientGeneratorLag Distribution       `json:"client_generator_lag"`
+	GuestGeneratorLag  Distribution       `json:"guest_generator_lag"`
+	RampUpConnect      Distribution       `json:"ramp_up_connect"`
+	Reconnect          Distribution       `json:"reconnect"`
+	Traffic            Totals             `json:"traffic"`
+	FailedAttempts     map[string]int     `json:"failed_attempts"` // By error code.
+	Resources          map[string]float64 `json:"resources"`
+
+	Phases []PhaseReport `json:"phases"`
+	Faults []FaultReport `json:"faults"`
+	// Examples holds the first cases of each count and error code, and the worst of each maximum.
+	Examples map[string][]string `json:"examples"`
+
+	samples []Sample // In descending order.
+}
+
+// Totals counts the traffic of the whole run that was delivered, in both directions.
+type Totals struct {
+	AttemptCount         int   `json:"attempt_count"`
+	SessionCount         int   `json:"session_count"`
+	OpenAfterRampUpCount int   `json:"open_after_ramp_up_count"`
+	MessageCount         int64 `json:"message_count"`
+	FrameCount           int64 `json:"frame_count"`
+	ByteCount            int64 `json:"byte_count"`
+}
+
+// PhaseReport holds the figures of one phase. Stall figures leave out hot VMs, except for
+// SampleCount, StallMaxMs, PauseWorst and HotVMs.
+type PhaseReport struct {
+	Phase          string       `json:"phase"`
+	MigrationCount int          `json:"migration_count"`
+	SampleCount    int          `json:"sample_count"`
+	StallP50Ms     Milliseconds `json:"stall_p50_ms"`
+	// StallP99Ms is that of the worse direction.
+	StallP99Ms             Milliseconds `json:"stall_p99_ms"`
+	StallMaxMs             Milliseconds `json:"stall_max_ms"`
+	UnaffectedLatencyP99Ms Milliseconds `json:"unaffected_latency_p99_ms"`
+	RefusalFractionMax     float64      `json:"refusal_fraction_max"`
+
+	DroppedSampleCount int `json:"dropped_sample_count"`
+	// EmptySampleCount counts the samples of 0 whose window has no frame.
+	EmptySampleCount  int                     `json:"empty_sample_count"`
+	FirstAttemptCount int                     `json:"first_attempt_count"`
+	RefusalCount      int                     `json:"refusal_count"`
+	ClientToGuest     Distribution            `json:"stall_client_to_guest"`
+	GuestToClient     Distribution            `json:"stall_guest_to_client"`
+	PauseWorst        Distribution            `json:"stall_worst_of_pause"`
+	HotVMs            Distribution            `json:"stall_hot_vms"`
+	ProbeModes        map[string]Distribution `json:"stall_by_probe_mode"`
+	UnaffectedLatency Distribution            `json:"unaffected_latency"`
+	Connect           Distribution            `json:"connect"`
+	// WorstSamples holds the worst sample of each of the worst pauses.
+	WorstSamples []Sample `json:"worst_samples"`
+}
+
+// FaultReport describes a fault and the sessions that it ended at a gateway.
+type FaultReport struct {
+	Type             workload.FaultType `json:"type"`
+	Gateway          string             `json:"gateway,omitempty"`
+	AtS              float64            `json:"at_s"`
+	EndS             float64            `json:"end_s"`
+	SessionCount     int                `json:"session_count,omitempty"`
+	ClientResetMaxMs Milliseconds       `json:"client_reset_max_ms,omitempty"`
+	GuestResetMaxMs  Milliseconds       `json:"guest_reset_max_ms,omitempty"`
+	ReconnectMaxMs   Milliseconds       `json:"reconnect_max_ms,omitempty"`
+	ReconnectCounts  map[string]int     `json:"reconnects_by_gateway,omitempty"`
+}
+
+// Sample is one stall sample with its circumstances.
+type Sample struct {
+	StallMs       Milliseconds       `json:"stall_ms"`
+	Phase         string             `json:"phase"`
+	Direction     string             `json:"direction"`
+	Session       string             `json:"session"`    // In the record files.
+	SessionID     string             `json:"session_id"` // In the gateway's logs.
+	Kind          string             `json:"kind"`
+	Gateway       string             `json:"gateway"`
+	VM            string             `json:"vm"`
+	VMID          model.VMID         `json:"vm_id"`
+	Hot           bool               `json:"hot"`
+	Pause         int                `json:"pause"`
+	Source        string             `json:"source"`
+	Destination   string             `json:"destination"`
+	Aborted       bool               `json:"aborted"`
+	ProbeMode     workload.ProbeMode `json:"probe_mode"`
+	ResumeS       float64            `json:"resume_s"`
+	BlackoutMs    Milliseconds       `json:"blackout_ms"`
+	ResumeDelayMs Milliseconds       `json:"resume_delay_ms"`
+	// The frame that determines the sample. Its index is -1 if the window is empty.
+	FrameIndex       int          `json:"frame_index"`
+	FrameBytes       int          `json:"frame_bytes"`
+	FrameScheduledMs Milliseconds `json:"frame_scheduled_after_resume_ms"`
+}
+
+func newReport(definition *workload.Workload) *Report {
+	report := &Report{
+		Version: reportVersion, Workload: definition.Name, Seed: definition.Seed,
+		Violations: []string{}, Counts: map[string]int64{}, FailedAttempts: map[string]int{}, Resources: map[string]float64{},
+		Phases: []PhaseReport{}, Faults: []FaultReport{}, Examples: map[string][]string{},
+	}
+	for _, name := range workload.CountNames {
+		report.Counts[name] = 0
+	}
+	for _, phase := range definition.Timeline.Phases {
+		report.Phases = append(report.Phases, PhaseReport{Phase: phase.Name, ProbeModes: map[string]Distribution{}, WorstSamples: []Sample{}})
+	}
+	return report
+}
+
+// NewUnsupportedReport returns the report of a workload that cannot run here. reason names the field.
+func NewUnsupportedReport(name, reason string) *Report {
+	report := newReport(&workload.Workload{Name: name})
+	report.Result, report.Violations, report.Counts = ResultUnsupported, []string{"unsupported: " + reason}, map[string]int64{}
+	return report
+}
+
+// Passed reports whether the run met all its limits.
+func (report *Report) Passed() bool { return report.Result == ResultPass }
+
+func (report *Report) addViolation(breaksPromise bool, format string, arguments ...any) {
+	prefix := "goal: "
+	if breaksPromise {
+		prefix = "promise: "
+	}
+	report.Violations = append(report.Violations, prefix+fmt.Sprintf(format, arguments...))
+}
+
+// checkDuration adds a violation if measured exceeds limit. It breaks a promise above promised.
+func (report *Report) checkDuration(name string, measured Milliseconds, limit *float64, promised time.Duration) {
+	if limit != nil && float64(measured) > *limit {
+		report.addViolation(measured > toMilliseconds(int64(promised)), "%s is %s, expected at most %v", name, measured, *limit)
+	}
+}
+
+func (report *Report) checkNumber(name string, measured float64, limit *float64) {
+	if limit != nil && measured > *limit {
+		report.addViolation(false, "%s is %.4g, expected at most %v", name, measured, *limit)
+	}
+}
+
+func (report *Report) applyLimits(expected workload.Expected) {
+	for _, name := range workload.CountNames {
+		if value := expected.Counts[name]; value != nil && report.Counts[name] != *value {
+			report.addViolation(true, "%s is %d, expected %d", name, report.Counts[name], *value)
+		}
+	}
+	report.checkDuration("reset_max_ms", report.ResetMaxMs, expected.ResetMaxMs, promisedResetTimeout)
+	report.checkDuration("vm_loss_reset_max_ms", report.VMLossResetMaxMs, expected.VMLossResetMaxMs, never)
+	report.checkDuration("pause_delay_max_ms", report.PauseDelayMaxMs, expected.PauseDelayMaxMs, never)
+	report.checkDuration("bulk_catch_up_max_ms", report.BulkCatchUpMaxMs, expected.BulkCatchUpMaxMs, never)
+	report.checkDuration("connect_p99_ms", report.ConnectP99Ms, expected.ConnectP99Ms, never)
+	report.checkDuration("reconnect_max_ms", report.ReconnectMaxMs, expected.ReconnectMaxMs, never)
+	report.checkNumber("gateway_memory_per_session_max_kib", report.GatewayMemoryPerSessionMaxKiB, expected.GatewayMemoryPerSessionMaxKiB)
+	for _, limits := range expected.Phases {
+		phase := report.Phases[slices.IndexFunc(report.Phases, func(phase PhaseReport) bool { return phase.Phase == limits.Phase })]
+		prefix := "phase " + phase.Phase + ": "
+		if limit := limits.MigrationCountMin; limit != nil && phase.MigrationCount < *limit {
+			report.addViolation(false, "%smigration_count is %d, expected at least %d", prefix, phase.MigrationCount, *limit)
+		}
+		report.checkDuration(prefix+"stall_p99_ms", phase.StallP99Ms, limits.StallP99Ms, promisedMaxStall)
+		report.checkDuration(prefix+"stall_max_ms", phase.StallMaxMs, limits.StallMaxMs, promisedMaxStall)
+		report.checkDuration(prefix+"unaffected_latency_p99_ms", phase.UnaffectedLatencyP99Ms, limits.UnaffectedLatencyP99Ms, never)
+		report.checkNumber(prefix+"refusal_fraction_max", phase.RefusalFractionMax, limits.RefusalFractionMax)
+	}
+	report.Result = ResultPass
+	if len(report.Violations) > 0 {
+		report.Result = ResultFail
+	}
+}
