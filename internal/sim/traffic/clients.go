@@ -18,6 +18,7 @@ import (
 
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
 const (
@@ -219,16 +220,16 @@ func (clients *Clients) StartBurst(burst Burst) {
 }
 
 // NotifyPause schedules the clients' probes in a blackout. Call it no later than pauseTime.
-func (clients *Clients) NotifyPause(vm model.VMID, pauseTime int64, blackout time.Duration, mode ProbeMode) {
-	if mode == ProbeClientOnly || mode == ProbeBoth {
-		clients.broadcastCommand(command{Pause: &pauseNotice{VM: vm, Time: pauseTime, Blackout: blackout}})
+func (clients *Clients) NotifyPause(vm model.VMID, pauseTime int64, blackout time.Duration, mode workload.ProbeMode) {
+	if next := newPauseCommand(vm, pauseTime, blackout, mode); next != nil {
+		clients.broadcastCommand(*next)
 	}
 }
 
 // NotifyResume schedules the deferred probes of the pause with the given index.
-func (clients *Clients) NotifyResume(vm model.VMID, pauseIndex int, resumeTime int64, mode ProbeMode) {
-	if mode == ProbeDeferred {
-		clients.broadcastCommand(command{Resume: &resumeNotice{VM: vm, PauseIndex: pauseIndex, Time: resumeTime}})
+func (clients *Clients) NotifyResume(vm model.VMID, pauseIndex int, resumeTime int64, mode workload.ProbeMode) {
+	if next := newResumeCommand(vm, pauseIndex, resumeTime, mode); next != nil {
+		clients.broadcastCommand(*next)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/guest"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/record"
+	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
 // NewGuestFactory returns the application that serves Port in the VMs of one host process.
@@ -132,7 +133,7 @@ func (handler *handler) applyResume() {
 	handler.resumeCount = handler.application.resumeCount
 	handler.endpoint.markUnblocked()
 	resume := handler.application.resume
-	if mode := ProbeMode(resume.Argument); mode == ProbeGuestOnly || mode == ProbeBoth {
+	if mode := workload.ProbeMode(resume.Argument); mode == workload.ProbeGuestOnly || mode == workload.ProbeBoth {
 		// The probe is due at resume_time, so that a wait for the host agent counts as stall.
 		handler.endpoint.enqueueProbe(resume.ResumeTime, 0)
 	}

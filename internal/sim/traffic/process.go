@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
 // workerVariable is set in the environment of a worker process, which is a new execution of the
@@ -53,6 +54,22 @@ type resumeNotice struct {
 	VM         model.VMID
 	PauseIndex int
 	Time       int64
+}
+
+// newPauseCommand returns nil if clients send no probe in the blackout in this mode.
+func newPauseCommand(vm model.VMID, pauseTime int64, blackout time.Duration, mode workload.ProbeMode) *command {
+	if mode != workload.ProbeClientOnly && mode != workload.ProbeBoth {
+		return nil
+	}
+	return &command{Pause: &pauseNotice{VM: vm, Time: pauseTime, Blackout: blackout}}
+}
+
+// newResumeCommand returns nil if clients send no probe after the resume in this mode.
+func newResumeCommand(vm model.VMID, pauseIndex int, resumeTime int64, mode workload.ProbeMode) *command {
+	if mode != workload.ProbeDeferred {
+		return nil
+	}
+	return &command{Resume: &resumeNotice{VM: vm, PauseIndex: pauseIndex, Time: resumeTime}}
 }
 
 type removalNotice struct {

@@ -24,18 +24,6 @@ type Setup struct {
 	RecordDirectory string // An existing directory on the process's own machine.
 }
 
-// ProbeMode says which end sends a probe around a pause.
-type ProbeMode string
-
-// The probe modes. The guest receives the mode as its resume argument.
-const (
-	ProbeNone       ProbeMode = ""
-	ProbeClientOnly ProbeMode = "client_only"
-	ProbeGuestOnly  ProbeMode = "guest_only"
-	ProbeBoth       ProbeMode = "both"
-	ProbeDeferred   ProbeMode = "deferred"
-)
-
 // VM is a destination for sessions.
 type VM struct {
 	Name    string
