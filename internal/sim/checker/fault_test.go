@@ -1,0 +1,146 @@
+package checker
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/sim/record"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+func TestGatewayFaultOutcomes(t *testing.T) {
+	const kill, freeze = workload.FaultGatewayKill, workload.FaultGatewayFreeze
+	hang, loss := map[string]int64{countSilentHangs: 1}, map[string]int64{countLostSessions: 1}
+	resetAt := func(clientMs, guestMs int64) func(*testSession) {
+		return func(session *testSession) { session.resetSides(clientMs, guestMs) }
+	}
+	// Each fault starts at 10 s.
+	tests := map[string]struct {
+		faultType      workload.FaultType
+		endMs          int64
+		play           func(*testSession)
+		expectedCounts map[string]int64
+		expectedReset  Milliseconds
+	}{
+		"reset_in_time":       {kill, 20000, resetAt(10001, 13500), nil, 3500},
+		"late_at_the_guest":   {kill, 20000, resetAt(10001, 15001), hang, 5001},
+		"late_at_the_client":  {workload.FaultGatewayMachineLoss, 20000, resetAt(16000, 13000), hang, 6000},
+		"lost_before_it":      {kill, 20000, resetAt(9999, 10500), loss, 0},
+		"no_reset":            {kill, 20000, func(session *testSession) { session.addEvent(record.Client, record.EventReset, 10001) }, hang, Infinite},
+		"short_freeze_resets": {freeze, 11500, resetAt(11600, 11600), loss, 0},
+		"short_freeze":        {freeze, 11500, (*testSession).closeInVerification, nil, 0},
+		"medium_freeze":       {freeze, 13500, (*testSession).closeInVerification, nil, 0},
+		"medium_freeze_reset": {freeze, 13500, resetAt(13400, 13400), nil, 3400},
+		"medium_then_lost":    {freeze, 13500, resetAt(30000, 30000), loss, 0},
+		"survives_long":       {freeze, 20000, (*testSession).closeInVerification, hang, 90010},
+		"guest_in_blackout": {kill, 20000, func(session *testSession) {
+			session.addPause(9000, 40000)
+			session.resetSides(10001, 40100)
+		}, nil, 100},
+		"prefix": {kill, 20000, func(session *testSession) {
+			session.addFrame(record.Client, 9990, notDelivered).resetSides(10001, 13000)
+		}, nil, 3000},
+		"false_eof": {kill, 20000, func(session *testSession) {
+			session.addEvent(record.Client, record.EventFINReceived, 10001).resetSides(10002, 13000)
+		}, map[string]int64{countFalseEndOfStream: 1}, 3000},
+		"byte_after_reset": {freeze, 20000, func(session *testSession) {
+			session.addFrame(record.Client, 9990, 20001).resetSides(13000, 20002)
+		}, map[string]int64{countWrongBytes: 100, countSilentHangs: 1}, 10002},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.addFault(test.faultType, 10000, test.endMs)
+			test.play(s.openSession(interactive, 0))
+			expectEqual(t, "reset_max_ms", s.check(test.expectedCounts).ResetMaxMs, test.expectedReset)
+		})
+	}
+}
+
+func TestFaultExcusesNeitherOtherGatewaysNorLaterSessions(t *testing.T) {
+	s := newScenario(t)
+	s.addFault(workload.FaultGatewayKill, 10000, 20000)
+	s.attemptSession(s.newSlot(), 0, 0, useOtherGateway).resetSides(10001, 10001)
+	s.openSession(interactive, 21000).resetSides(22000, 22000)
+	s.check(map[string]int64{countLostSessions: 2})
+}
+
+func TestScheduledDurationDecidesWhetherAFreezeIsHarmless(t *testing.T) {
+	s := newScenario(t)
+	s.input.Workload.Faults = []workload.Fault{{AtS: 10, Type: workload.FaultGatewayFreeze, DurationS: 1.5}}
+	s.addFault(workload.FaultGatewayFreeze, 10000, 11503)
+	s.openSession(interactive, 0).resetSides(11600, 11600)
+	s.check(map[string]int64{countLostSessions: 1})
+}
+
+func TestVMLossResetExcludesTheOutage(t *testing.T) {
+	s := newScenario(t)
+	s.input.VMs[0].GoneTime = toTime(10000)
+	s.addFault(workload.FaultControlPlaneOutage, 11000, 26000)
+	s.openSession(interactive, 0).addFrame(record.Client, 10500, notDelivered).addEvent(record.Client, record.EventReset, 31000)
+	expectEqual(t, "vm_loss_reset_max_ms", s.check(nil).VMLossResetMaxMs, 6000)
+
+	s = newScenario(t)
+	s.input.VMs[0].GoneTime = toTime(10000)
+	s.openSession(interactive, 0)
+	expectEqual(t, "vm_loss_reset_max_ms", s.check(map[string]int64{countSilentHangs: 1}).VMLossResetMaxMs, Infinite)
+}
+
+func TestReconnectCountsFromTheEndOfTheOutageWithoutBlackouts(t *testing.T) {
+	s := newScenario(t)
+	s.addFault(workload.FaultGatewayKill, 10000, 40000)
+	s.addFault(workload.FaultControlPlaneOutage, 9000, 20000)
+	s.addPause(20100, 20600)
+	first := s.openSession(interactive, 0)
+	first.resetSides(10001, 13000)
+	s.attemptSession(record.SessionID{Slot: first.id.Slot, Generation: 2}, 20050, 20998, useOtherGateway).closeInVerification()
+	expectEqual(t, "reconnect_max_ms", s.check(nil).ReconnectMaxMs, 500)
+}
+
+func TestAttempts(t *testing.T) {
+	s := newScenario(t)
+	s.addPause(1000, 31000)
+	s.addFault(workload.FaultNetworkChange, secondPhaseMs, secondPhaseMs+1)
+	refuse := func(attempt *record.Attempt) { attempt.Code = "ingress_unavailable" }
+	s.attemptSession(s.newSlot(), 990, 31008, useOtherGateway).closeInVerification()
+	s.attemptSession(s.newSlot(), 1000, 32000, refuse)
+	s.attemptSession(s.newSlot(), secondPhaseMs, secondPhaseMs+500, useOtherGateway).closeInVerification()
+	s.attemptSession(s.newSlot(), secondPhaseMs, secondPhaseMs+10001, refuse)
+	report := s.check(map[string]int64{countSilentHangs: 1})
+	expectEqual(t, "connect_p99_ms", report.ConnectP99Ms, 20)
+	expectEqual(t, "refusal fraction", report.Phases[0].RefusalFractionMax, 0.5)
+}
+
+func TestAssignments(t *testing.T) {
+	s := newScenario(t)
+	s.addFault(workload.FaultGatewayMachineLoss, 10000, 30000)
+	s.addFault(workload.FaultGatewayDrain, 60000, 60000)
+	for _, startMs := range []int64{14000, 16000, 31000} {
+		s.attemptSession(s.newSlot(), startMs, startMs+300, func(attempt *record.Attempt) {
+			dials := attempt.GatewayDials
+			useOtherGateway(attempt)
+			attempt.GatewayDials = dials
+		}).closeInVerification()
+	}
+	s.attemptSession(s.newSlot(), 59999, 60500, func(*record.Attempt) {}).closeInVerification()
+	s.openSession(interactive, 60001).closeInVerification()
+	s.check(map[string]int64{countAssignmentsWithoutCoverage: 1, countAssignmentsToDrainingGateway: 1})
+}
+
+func TestAddressReuseIsPrematureUntilTheGuestsReset(t *testing.T) {
+	for leaseMs, expectedCount := range map[int64]int64{12000: 1, 14000: 0} {
+		s := newScenario(t)
+		s.addFault(workload.FaultGatewayKill, 10000, 11000)
+		s.openSession(interactive, 0).resetSides(10001, 13000)
+		s.input.AddressLeases = []AddressLease{{Address: netip.MustParseAddr("198.19.240.1"), Incarnation: 9, Time: toTime(leaseMs)}}
+		s.check(map[string]int64{countPrematureAddressReuses: expectedCount})
+	}
+}
+
+func TestVerificationCounts(t *testing.T) {
+	s := newScenario(t)
+	s.input.LeakedAddresses, s.input.MisdeliveredBytes, s.input.Workload.Sessions.ConcurrentCount = 2, 3, 2
+	s.openSession(interactive, 0).addEvent(record.Client, record.EventAborted, 500)
+	report := s.check(map[string]int64{countUnreachableOverlays: 1, countLeakedSessions: 1, countLeakedAddresses: 2, countMisdeliveredBytes: 3})
+	expectEqual(t, "violation", report.Violations[0], "goal: only 1 of concurrent_count 2 ever had a working session")
+}
