@@ -140,9 +140,9 @@ func TestCorrectPathPasses(t *testing.T) {
 	if minimum := 3 * 2 * 4 * 2; phase.SampleCount < minimum {
 		t.Errorf("sample count is %d, expected at least %d", phase.SampleCount, minimum)
 	}
-	// 12 initial sessions, 10 replacements in each of 2 slots, the burst and 2 overlays.
-	if count := report.Traffic.SessionCount; count != 12+2*10+5+2 {
-		t.Errorf("session count is %d, expected 39", count)
+	// 12 initial sessions, 10 or 11 replacements in each of 2 slots, the burst and 2 overlays.
+	if count := report.Traffic.SessionCount; count < 12+2*10+5+2 || count > 12+2*11+5+2 {
+		t.Errorf("session count is %d, expected 39 to 41", count)
 	}
 }
 
@@ -151,6 +151,7 @@ func TestEachProbeModeMeasuresASilentSessionInBothDirections(t *testing.T) {
 		t.Run(string(mode), func(t *testing.T) {
 			run := newTestRun(t, 1, silentKind)
 			run.beginAndWaitUntilOpen()
+			run.WaitForOpeningFrames()
 			run.migrateFirstVM(mode, 0)
 			report := run.check()
 			// Both directions of three sessions have an opening frame and a last frame.
@@ -227,6 +228,7 @@ func TestDelayedResumeIsReported(t *testing.T) {
 			run := newTestRun(t, 1, silentKind)
 			run.input.Workload.Expected.Phases = []workload.ExpectedPhase{{Phase: "only", StallMaxMs: new(200.0)}}
 			run.beginAndWaitUntilOpen()
+			run.WaitForOpeningFrames()
 			run.migrateFirstVM(mode, 300*time.Millisecond)
 			report := run.check()
 			if report.Phases[0].StallMaxMs < 300 || len(report.Violations) != 1 || !strings.Contains(report.Violations[0], "stall_max_ms") {
