@@ -183,7 +183,8 @@ func (broker *Broker) signOffers(current *attempt) (*ovgatev1.IssueTicketsRespon
 
 // recordAttempt writes the audit record. A ticket's ID becomes the ID of the session that uses it.
 func (broker *Broker) recordAttempt(ctx context.Context, current *attempt, denied *refusal) {
-	result, tenant, detail := "issued", current.caller.GetTenant(), slog.Attr{}
+	var detail slog.Attr
+	result, tenant := "issued", current.caller.GetTenant()
 	if denied != nil {
 		result, detail = wire.FormatErrorCode(denied.code), slog.String("reason", denied.message)
 	} else {

@@ -1,0 +1,62 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// BenchmarkFleet times each step of bringing up a fleet of 40,000 VMs on three control nodes.
+// Gateways, hosts and clients share the process with them. Run it with -benchtime 1x.
+func BenchmarkFleet(b *testing.B) {
+	const hostCount, overlayCount, vmCount, gatewayCount, ticketCount = 1200, 6000, 40000, 16, 20000
+	cluster, ctx := startCluster(b, 3, nil), b.Context()
+	measureStep := func(unit string, count int, step func(index int) error) {
+		startTime := time.Now()
+		var group errgroup.Group
+		group.SetLimit(128)
+		for index := range count {
+			group.Go(func() error { return step(index) })
+		}
+		requireSuccess(b, group.Wait())
+		b.ReportMetric(float64(time.Since(startTime).Milliseconds()), unit+"-ms")
+	}
+	measureStep("1-hosts", hostCount, func(index int) error {
+		cluster.registerHost(fmt.Sprint("host-", index)).Close()
+		return nil
+	})
+	measureStep("2-tenants", overlayCount, func(index int) error {
+		operator, tenant := cluster.newOperator(index%3), fmt.Sprint("tenant-", index)
+		return errors.Join(
+			getError(operator.CreateTenant(ctx, &ovgatev1.CreateTenantRequest{Name: tenant})),
+			getError(operator.CreateOverlay(ctx, &ovgatev1.CreateOverlayRequest{Overlay: &ovgatev1.Overlay{Name: "default", Tenant: tenant, Cidr: "10.0.0.0/24"}})),
+			getError(operator.CreateToken(ctx, &ovgatev1.CreateTokenRequest{Tenant: tenant})))
+	})
+	request := &ovgatev1.CreateVMsRequest{}
+	for index := range vmCount {
+		request.Vms = append(request.Vms, &ovgatev1.VM{Name: fmt.Sprint("vm-", index), Tenant: fmt.Sprint("tenant-", index%overlayCount), Overlay: "default", Host: "host-0"})
+	}
+	measureStep("3-import", 1, func(int) error { return getError(cluster.newOperator(0).CreateVMs(ctx, request)) })
+	measureStep("4-list", 1, func(int) error { return getError(cluster.newOperator(1).ListVMs(ctx, &ovgatev1.ListVMsRequest{})) })
+	measureStep("5-gateways", gatewayCount, func(index int) error {
+		for gateway := cluster.startGateway(fmt.Sprint("gateway-", index)); !gateway.ready.Load(); {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	measureStep("6-tickets", ticketCount, func(index int) error {
+		return getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
+	})
+	cluster.stopAll()
+	measureStep("7-restart", 3, func(index int) error {
+		cluster.startNode(index)
+		cluster.waitForTickets(index, "vm-0")
+		return nil
+	})
+}
