@@ -1,0 +1,208 @@
+// Package conntrack records the TCP connections between gateways and one guest, so that the host can
+// reset them when their gateway dies. It performs no I/O and reads no clock.
+//
+// Only a gateway's packets create entries, so a guest cannot grow a Table. No sequence numbers are
+// kept: a tickle ACK makes the guest state the one that a RST needs (RFC 9293, section 3.10.7.4).
+package conntrack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// SweepInterval is the period at which the owner calls Sweep.
+	SweepInterval = 30 * time.Second
+	// ResetInterval is the period at which the owner calls ListResets. Linux answers at most one
+	// unacceptable segment per connection in 500 ms (tcp_invalid_ratelimit).
+	ResetInterval = 600 * time.Millisecond
+
+	// A connection that is idle for idleSweepCount sweeps gets a tickle ACK at each further one. The
+	// guest's ACK keeps the entry. Its RST, or no answer to maxProbeCount of them, removes it.
+	idleSweepCount = 20
+	maxProbeCount  = 20
+	// After maxResetCount rounds of ListResets, a dead gateway's connection is left to the probes of Sweep.
+	maxResetCount = 10
+)
+
+// Key identifies a connection of one guest.
+type Key struct {
+	Gateway                [4]byte
+	GatewayPort, GuestPort uint16
+}
+
+const (
+	flagGatewayFin = 1 << iota
+	flagGuestFin
+	// flagDead marks a connection whose gateway has a verdict.
+	flagDead
+	flagsClosed = flagGatewayFin | flagGuestFin
+)
+
+type entry struct {
+	incarnation model.IncarnationID
+	flags       uint8
+	// idleCount is the number of sweeps since the last packet.
+	idleCount  uint8
+	resetCount uint8
+}
+
+// Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
+type Table struct {
+	entries map[Key]entry
+}
+
+// Len returns the number of connections, including recently closed ones.
+func (table *Table) Len() int { return len(table.entries) }
+
+func (table *Table) setEntry(key Key, value entry) {
+	if table.entries == nil {
+		table.entries = map[Key]entry{}
+	}
+	table.entries[key] = value
+}
+
+// TrackInbound records a segment from a live gateway, and reports whether its connection is new.
+func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags header.TCPFlags) (isNew bool) {
+	previous := table.entries[key]
+	next := entry{incarnation: incarnation, flags: previous.flags}
+	isNew = previous.incarnation != incarnation
+	if isNew || flags.Contains(header.TCPFlagSyn) {
+		next.flags = 0
+	}
+	switch {
+	case flags.Contains(header.TCPFlagRst) && isNew:
+		return false
+	case flags.Contains(header.TCPFlagRst):
+		// The guest may reject the sequence number, so the entry stays until it is idle.
+		next.flags |= flagsClosed
+	case flags.Contains(header.TCPFlagFin):
+		next.flags |= flagGatewayFin
+	}
+	if next != previous {
+		table.setEntry(key, next)
+	}
+	return isNew
+}
+
+// TrackOutbound records a segment from the guest, and reports whether its connection belongs to a dead gateway.
+func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (isDead bool) {
+	previous, found := table.entries[key]
+	if !found {
+		return false
+	}
+	next, isDead := previous, previous.flags&flagDead != 0
+	if !isDead {
+		next.idleCount = 0
+	}
+	if flags.Contains(header.TCPFlagFin) {
+		next.flags |= flagGuestFin
+	}
+	if flags.Contains(header.TCPFlagRst) {
+		delete(table.entries, key)
+	} else if next != previous {
+		table.entries[key] = next
+	}
+	return isDead
+}
+
+// MarkDead marks the connections of dead incarnations, and reports whether any connection needs ListResets.
+func (table *Table) MarkDead(isDead func(model.IncarnationID) bool) (needsReset bool) {
+	for key, value := range table.entries {
+		if value.flags&flagDead == 0 && isDead(value.incarnation) {
+			value.flags |= flagDead
+			value.idleCount = idleSweepCount
+			table.entries[key] = value
+		}
+		needsReset = needsReset || value.needsReset()
+	}
+	return needsReset
+}
+
+func (value entry) needsReset() bool {
+	return value.flags&flagDead != 0 && value.resetCount < maxResetCount
+}
+
+// ListResets returns the dead gateways' connections that need a tickle ACK now. The guest's ACK is
+// answered with a RST. Its RST in answer to the next tickle ACK confirms the reset and removes the entry.
+func (table *Table) ListResets() (keys []Key) {
+	for key, value := range table.entries {
+		if value.needsReset() {
+			value.resetCount++
+			table.entries[key] = value
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// Sweep removes closed and unresponsive connections, and returns the idle ones that need a tickle ACK.
+func (table *Table) Sweep() (keys []Key) {
+	for key, value := range table.entries {
+		if value.flags == flagsClosed && value.idleCount > 0 || value.idleCount >= idleSweepCount+maxProbeCount {
+			delete(table.entries, key)
+			continue
+		}
+		value.idleCount++
+		table.entries[key] = value
+		if value.idleCount > idleSweepCount {
+			keys = append(keys, key)
+		}
+	}
+	if len(table.entries) == 0 {
+		// A map keeps its buckets after deletions.
+		table.entries = nil
+	}
+	return keys
+}
+
+// recordSize is the size of an encoded connection: gateway address (4), gateway port (2), guest
+// port (2), incarnation (8), flags (1), idle count (1). The enclosing format carries the version.
+const recordSize = 18
+
+func appendRecord(buffer []byte, key Key, value entry) []byte {
+	buffer = append(buffer, key.Gateway[:]...)
+	buffer = binary.BigEndian.AppendUint16(buffer, key.GatewayPort)
+	buffer = binary.BigEndian.AppendUint16(buffer, key.GuestPort)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(value.incarnation))
+	return append(buffer, value.flags, value.idleCount)
+}
+
+// AppendConnection appends the encoding of one open connection to buffer.
+func AppendConnection(buffer []byte, key Key, incarnation model.IncarnationID) []byte {
+	return appendRecord(buffer, key, entry{incarnation: incarnation})
+}
+
+// Encode returns the encoding of all connections. Encodings may be concatenated; the later record of a key wins.
+func (table *Table) Encode() []byte {
+	buffer := make([]byte, 0, recordSize*len(table.entries))
+	for key, value := range table.entries {
+		buffer = appendRecord(buffer, key, value)
+	}
+	return buffer
+}
+
+// Decode adds the connections in data. On an error it adds none.
+func (table *Table) Decode(data []byte) error {
+	if len(data)%recordSize != 0 {
+		return fmt.Errorf("decode connections: %d bytes are not a multiple of the record size %d", len(data), recordSize)
+	}
+	for ; len(data) > 0; data = data[recordSize:] {
+		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
+		table.setEntry(key, entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16], idleCount: data[17]})
+	}
+	return nil
+}
+
+// MarkIdle makes the next Sweep probe every open connection, for a Table that may hold outdated entries.
+func (table *Table) MarkIdle() {
+	for key, value := range table.entries {
+		value.idleCount = idleSweepCount
+		table.entries[key] = value
+	}
+}

@@ -1,0 +1,146 @@
+// Package packet parses, builds, segments and coalesces the IPv4 packets inside the tunnel. It does not allocate.
+package packet
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// Errors of Parse.
+var (
+	ErrMalformed = errors.New("malformed IPv4 packet")
+	ErrFragment  = errors.New("IPv4 fragment")
+	ErrProtocol  = errors.New("protocol other than TCP and ICMP")
+)
+
+// Address is an IPv4 address.
+type Address = [4]byte
+
+// Packet is a validated IPv4 packet.
+type Packet struct {
+	// Data is the packet without trailing padding.
+	Data                []byte
+	Source, Destination Address
+	// TCP is the segment with its payload, or nil for ICMP.
+	TCP header.TCP
+}
+
+// Parse validates the lengths of data and decodes it into packet, which aliases data. It verifies no checksum.
+func Parse(data []byte, packet *Packet) error {
+	if !header.IPv4(data).IsValid(len(data)) {
+		return ErrMalformed
+	}
+	ip := header.IPv4(data[:header.IPv4(data).TotalLength()])
+	if ip.More() || ip.FragmentOffset() != 0 {
+		return ErrFragment
+	}
+	*packet = Packet{Data: ip, Source: Address(ip[12:]), Destination: Address(ip[16:])}
+	switch payload := ip.Payload(); ip.TransportProtocol() {
+	case header.TCPProtocolNumber:
+		tcp := header.TCP(payload)
+		if len(tcp) < header.TCPMinimumSize || tcp.DataOffset() < header.TCPMinimumSize || int(tcp.DataOffset()) > len(tcp) {
+			return ErrMalformed
+		}
+		packet.TCP = tcp
+	case header.ICMPv4ProtocolNumber:
+		if len(payload) < header.ICMPv4MinimumSize {
+			return ErrMalformed
+		}
+	default:
+		return ErrProtocol
+	}
+	return nil
+}
+
+// GetHeaderSize returns the size of the IPv4 and TCP headers of a TCP packet.
+func (packet *Packet) GetHeaderSize() int {
+	return len(packet.Data) - len(packet.TCP) + int(packet.TCP.DataOffset())
+}
+
+// GetDestinationPort returns the receiver's TCP port. For an ICMP error it is the source port of the
+// quoted segment, and for other ICMP messages it is 0.
+func (packet *Packet) GetDestinationPort() uint16 {
+	if packet.TCP != nil {
+		return packet.TCP.DestinationPort()
+	}
+	icmp := header.ICMPv4(header.IPv4(packet.Data).Payload())
+	switch quoted := icmp.Payload(); icmp.Type() {
+	case header.ICMPv4DstUnreachable, header.ICMPv4TimeExceeded, header.ICMPv4ParamProblem:
+		if len(quoted) >= header.IPv4MinimumSize {
+			if offset := int(header.IPv4(quoted).HeaderLength()); offset+2 <= len(quoted) {
+				return binary.BigEndian.Uint16(quoted[offset:])
+			}
+		}
+	}
+	return 0
+}
+
+// ClampMSS lowers the MSS option of a SYN segment, so that the peer's packets have at most mtu bytes.
+// It reports whether it changed the packet, whose checksum is then complete.
+func (packet *Packet) ClampMSS(mtu int) bool {
+	if packet.TCP == nil || !packet.TCP.Flags().Contains(header.TCPFlagSyn) {
+		return false
+	}
+	limit := uint16(mtu - header.IPv4MinimumSize - header.TCPMinimumSize)
+	for options := packet.TCP.Options(); len(options) >= header.TCPOptionMSSLength; {
+		size := int(options[1])
+		switch {
+		case options[0] == header.TCPOptionNOP:
+			size = 1
+		case options[0] == header.TCPOptionEOL, size < 2, size > len(options):
+			return false
+		case options[0] == header.TCPOptionMSS && size == header.TCPOptionMSSLength && binary.BigEndian.Uint16(options[2:]) > limit:
+			binary.BigEndian.PutUint16(options[2:], limit)
+			setChecksums(packet.Data)
+			return true
+		}
+		options = options[size:]
+	}
+	return false
+}
+
+// EmptySegmentSize is the size of a TCP packet without options and payload.
+const EmptySegmentSize = header.IPv4MinimumSize + header.TCPMinimumSize
+
+// EmptySegment describes a TCP packet without options and payload.
+type EmptySegment struct {
+	Source, Destination         Address
+	SourcePort, DestinationPort uint16
+	Sequence                    uint32
+	Flags                       header.TCPFlags
+}
+
+// Encode returns the packet, with an acknowledgment number and a window of 0.
+func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
+	header.IPv4(data[:]).Encode(&header.IPv4Fields{
+		TotalLength: EmptySegmentSize, Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: uint8(header.TCPProtocolNumber),
+	})
+	copy(data[12:], segment.Source[:])
+	copy(data[16:], segment.Destination[:])
+	header.TCP(data[header.IPv4MinimumSize:]).Encode(&header.TCPFields{
+		SrcPort: segment.SourcePort, DstPort: segment.DestinationPort, SeqNum: segment.Sequence,
+		DataOffset: header.TCPMinimumSize, Flags: segment.Flags,
+	})
+	setChecksums(data[:])
+	return data
+}
+
+// setChecksums computes the IPv4 and TCP checksums of a TCP packet.
+func setChecksums(ip header.IPv4) {
+	setIPChecksum(ip)
+	tcp := header.TCP(ip[ip.HeaderLength():])
+	tcp.SetChecksum(0)
+	tcp.SetChecksum(^checksum.Checksum(tcp, sumPseudoHeader(ip, len(tcp))))
+}
+
+func setIPChecksum(ip header.IPv4) {
+	ip.SetChecksum(0)
+	ip.SetChecksum(^ip.CalculateChecksum())
+}
+
+func sumPseudoHeader(ip header.IPv4, tcpSize int) uint16 {
+	return checksum.Checksum(ip[12:20], checksum.Combine(uint16(header.TCPProtocolNumber), uint16(tcpSize)))
+}
