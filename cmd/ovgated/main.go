@@ -21,7 +21,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newInitCommand(), newEnrollCommand(), newControlCommand(), newRestoreCommand(), newGatewayCommand())
+	root.AddCommand(newInitCommand(), newEnrollCommand(), newControlCommand(), newRestoreCommand(), newGatewayCommand(), newHostCommand())
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -1161,16 +1161,16 @@ type Transfer struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Vm      *VMIdentity            `protobuf:"bytes,2,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The epoch at which the VM will run on the destination.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The source's Registration.
-	Source *Signed `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Epoch  uint64        `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Source *HostIdentity `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	// Absent in an offer.
 	Destination *HostIdentity     `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
 	Gateways    *GatewayDocuments `protobuf:"bytes,6,opt,name=gateways,proto3" json:"gateways,omitempty"`
 	// Absent in an offer. Package conntrack defines the encoding.
-	Connections   []byte `protobuf:"bytes,7,opt,name=connections,proto3" json:"connections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Connections        []byte  `protobuf:"bytes,7,opt,name=connections,proto3" json:"connections,omitempty"`
+	SourceRegistration *Signed `protobuf:"bytes,8,opt,name=source_registration,json=sourceRegistration,proto3" json:"source_registration,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -1224,7 +1224,7 @@ func (x *Transfer) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Transfer) GetSource() *Signed {
+func (x *Transfer) GetSource() *HostIdentity {
 	if x != nil {
 		return x.Source
 	}
@@ -1252,11 +1252,18 @@ func (x *Transfer) GetConnections() []byte {
 	return nil
 }
 
+func (x *Transfer) GetSourceRegistration() *Signed {
+	if x != nil {
+		return x.SourceRegistration
+	}
+	return nil
+}
+
 // GatewayDocuments holds what a host knows about gateway incarnations.
 type GatewayDocuments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Registrations []*GatewayDocument     `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
-	Verdicts      []*GatewayDocument     `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Registrations []*Signed              `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	Verdicts      []*Signed              `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,69 +1298,16 @@ func (*GatewayDocuments) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *GatewayDocuments) GetRegistrations() []*GatewayDocument {
+func (x *GatewayDocuments) GetRegistrations() []*Signed {
 	if x != nil {
 		return x.Registrations
 	}
 	return nil
 }
 
-func (x *GatewayDocuments) GetVerdicts() []*GatewayDocument {
+func (x *GatewayDocuments) GetVerdicts() []*Signed {
 	if x != nil {
 		return x.Verdicts
-	}
-	return nil
-}
-
-// GatewayDocument repeats the incarnation of a document, so that a reader can skip one that it has verified.
-type GatewayDocument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Signed        *Signed                `protobuf:"bytes,2,opt,name=signed,proto3" json:"signed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GatewayDocument) Reset() {
-	*x = GatewayDocument{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GatewayDocument) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GatewayDocument) ProtoMessage() {}
-
-func (x *GatewayDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GatewayDocument.ProtoReflect.Descriptor instead.
-func (*GatewayDocument) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *GatewayDocument) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *GatewayDocument) GetSigned() *Signed {
-	if x != nil {
-		return x.Signed
 	}
 	return nil
 }
@@ -1370,7 +1324,7 @@ type HostStateRecord struct {
 
 func (x *HostStateRecord) Reset() {
 	*x = HostStateRecord{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[26]
+	mi := &file_ovgate_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1336,7 @@ func (x *HostStateRecord) String() string {
 func (*HostStateRecord) ProtoMessage() {}
 
 func (x *HostStateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[26]
+	mi := &file_ovgate_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1349,7 @@ func (x *HostStateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStateRecord.ProtoReflect.Descriptor instead.
 func (*HostStateRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HostStateRecord) GetGateways() *GatewayDocuments {
@@ -1422,7 +1376,7 @@ type VMConnections struct {
 
 func (x *VMConnections) Reset() {
 	*x = VMConnections{}
-	mi := &file_ovgate_v1_host_proto_msgTypes[27]
+	mi := &file_ovgate_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1388,7 @@ func (x *VMConnections) String() string {
 func (*VMConnections) ProtoMessage() {}
 
 func (x *VMConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_host_proto_msgTypes[27]
+	mi := &file_ovgate_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1401,7 @@ func (x *VMConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMConnections.ProtoReflect.Descriptor instead.
 func (*VMConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VMConnections) GetVmId() []byte {
@@ -1531,21 +1485,19 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12)\n" +
 	"\x10awaited_gateways\x18\a \x03(\tR\x0fawaitedGateways\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\xa2\x02\n" +
+	"\rWatchResponse\"\xec\x02\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12)\n" +
-	"\x06source\x18\x04 \x01(\v2\x11.ovgate.v1.SignedR\x06source\x129\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12/\n" +
+	"\x06source\x18\x04 \x01(\v2\x17.ovgate.v1.HostIdentityR\x06source\x129\n" +
 	"\vdestination\x18\x05 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x127\n" +
 	"\bgateways\x18\x06 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12 \n" +
-	"\vconnections\x18\a \x01(\fR\vconnections\"\x8c\x01\n" +
-	"\x10GatewayDocuments\x12@\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1a.ovgate.v1.GatewayDocumentR\rregistrations\x126\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x1a.ovgate.v1.GatewayDocumentR\bverdicts\"^\n" +
-	"\x0fGatewayDocument\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12)\n" +
-	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"v\n" +
+	"\vconnections\x18\a \x01(\fR\vconnections\x12B\n" +
+	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\"z\n" +
+	"\x10GatewayDocuments\x127\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x11.ovgate.v1.SignedR\rregistrations\x12-\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +
 	"\x0fHostStateRecord\x127\n" +
 	"\bgateways\x18\x01 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12*\n" +
 	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"F\n" +
@@ -1577,7 +1529,7 @@ func file_ovgate_v1_host_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_host_proto_rawDescData
 }
 
-var file_ovgate_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ovgate_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ovgate_v1_host_proto_goTypes = []any{
 	(*VMIdentity)(nil),       // 0: ovgate.v1.VMIdentity
 	(*HostIdentity)(nil),     // 1: ovgate.v1.HostIdentity
@@ -1604,11 +1556,10 @@ var file_ovgate_v1_host_proto_goTypes = []any{
 	(*WatchResponse)(nil),    // 22: ovgate.v1.WatchResponse
 	(*Transfer)(nil),         // 23: ovgate.v1.Transfer
 	(*GatewayDocuments)(nil), // 24: ovgate.v1.GatewayDocuments
-	(*GatewayDocument)(nil),  // 25: ovgate.v1.GatewayDocument
-	(*HostStateRecord)(nil),  // 26: ovgate.v1.HostStateRecord
-	(*VMConnections)(nil),    // 27: ovgate.v1.VMConnections
-	(State)(0),               // 28: ovgate.v1.State
-	(*Signed)(nil),           // 29: ovgate.v1.Signed
+	(*HostStateRecord)(nil),  // 25: ovgate.v1.HostStateRecord
+	(*VMConnections)(nil),    // 26: ovgate.v1.VMConnections
+	(State)(0),               // 27: ovgate.v1.State
+	(*Signed)(nil),           // 28: ovgate.v1.Signed
 }
 var file_ovgate_v1_host_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.AttachRequest.vm:type_name -> ovgate.v1.VMIdentity
@@ -1618,17 +1569,17 @@ var file_ovgate_v1_host_proto_depIdxs = []int32{
 	2,  // 4: ovgate.v1.ResumeRequest.device:type_name -> ovgate.v1.TAPDevice
 	1,  // 5: ovgate.v1.HostStatus.host:type_name -> ovgate.v1.HostIdentity
 	20, // 6: ovgate.v1.HostStatus.vms:type_name -> ovgate.v1.HostVMStatus
-	28, // 7: ovgate.v1.HostVMStatus.state:type_name -> ovgate.v1.State
+	27, // 7: ovgate.v1.HostVMStatus.state:type_name -> ovgate.v1.State
 	1,  // 8: ovgate.v1.HostVMStatus.host:type_name -> ovgate.v1.HostIdentity
 	0,  // 9: ovgate.v1.Transfer.vm:type_name -> ovgate.v1.VMIdentity
-	29, // 10: ovgate.v1.Transfer.source:type_name -> ovgate.v1.Signed
+	1,  // 10: ovgate.v1.Transfer.source:type_name -> ovgate.v1.HostIdentity
 	1,  // 11: ovgate.v1.Transfer.destination:type_name -> ovgate.v1.HostIdentity
 	24, // 12: ovgate.v1.Transfer.gateways:type_name -> ovgate.v1.GatewayDocuments
-	25, // 13: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.GatewayDocument
-	25, // 14: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.GatewayDocument
-	29, // 15: ovgate.v1.GatewayDocument.signed:type_name -> ovgate.v1.Signed
+	28, // 13: ovgate.v1.Transfer.source_registration:type_name -> ovgate.v1.Signed
+	28, // 14: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
+	28, // 15: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
 	24, // 16: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
-	27, // 17: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
+	26, // 17: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
 	3,  // 18: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
 	5,  // 19: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
 	7,  // 20: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
@@ -1670,7 +1621,7 @@ func file_ovgate_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_host_proto_rawDesc), len(file_ovgate_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

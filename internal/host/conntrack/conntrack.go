@@ -111,28 +111,14 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (isDead bool) 
 	return isDead
 }
 
-// MarkDead marks the connections of dead incarnations, and reports whether any connection needs ListResets.
-func (table *Table) MarkDead(isDead func(model.IncarnationID) bool) (needsReset bool) {
+// ListResets marks the connections of dead incarnations, and returns those that need a tickle ACK now.
+// The owner answers the guest's ACK with a RST. The guest's RST in answer to the next tickle ACK
+// confirms the reset and removes the entry.
+func (table *Table) ListResets(isDead func(model.IncarnationID) bool) (keys []Key) {
 	for key, value := range table.entries {
-		if value.flags&flagDead == 0 && isDead(value.incarnation) {
+		if value.resetCount < maxResetCount && (value.flags&flagDead != 0 || isDead(value.incarnation)) {
 			value.flags |= flagDead
-			value.idleCount = idleSweepCount
-			table.entries[key] = value
-		}
-		needsReset = needsReset || value.needsReset()
-	}
-	return needsReset
-}
-
-func (value entry) needsReset() bool {
-	return value.flags&flagDead != 0 && value.resetCount < maxResetCount
-}
-
-// ListResets returns the dead gateways' connections that need a tickle ACK now. The guest's ACK is
-// answered with a RST. Its RST in answer to the next tickle ACK confirms the reset and removes the entry.
-func (table *Table) ListResets() (keys []Key) {
-	for key, value := range table.entries {
-		if value.needsReset() {
+			value.idleCount = max(value.idleCount, idleSweepCount)
 			value.resetCount++
 			table.entries[key] = value
 			keys = append(keys, key)

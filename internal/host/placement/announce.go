@@ -39,6 +39,7 @@ func (table *Table) issueLocation(now time.Time, record *record, role Role, loca
 	record.expiresAt = now.Add(retentionPeriod)
 	table.records[record.id] = record
 	table.unreported[record.id] = location
+	table.issuedCount++
 	record.awaited = nil
 	table.startAnnouncing(now, record, table.gateways)
 }
@@ -135,18 +136,18 @@ func (table *Table) learnLocation(now time.Time, location model.Location) {
 	}
 }
 
-// ListReports returns up to limit locations that the directory has not confirmed.
-func (table *Table) ListReports(limit int) []model.Location {
+// ListReports returns the locations that the directory has not confirmed.
+func (table *Table) ListReports() []model.Location {
 	ids := sortIDs(table.unreported)
-	reports := make([]model.Location, min(limit, len(ids)))
+	reports := make([]model.Location, len(ids))
 	for index := range reports {
 		reports[index] = table.unreported[ids[index]]
 	}
 	return reports
 }
 
-// GetUnreportedCount returns the number of locations that the directory has not confirmed.
-func (table *Table) GetUnreportedCount() int { return len(table.unreported) }
+// GetIssuedCount returns the number of locations that the Table has issued. When it changes, there is a new report.
+func (table *Table) GetIssuedCount() uint64 { return table.issuedCount }
 
 // ConfirmReports records that the directory has stored reports, except where it has the given newer locations.
 func (table *Table) ConfirmReports(now time.Time, reports, newer []model.Location) {

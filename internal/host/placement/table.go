@@ -73,12 +73,13 @@ type record struct {
 
 // Table is the state machine of one host agent. It is not safe for concurrent use.
 type Table struct {
-	self       model.Host
-	records    map[model.VMID]*record
-	gateways   []model.IncarnationID
-	announcing []*record
-	unreported map[model.VMID]model.Location
-	outbox     []Update
+	self        model.Host
+	records     map[model.VMID]*record
+	gateways    []model.IncarnationID
+	announcing  []*record
+	unreported  map[model.VMID]model.Location
+	outbox      []Update
+	issuedCount uint64
 }
 
 // NewTable returns the empty Table of the host self.

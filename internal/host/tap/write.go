@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/packet"
+	"github.com/ovgate/ovgate/internal/packet"
 )
 
 // maxSegmentCount bounds the segments in one frame, far below IOV_MAX.

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/host"
+)
+
+func newHostCommand() *cobra.Command {
+	config := host.DefaultConfig()
+	config.APISocket = host.DefaultAPISocket
+	command := &cobra.Command{
+		Use:   "host",
+		Short: "Run a host agent",
+		Long: `Run a host agent, which connects this machine's VMs to the gateways.
+
+The hypervisor attaches TAP devices and reports migrations through --api-socket.
+Sessions wait while the agent restarts, and continue once the VMs are attached again.`,
+		Example: "  ovgated host --credentials /etc/ovgate/credentials --tunnel-listen 192.0.2.31 \\\n" +
+			"    --controls 192.0.2.11:7445,192.0.2.12:7445,192.0.2.13:7445",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			agent, err := host.Start(command.Context(), config, host.Options{})
+			if err != nil {
+				return err
+			}
+			<-command.Context().Done()
+			return agent.Close()
+		},
+	}
+	config.AddFlags(command.Flags())
+	daemon.BindConfig(command, &config, &config.Config)
+	return command
+}

@@ -1,0 +1,248 @@
+// Package host implements the host agent, which connects the VMs of one machine to the gateways and
+// keeps their sessions alive through migrations.
+//
+// Package placement decides where a VM's packets go, and package conntrack which connections to
+// reset. This package owns the socket, the ports, the timers and the state file:
+//
+//	inbound.go   tunnel to guest, buffer or next host
+//	outbound.go  guest to tunnel
+//	events.go    the hypervisor's events
+//	location.go  messages to and from gateways
+//	directory.go registration and reports to the control plane
+//	gateways.go  registrations and verdicts
+//	reset.go     tickle ACKs and resets
+//	state.go     the state file
+//
+// Lock order: Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// Agent is a running host agent. Its methods are safe for concurrent use.
+type Agent struct {
+	self model.Host
+	// innerMTU is the size of the largest IP packet inside the tunnel.
+	innerMTU     int
+	logger       *slog.Logger
+	metrics      *metrics
+	registration *ovgatev1.Signed
+	socket       *tunnel.Socket
+	mesh         *mesh.Mesh
+	subscription *feed.Subscription
+	state        *stateFile
+	idleSenders  chan *tunnel.Sender
+	resets       chan pendingReset
+
+	announcerSignal, reporterSignal, resetterSignal signal
+	isRegistered, hasSnapshot                       atomic.Bool
+	// needsRegistration is set at the start and after each later snapshot of the feed.
+	needsRegistration atomic.Bool
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+	// closers release resources, in reverse order, before the goroutines are awaited.
+	closers []func() error
+	// close runs shutDown once.
+	close func() error
+
+	// eventMutex serializes the hypervisor's events.
+	eventMutex sync.Mutex
+	isClosed   bool
+	// handoffs holds the result of Pause for each paused VM, for a repeated call.
+	handoffs map[model.VMID][]byte
+
+	mutex sync.Mutex
+	table *placement.Table
+	// attachments has an entry for exactly the VMs with placement.RoleRunning.
+	attachments map[model.VMID]*attachment
+	buffers     packetBuffers
+	gateways    gatewayRecords
+}
+
+// signal wakes one goroutine. Signals that arrive while it works are merged.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (channel signal) notify() {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// waitUntil returns at the next signal or at deadline, if that is not zero. It returns false if ctx has ended.
+func (channel signal) waitUntil(ctx context.Context, deadline time.Time) bool {
+	var timeout <-chan time.Time
+	if !deadline.IsZero() {
+		timeout = time.After(time.Until(deadline))
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-channel:
+	case <-timeout:
+	}
+	return true
+}
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	return signal(nil).waitUntil(ctx, time.Now().Add(duration))
+}
+
+// Start runs an agent until Close or the end of ctx. It does not wait for the control plane.
+func Start(ctx context.Context, config Config, options Options) (*Agent, error) {
+	endpoint, err := config.validate()
+	if err != nil {
+		return nil, err
+	}
+	agent := &Agent{
+		innerMTU:        config.MTU - tunnel.Overhead,
+		logger:          cmp.Or(options.Logger, slog.Default()),
+		idleSenders:     make(chan *tunnel.Sender, runtime.GOMAXPROCS(0)+1),
+		resets:          make(chan pendingReset, resetQueueSize),
+		announcerSignal: newSignal(),
+		reporterSignal:  newSignal(),
+		resetterSignal:  newSignal(),
+		handoffs:        map[model.VMID][]byte{},
+		attachments:     map[model.VMID]*attachment{},
+		buffers:         packetBuffers{queues: map[model.VMID]*packetQueue{}},
+		gateways:        newGatewayRecords(),
+	}
+	agent.close = sync.OnceValue(agent.shutDown)
+	ctx, agent.stop = context.WithCancel(ctx)
+	if err := agent.start(ctx, config, options, endpoint); err != nil {
+		return nil, errors.Join(err, agent.Close())
+	}
+	context.AfterFunc(ctx, func() { _ = agent.Close() })
+	return agent, nil
+}
+
+func (agent *Agent) start(ctx context.Context, config Config, options Options, endpoint netip.AddrPort) error {
+	credentials, err := pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_HOST)
+	if err != nil {
+		return err
+	}
+	// The socket comes first: it fails for a second agent, before that one touches the state file.
+	if agent.socket, err = tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: options.TunnelInterceptor}); err != nil {
+		return fmt.Errorf("tunnel-listen: %w", err)
+	}
+	agent.closers = append(agent.closers, agent.socket.Close)
+	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
+	agent.table = placement.NewTable(agent.self)
+	registry := daemon.NewRegistry()
+	agent.metrics = newMetrics(registry, agent)
+	if err := agent.joinMesh(credentials); err != nil {
+		return err
+	}
+	if err := agent.loadState(config.DataDirectory); err != nil {
+		return err
+	}
+	if options.DialContext == nil {
+		options.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: endpoint.Addr().AsSlice()}}).DialContext
+	}
+	controls := feed.NewClient(feed.ClientConfig{
+		Controls:    config.Controls,
+		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
+		DialContext: options.DialContext,
+		Logger:      agent.logger,
+	})
+	agent.subscription = feed.NewSubscription(controls, agent.newFeedHandler(), nil)
+
+	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, agent.CheckReady)
+	if err != nil {
+		return err
+	}
+	agent.closers = append(agent.closers, monitoring.Close)
+	if config.APISocket != "" {
+		if err := agent.serveAPI(config.APISocket); err != nil {
+			return fmt.Errorf("api-socket: %w", err)
+		}
+	}
+	agent.goroutines.Go(agent.receivePackets)
+	agent.goroutines.Go(func() { agent.followDirectory(ctx, controls) })
+	agent.goroutines.Go(func() { credentials.Watch(ctx, config.Credentials) })
+	for _, run := range []func(context.Context){agent.mesh.Run, agent.runAnnouncer, agent.runResetter, agent.deliverResets, agent.runSweeper, agent.runStateWriter} {
+		agent.goroutines.Go(func() { run(ctx) })
+	}
+	agent.logger.Info("host agent started", "name", agent.self.Name, "endpoint", agent.self.Endpoint, "metrics", monitoring.Addr)
+	return nil
+}
+
+func (agent *Agent) joinMesh(credentials *pki.Credentials) error {
+	identity, err := mesh.NewIdentity()
+	if err != nil {
+		return err
+	}
+	if agent.registration, err = credentials.Sign(identity.NewRegistration(credentials.Identity, agent.self.Endpoint)); err != nil {
+		return err
+	}
+	agent.mesh, err = mesh.New(mesh.Config{
+		Identity:     identity,
+		Credentials:  credentials,
+		Registration: agent.registration,
+		Socket:       agent.socket,
+		Callbacks: mesh.Callbacks{
+			PeerAdded: agent.handlePeer,
+			Verdict:   agent.handleVerdict,
+			Message:   agent.handleMessage,
+			Dropped:   func(reason string) { agent.metrics.countDrops(reason, 1) },
+		},
+	})
+	return err
+}
+
+// Close stops the agent and disconnects its ports. It announces nothing: the VMs stay on this host.
+func (agent *Agent) Close() error { return agent.close() }
+
+func (agent *Agent) shutDown() (err error) {
+	agent.eventMutex.Lock()
+	agent.isClosed = true
+	for _, attached := range agent.listAttachments() {
+		attached.disconnect()
+	}
+	agent.eventMutex.Unlock()
+	agent.stop()
+	for index := len(agent.closers) - 1; index >= 0; index-- {
+		err = errors.Join(err, agent.closers[index]())
+	}
+	agent.goroutines.Wait()
+	return err
+}
+
+// Host returns the agent's name and tunnel endpoint.
+func (agent *Agent) Host() model.Host { return agent.self }
+
+// CheckReady returns nil once the control plane knows the host and the host knows the gateways.
+// Sessions and migrations do not depend on it.
+func (agent *Agent) CheckReady() error {
+	switch {
+	case !agent.isRegistered.Load():
+		return errors.New("not registered with the control plane")
+	case !agent.hasSnapshot.Load():
+		return errors.New("waiting for the snapshot of the directory feed")
+	}
+	return nil
+}

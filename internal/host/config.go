@@ -1,0 +1,79 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// DefaultAPISocket is where `ovgated host` serves the hypervisor's API.
+const DefaultAPISocket = "/run/ovgate/host.sock"
+
+const (
+	minMTU = 576 + tunnel.Overhead
+	maxMTU = 65535
+)
+
+// Config holds the settings of a host agent. AddFlags describes each.
+type Config struct {
+	daemon.Config `yaml:",inline"`
+	DataDirectory string   `yaml:"data-dir"`
+	Controls      []string `yaml:"controls"`
+	TunnelListen  string   `yaml:"tunnel-listen"`
+	APISocket     string   `yaml:"api-socket"`
+	MTU           int      `yaml:"mtu"`
+}
+
+// DefaultConfig returns the defaults of an agent that is embedded in its hypervisor, and so has no API socket.
+func DefaultConfig() Config {
+	return Config{DataDirectory: "/var/lib/ovgate/host", MTU: 1500}
+}
+
+// AddFlags defines the agent's own flags, with the current values as the defaults.
+func (config *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.DataDirectory, "data-dir", config.DataDirectory, "`directory` for the state file; it may be missing or outdated")
+	flags.StringSliceVar(&config.Controls, "controls", config.Controls, "cluster `HOST:PORT` of every control node")
+	flags.StringVar(&config.TunnelListen, "tunnel-listen", config.TunnelListen, "underlay `IP[:PORT]` for Geneve (default port 6081); it must not change while VMs run")
+	flags.StringVar(&config.APISocket, "api-socket", config.APISocket, "`path` of the unix socket for the hypervisor's events")
+	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
+}
+
+// validate checks all settings and returns the tunnel endpoint.
+func (config *Config) validate() (netip.AddrPort, error) {
+	endpoint, _ := netip.ParseAddrPort(config.TunnelListen)
+	if address, err := netip.ParseAddr(config.TunnelListen); err == nil {
+		endpoint = netip.AddrPortFrom(address, tunnel.DefaultPort)
+	}
+	var problems []error
+	require := func(isValid bool, name, value, expected string) {
+		if !isValid {
+			problems = append(problems, fmt.Errorf("%s is %q, expected %s", name, value, expected))
+		}
+	}
+	require(config.Credentials != "", "credentials", "", "the directory with the host's certificate")
+	require(config.DataDirectory != "", "data-dir", "", "a directory")
+	require(len(config.Controls) > 0, "controls", "", "the cluster endpoint of every control node")
+	for _, control := range config.Controls {
+		_, _, err := net.SplitHostPort(control)
+		require(err == nil, "an element of controls", control, "HOST:PORT")
+	}
+	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
+	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
+	return endpoint, errors.Join(problems...)
+}
+
+// Options are the simulator's hooks. The zero value is production.
+type Options struct {
+	TunnelInterceptor tunnel.Interceptor
+	// DialContext connects to control nodes.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	Logger      *slog.Logger
+}

@@ -1,0 +1,104 @@
+package host
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// descriptorListener accepts connections whose first bytes may carry a file descriptor.
+type descriptorListener struct{ *net.UnixListener }
+
+func (listener descriptorListener) Accept() (net.Conn, error) {
+	connection, err := listener.AcceptUnix()
+	if err != nil {
+		return nil, err
+	}
+	return &receivingConnection{UnixConn: connection}, nil
+}
+
+// receivingConnection keeps the first descriptor that it receives, until it is closed.
+type receivingConnection struct {
+	*net.UnixConn
+	mutex sync.Mutex
+	file  *os.File
+}
+
+func (connection *receivingConnection) Read(buffer []byte) (int, error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	size, controlSize, _, _, err := connection.ReadMsgUnix(buffer, control)
+	if err != nil {
+		return 0, unwrapEOF(err)
+	}
+	messages, _ := unix.ParseSocketControlMessage(control[:controlSize])
+	for index := range messages {
+		descriptors, _ := unix.ParseUnixRights(&messages[index])
+		for _, descriptor := range descriptors {
+			connection.keepDescriptor(descriptor)
+		}
+	}
+	return size, nil
+}
+
+// unwrapEOF returns io.EOF itself, as io.Reader requires, where ReadMsgUnix has wrapped it.
+func unwrapEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.EOF
+	}
+	return err
+}
+
+func (connection *receivingConnection) keepDescriptor(descriptor int) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.file != nil {
+		unix.Close(descriptor)
+		return
+	}
+	connection.file = os.NewFile(uintptr(descriptor), "received")
+}
+
+// getFile returns the received descriptor, or nil.
+func (connection *receivingConnection) getFile() *os.File {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return connection.file
+}
+
+func (connection *receivingConnection) Close() error {
+	err := connection.UnixConn.Close()
+	if file := connection.getFile(); file != nil {
+		file.Close()
+	}
+	return err
+}
+
+// sendingConnection attaches a descriptor to its first byte.
+type sendingConnection struct {
+	*net.UnixConn
+	// file is nil once it is sent.
+	file *os.File
+}
+
+func (connection *sendingConnection) Write(data []byte) (int, error) {
+	if connection.file == nil || len(data) == 0 {
+		return connection.UnixConn.Write(data)
+	}
+	raw, err := connection.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	connection.file = nil
+	controlErr := raw.Control(func(descriptor uintptr) {
+		_, _, err = connection.WriteMsgUnix(data[:1], unix.UnixRights(int(descriptor)), nil)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return 0, err
+	}
+	size, err := connection.UnixConn.Write(data[1:])
+	return 1 + size, err
+}

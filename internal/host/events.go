@@ -1,0 +1,221 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+var _ API = (*Agent)(nil)
+
+var errClosed = errors.New("the host agent is closed")
+
+// runEvent runs handle under eventMutex, unless the agent is closed.
+func (agent *Agent) runEvent(name string, id model.VMID, handle func() error) error {
+	agent.eventMutex.Lock()
+	defer agent.eventMutex.Unlock()
+	if agent.isClosed {
+		return errClosed
+	}
+	err := handle()
+	agent.metrics.countEvent(name, err)
+	agent.logger.Debug("hypervisor event", "event", name, "vm", id, "error", err)
+	return err
+}
+
+// getVM returns the entry of id, and its attachment if it runs here.
+func (agent *Agent) getVM(id model.VMID) (placement.Entry, *attachment) {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	return agent.table.GetEntry(id), agent.attachments[id]
+}
+
+// Attach implements API.
+func (agent *Agent) Attach(_ context.Context, vm VM, epoch model.Epoch, port Port) (model.Epoch, error) {
+	if err := vm.validate(); err != nil {
+		return 0, err
+	}
+	return agent.connectVM("attach", vm, port, conntrack.Table{}, func(now time.Time) error { return agent.table.Attach(now, vm.ID, epoch) })
+}
+
+// Resume implements API.
+func (agent *Agent) Resume(_ context.Context, handoff []byte, port Port) (model.Epoch, error) {
+	received, err := decodeTransfer(handoff)
+	if err != nil {
+		return 0, err
+	}
+	if received.destination != agent.self {
+		return 0, fmt.Errorf("resume VM %s: the handoff's destination is %v, expected %v: %w", received.vm.ID, received.destination, agent.self, ErrInvalid)
+	}
+	agent.addPeers(received)
+	return agent.connectVM("resume", received.vm, port, received.connections, func(now time.Time) error {
+		return agent.table.Resume(now, received.vm.ID, received.epoch)
+	})
+}
+
+// Abort implements API.
+func (agent *Agent) Abort(_ context.Context, handoff []byte, port Port) (model.Epoch, error) {
+	received, err := decodeTransfer(handoff)
+	if err != nil {
+		return 0, err
+	}
+	if received.source != agent.self || !received.destination.Endpoint.IsValid() {
+		return 0, fmt.Errorf("abort the migration of VM %s: the argument is not a handoff from %v: %w", received.vm.ID, agent.self, ErrInvalid)
+	}
+	agent.addPeers(received)
+	return agent.connectVM("abort", received.vm, port, received.connections, func(now time.Time) error {
+		return agent.table.Abort(now, received.vm.ID, received.epoch)
+	})
+}
+
+// connectVM applies an event that makes the VM run here, and returns its epoch. If the VM already
+// runs here, it keeps its port.
+func (agent *Agent) connectVM(event string, vm VM, port Port, connections conntrack.Table, apply func(now time.Time) error) (epoch model.Epoch, err error) {
+	err = agent.runEvent(event, vm.ID, func() (err error) {
+		_, attached := agent.getVM(vm.ID)
+		switch {
+		case attached == nil:
+			attached = &attachment{agent: agent, vm: vm, address: vm.Address.As4(), connections: connections}
+			err = agent.addAttachment(attached, port, apply)
+		case attached.vm != vm:
+			err = fmt.Errorf("%s VM %s with VNI %d and address %s: it runs here with VNI %d and address %s: %w",
+				event, vm.ID, vm.VNI, vm.Address, attached.vm.VNI, attached.vm.Address, ErrConflict)
+		default:
+			agent.updateTable(func(now time.Time) { err = apply(now) })
+		}
+		if err == nil {
+			epoch = model.Epoch(attached.epoch.Load())
+		}
+		return err
+	})
+	return epoch, err
+}
+
+func (agent *Agent) addAttachment(attached *attachment, port Port, apply func(now time.Time) error) (err error) {
+	id := attached.vm.ID
+	if port == nil {
+		return fmt.Errorf("connect VM %s: the port is missing: %w", id, ErrInvalid)
+	}
+	if attached.device, err = port.open(); err != nil {
+		return fmt.Errorf("connect VM %s: %w", id, err)
+	}
+	// Packets that arrive from now on wait for this lock, and so follow the buffered ones.
+	attached.deliveryMutex.Lock()
+	defer attached.deliveryMutex.Unlock()
+	var buffered []inboundPacket
+	agent.updateTable(func(now time.Time) {
+		if err = apply(now); err == nil {
+			agent.state.restoreConnections(id, &attached.connections)
+			agent.attachments[id], buffered = attached, agent.buffers.take(id)
+		}
+	})
+	if err != nil {
+		return errors.Join(err, attached.device.Close())
+	}
+	delete(agent.handoffs, id)
+	attached.device.start(attached)
+	liveCount := len(buffered)
+	buffered = slices.DeleteFunc(buffered, func(inbound inboundPacket) bool { return agent.mesh.GetPeer(inbound.gateway) == nil })
+	agent.metrics.countDrops("dead_gateway", liveCount-len(buffered))
+	attached.deliverLocked(buffered)
+	agent.state.addConnections(id, attached.encodeConnections())
+	agent.resetterSignal.notify()
+	return nil
+}
+
+// Offer implements API.
+func (agent *Agent) Offer(_ context.Context, id model.VMID) (offer []byte, err error) {
+	err = agent.runEvent("offer", id, func() (err error) {
+		entry, attached := agent.getVM(id)
+		if attached == nil {
+			return fmt.Errorf("offer VM %s: %w", id, ErrNotFound)
+		}
+		offer, err = agent.encodeTransfer(attached.vm, entry.Location.Epoch+1, model.Host{}, nil)
+		return err
+	})
+	return offer, err
+}
+
+// Prepare implements API.
+func (agent *Agent) Prepare(_ context.Context, offer []byte) (model.Host, error) {
+	received, err := decodeTransfer(offer)
+	if err != nil {
+		return model.Host{}, err
+	}
+	agent.addPeers(received)
+	return agent.self, agent.runEvent("prepare", received.vm.ID, func() (err error) {
+		agent.updateTable(func(now time.Time) { err = agent.table.Prepare(now, received.vm.ID, received.epoch) })
+		return err
+	})
+}
+
+// Pause implements API.
+func (agent *Agent) Pause(_ context.Context, id model.VMID, destination model.Host) (handoff []byte, epoch model.Epoch, err error) {
+	if destination.Name == "" || !destination.Endpoint.Addr().Is4() || destination.Name == agent.self.Name || destination.Endpoint == agent.self.Endpoint {
+		return nil, 0, fmt.Errorf("pause VM %s: the destination is %v, expected another host's name and IPv4 endpoint: %w", id, destination, ErrInvalid)
+	}
+	err = agent.runEvent("pause", id, func() error {
+		attached, err := agent.removeAttachment(id, func(now time.Time) error { return agent.table.Pause(now, id, destination) })
+		if err != nil {
+			return err
+		}
+		entry, _ := agent.getVM(id)
+		if epoch = entry.Location.Epoch; attached != nil {
+			agent.handoffs[id], err = agent.encodeTransfer(attached.vm, epoch, destination, attached.encodeConnections())
+		}
+		handoff = agent.handoffs[id]
+		return err
+	})
+	return handoff, epoch, err
+}
+
+// removeAttachment applies an event that ends the VM's run here, and returns its disconnected attachment, if it had one.
+func (agent *Agent) removeAttachment(id model.VMID, apply func(now time.Time) error) (attached *attachment, err error) {
+	agent.updateTable(func(now time.Time) {
+		if err = apply(now); err == nil {
+			attached = agent.attachments[id]
+			delete(agent.attachments, id)
+		}
+	})
+	if attached != nil {
+		attached.disconnect()
+	}
+	return attached, err
+}
+
+// Cancel implements API.
+func (agent *Agent) Cancel(_ context.Context, id model.VMID) error {
+	return agent.runEvent("cancel", id, func() (err error) {
+		agent.updateTable(func(now time.Time) {
+			err = agent.table.Cancel(now, id)
+			agent.metrics.countDrops("migration_cancelled", len(agent.buffers.take(id)))
+		})
+		return err
+	})
+}
+
+// Detach implements API.
+func (agent *Agent) Detach(_ context.Context, id model.VMID, epoch model.Epoch) error {
+	return agent.runEvent("detach", id, func() error {
+		agent.updateTable(func(now time.Time) {
+			if agent.table.Detach(now, id, epoch); agent.table.GetEntry(id).Role != placement.RolePaused {
+				delete(agent.handoffs, id)
+			}
+		})
+		return nil
+	})
+}
+
+// Delete implements API.
+func (agent *Agent) Delete(_ context.Context, id model.VMID) error {
+	return agent.runEvent("delete", id, func() error {
+		_, err := agent.removeAttachment(id, func(now time.Time) error { return agent.table.Delete(now, id) })
+		return err
+	})
+}

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// verdictTransferPeriod is how long a host passes a verdict on. It is far shorter than
+	// mesh.VerdictRetention, so that handoffs cannot keep a verdict circulating forever.
+	verdictTransferPeriod = 10 * time.Minute
+	// maxFeedLag is the lag up to which the feed's list of gateways counts as complete.
+	maxFeedLag = 20 * time.Second
+)
+
+// gatewayRecords is what the agent knows about gateways beyond the peer table of the mesh.
+type gatewayRecords struct {
+	verdicts     map[model.IncarnationID]verdictRecord
+	verdictCount uint64
+	// listed holds, for each incarnation in the feed, the value of snapshotCount when it last appeared.
+	listed        map[model.IncarnationID]uint64
+	snapshotCount uint64
+}
+
+type verdictRecord struct {
+	signed    *ovgatev1.Signed
+	address   netip.Addr
+	learnedAt time.Time
+}
+
+func newGatewayRecords() gatewayRecords {
+	return gatewayRecords{verdicts: map[model.IncarnationID]verdictRecord{}, listed: map[model.IncarnationID]uint64{}}
+}
+
+func (agent *Agent) handlePeer(peer *mesh.Peer) {
+	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
+		return
+	}
+	// The exchange of registrations now keeps its round trip out of the first announcement.
+	agent.mesh.Introduce(peer.Endpoint)
+	agent.updateTable(func(now time.Time) {
+		// The callback for the gateway's verdict may have overtaken this one.
+		if agent.mesh.GetPeer(peer.Incarnation) != nil {
+			agent.table.AddGateway(now, peer.Incarnation)
+		}
+	})
+	agent.state.markGatewaysChanged()
+}
+
+func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed) {
+	incarnation := model.IncarnationID(verdict.Incarnation)
+	address, _ := netip.ParseAddr(verdict.IngressAddress)
+	agent.updateTable(func(now time.Time) {
+		agent.table.RemoveGateway(incarnation)
+		agent.gateways.verdicts[incarnation] = verdictRecord{signed: signed, address: address, learnedAt: now}
+		agent.gateways.verdictCount++
+		delete(agent.gateways.listed, incarnation)
+	})
+	agent.resetterSignal.notify()
+	agent.state.markGatewaysChanged()
+	agent.logger.Debug("verdict applied", "gateway", verdict.Gateway, "incarnation", incarnation)
+}
+
+func (agent *Agent) getVerdictCount() uint64 {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	return agent.gateways.verdictCount
+}
+
+// isDeadAddress reports whether a gateway with a verdict held address. A live one may hold it now.
+func (agent *Agent) isDeadAddress(address [4]byte) bool {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	for _, verdict := range agent.gateways.verdicts {
+		if verdict.address == netip.AddrFrom4(address) {
+			return true
+		}
+	}
+	return false
+}
+
+// encodeGateways returns the registrations and the recent verdicts, for a handoff or the state file.
+func (agent *Agent) encodeGateways() *ovgatev1.GatewayDocuments {
+	documents := &ovgatev1.GatewayDocuments{}
+	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+		documents.Registrations = append(documents.Registrations, peer.Signed)
+	}
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	for _, verdict := range agent.gateways.verdicts {
+		if time.Since(verdict.learnedAt) < verdictTransferPeriod {
+			documents.Verdicts = append(documents.Verdicts, verdict.signed)
+		}
+	}
+	return documents
+}
+
+// addGateways verifies and applies documents. One that fails, such as after a certificate's expiry, is skipped.
+func (agent *Agent) addGateways(documents *ovgatev1.GatewayDocuments) {
+	var problems []error
+	for _, signed := range documents.GetVerdicts() {
+		problems = append(problems, agent.mesh.AddVerdict(signed))
+	}
+	for _, signed := range documents.GetRegistrations() {
+		_, err := agent.mesh.AddRegistration(signed)
+		problems = append(problems, err)
+	}
+	if err := errors.Join(problems...); err != nil {
+		agent.logger.Warn("gateway documents refused", "error", err)
+	}
+}
+
+func (agent *Agent) newFeedHandler() feed.Handler {
+	return feed.Handler{
+		Registration: agent.handleFeedRegistration,
+		Verdict: func(signed *ovgatev1.Signed) {
+			agent.addGateways(&ovgatev1.GatewayDocuments{Verdicts: []*ovgatev1.Signed{signed}})
+		},
+		SnapshotApplied: agent.handleSnapshot,
+	}
+}
+
+func (agent *Agent) handleFeedRegistration(signed *ovgatev1.Signed) {
+	peer, err := agent.mesh.AddRegistration(signed)
+	if err != nil {
+		agent.logger.Warn("registration in the directory feed refused", "error", err)
+	}
+	if peer != nil && peer.Role == ovgatev1.Role_ROLE_GATEWAY {
+		agent.mutex.Lock()
+		defer agent.mutex.Unlock()
+		agent.gateways.listed[peer.Incarnation] = agent.gateways.snapshotCount
+	}
+}
+
+func (agent *Agent) handleSnapshot() {
+	agent.mutex.Lock()
+	for incarnation, snapshotCount := range agent.gateways.listed {
+		if snapshotCount != agent.gateways.snapshotCount {
+			delete(agent.gateways.listed, incarnation)
+		}
+	}
+	agent.gateways.snapshotCount++
+	agent.mutex.Unlock()
+	if agent.hasSnapshot.Swap(true) {
+		// The control plane may have been restored from a backup that lacks this incarnation.
+		agent.needsRegistration.Store(true)
+		agent.reporterSignal.notify()
+	}
+}
+
+// removeUnlistedGateways forgets silent incarnations that a current feed does not list. They come from
+// an old state file whose verdicts nobody keeps any more, and would be awaited forever.
+func (agent *Agent) removeUnlistedGateways() {
+	if !agent.hasSnapshot.Load() || agent.subscription.Lag() > maxFeedLag {
+		return
+	}
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+		if _, isListed := agent.gateways.listed[peer.Incarnation]; !isListed && !agent.mesh.IsHeard(peer) {
+			agent.mesh.RemovePeer(peer.Incarnation)
+			agent.table.RemoveGateway(peer.Incarnation)
+			agent.state.markGatewaysChanged()
+		}
+	}
+}

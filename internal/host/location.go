@@ -1,0 +1,83 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// updateTable runs apply under Agent.mutex, and then performs what the table has decided.
+func (agent *Agent) updateTable(apply func(now time.Time)) {
+	agent.mutex.Lock()
+	issuedCount := agent.table.GetIssuedCount()
+	apply(time.Now())
+	updates, hasIssued := agent.table.TakeUpdates(), agent.table.GetIssuedCount() != issuedCount
+	if hasIssued {
+		for id, attached := range agent.attachments {
+			attached.epoch.Store(uint64(agent.table.GetEntry(id).Location.Epoch))
+		}
+	}
+	agent.mutex.Unlock()
+	agent.sendUpdates(updates)
+	if len(updates) > 0 && updates[0].Cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT {
+		agent.announcerSignal.notify()
+	}
+	if hasIssued {
+		agent.reporterSignal.notify()
+	}
+}
+
+func (agent *Agent) sendUpdates(updates []placement.Update) {
+	for _, update := range updates {
+		message := &ovgatev1.LocationUpdate{Location: wire.EncodeLocation(update.Location), Cause: update.Cause}
+		agent.mesh.Send(agent.mesh.GetPeer(update.Gateway), &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationUpdate{LocationUpdate: message}})
+		agent.metrics.countUpdate(update.Cause)
+	}
+}
+
+func (agent *Agent) sendUnknownVM(gateway *mesh.Peer, id model.VMID) {
+	agent.mesh.Send(gateway, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_UnknownVm{UnknownVm: &ovgatev1.UnknownVM{VmId: id[:]}}})
+}
+
+// runAnnouncer repeats the announcements that gateways have not acknowledged.
+func (agent *Agent) runAnnouncer(ctx context.Context) {
+	for next := (time.Time{}); agent.announcerSignal.waitUntil(ctx, next); {
+		agent.mutex.Lock()
+		next = agent.table.RepeatAnnouncements(time.Now())
+		updates := agent.table.TakeUpdates()
+		agent.mutex.Unlock()
+		agent.sendUpdates(updates)
+	}
+}
+
+// handleMessage processes an authenticated location message.
+func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
+		switch body := message.Body.(type) {
+		case *ovgatev1.MeshMessage_LocationAck:
+			if location, err := wire.DecodeLocation(body.LocationAck.Location); err == nil {
+				agent.updateTable(func(now time.Time) { agent.table.HandleAck(now, sender.Incarnation, location) })
+				return
+			}
+		case *ovgatev1.MeshMessage_LocationProbe:
+			if id, err := model.DecodeVMID(body.LocationProbe.VmId); err == nil {
+				agent.answerProbe(sender, id)
+				return
+			}
+		}
+	}
+	agent.metrics.countDrops("control_unexpected", 1)
+}
+
+func (agent *Agent) answerProbe(gateway *mesh.Peer, id model.VMID) {
+	var isKnown bool
+	agent.updateTable(func(time.Time) { isKnown = agent.table.HandleProbe(gateway.Incarnation, id) })
+	if !isKnown {
+		agent.sendUnknownVM(gateway, id)
+	}
+}

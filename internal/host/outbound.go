@@ -1,0 +1,145 @@
+package host
+
+import (
+	"net/netip"
+
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// minSegmentSize keeps a guest from multiplying one frame into tens of thousands of datagrams.
+// It equals Linux's TCP_MIN_SND_MSS.
+const minSegmentSize = 48
+
+// outboundBatch sends the packets of one guest, on one goroutine. It implements tap.Handler, and
+// remembers the last lookups until the end of the batch.
+type outboundBatch struct {
+	attached *attachment
+
+	sender  *tunnel.Sender
+	gateway *mesh.Peer
+	// liveKey is the connection of the previous segment, unless that belongs to a dead gateway.
+	liveKey                conntrack.Key
+	packetCount, byteCount int
+}
+
+// acquireSender lends a Sender, whose buffer is too large to keep one for each VM.
+func (agent *Agent) acquireSender() *tunnel.Sender {
+	select {
+	case sender := <-agent.idleSenders:
+		return sender
+	default:
+		return agent.socket.NewSender()
+	}
+}
+
+// releaseSender flushes sender and takes it back.
+func (agent *Agent) releaseSender(sender *tunnel.Sender) {
+	sender.Flush()
+	select {
+	case agent.idleSenders <- sender:
+	default:
+	}
+}
+
+func (batch *outboundBatch) HandlePacket(data []byte, offload tap.Offload) {
+	if dropReason := batch.sendPacket(data, offload); dropReason != "" {
+		batch.attached.agent.metrics.countDrops(dropReason, 1)
+	}
+}
+
+func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropReason string) {
+	attached, agent := batch.attached, batch.attached.agent
+	var outbound packet.Packet
+	if err := packet.Parse(data, &outbound); err != nil {
+		return getParseDropReason(err)
+	}
+	if outbound.Source != attached.address {
+		return "spoofed_source"
+	}
+	if outbound.TCP != nil && batch.trackSegment(&outbound) {
+		attached.answerWithReset(&outbound)
+		return "dead_gateway"
+	}
+	if destination := netip.AddrFrom4(outbound.Destination); batch.gateway == nil || batch.gateway.IngressAddress != destination {
+		batch.gateway = agent.mesh.GetGatewayByIngress(destination)
+	}
+	switch {
+	case batch.gateway == nil && agent.isDeadAddress(outbound.Destination):
+		attached.answerWithReset(&outbound)
+		return "dead_gateway"
+	case batch.gateway == nil:
+		return "no_gateway"
+	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > agent.innerMTU):
+		batch.sendSegments(&outbound, offload.SegmentSize)
+	case len(outbound.Data) > agent.innerMTU:
+		return "too_large"
+	default:
+		copy(batch.reservePacket(outbound.GetDestinationPort(), len(outbound.Data)), outbound.Data)
+	}
+	return ""
+}
+
+// trackSegment reports whether the segment's connection belongs to a dead gateway.
+func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) {
+	key := conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
+	flags := outbound.TCP.Flags()
+	if key == batch.liveKey && !changesConnection(flags) {
+		return false
+	}
+	outbound.ClampMSS(batch.attached.agent.innerMTU)
+	batch.attached.mutex.Lock()
+	defer batch.attached.mutex.Unlock()
+	if isDead = batch.attached.connections.TrackOutbound(key, flags); !isDead {
+		batch.liveKey = key
+	}
+	return isDead
+}
+
+// sendSegments splits a TCP packet to fit the tunnel and offeredSize, unless that is 0, and computes the checksums.
+func (batch *outboundBatch) sendSegments(outbound *packet.Packet, offeredSize int) {
+	headerSize := outbound.GetHeaderSize()
+	payloadSize, segmentSize := len(outbound.Data)-headerSize, batch.attached.agent.innerMTU-headerSize
+	if offeredSize > 0 {
+		segmentSize = min(segmentSize, max(offeredSize, minSegmentSize))
+	}
+	for offset := 0; offset == 0 || offset < payloadSize; offset += segmentSize {
+		outbound.WriteSegment(batch.reservePacket(outbound.TCP.DestinationPort(), headerSize+min(segmentSize, payloadSize-offset)), offset)
+	}
+}
+
+// reservePacket queues a datagram for the current gateway, stamped from the port, and returns the room for its inner packet.
+func (batch *outboundBatch) reservePacket(gatewayPort uint16, size int) []byte {
+	attached := batch.attached
+	if batch.sender == nil {
+		batch.sender = attached.agent.acquireSender()
+	}
+	datagram := batch.sender.Reserve(batch.gateway.GetDataEndpoint(gatewayPort), tunnel.HeaderSize+size)
+	header := tunnel.Header{VNI: attached.vm.VNI, VM: attached.vm.ID, Epoch: model.Epoch(attached.epoch.Load()), Incarnation: batch.gateway.Incarnation}
+	header.Encode(datagram)
+	batch.packetCount++
+	batch.byteCount += size
+	return datagram[tunnel.HeaderSize:]
+}
+
+func (batch *outboundBatch) EndBatch() {
+	if agent := batch.attached.agent; batch.sender != nil {
+		agent.releaseSender(batch.sender)
+		agent.metrics.outbound.count(batch.packetCount, batch.byteCount)
+	}
+	*batch = outboundBatch{attached: batch.attached}
+}
+
+func (batch *outboundBatch) HandleForeignFrame() {
+	batch.attached.agent.metrics.countDrops("foreign_frame", 1)
+}
+
+// IsIngressAddress includes dead gateways, because the guest's answer to a tickle ACK needs their addresses.
+func (batch *outboundBatch) IsIngressAddress(address [4]byte) bool {
+	agent := batch.attached.agent
+	return agent.mesh.GetGatewayByIngress(netip.AddrFrom4(address)) != nil || agent.isDeadAddress(address)
+}

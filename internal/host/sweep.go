@@ -1,0 +1,47 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
+)
+
+// runSweeper removes what has expired from every table of the agent.
+func (agent *Agent) runSweeper(ctx context.Context) {
+	for sleep(ctx, conntrack.SweepInterval) {
+		agent.removeExpiredRecords(time.Now())
+		agent.removeUnlistedGateways()
+		agent.state.removeUnclaimed(time.Now())
+		for _, attached := range agent.listAttachments() {
+			attached.mutex.Lock()
+			idle := attached.connections.Sweep()
+			attached.mutex.Unlock()
+			attached.sendTickles(ctx, idle)
+		}
+	}
+}
+
+func (agent *Agent) removeExpiredRecords(now time.Time) {
+	agent.eventMutex.Lock()
+	defer agent.eventMutex.Unlock()
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	agent.table.RemoveExpired(now)
+	for id := range agent.buffers.queues {
+		if !agent.table.GetEntry(id).Prepared {
+			agent.metrics.countDrops("migration_cancelled", len(agent.buffers.take(id)))
+		}
+	}
+	for id := range agent.handoffs {
+		if agent.table.GetEntry(id).Role != placement.RolePaused {
+			delete(agent.handoffs, id)
+		}
+	}
+	for incarnation := range agent.gateways.verdicts {
+		if agent.mesh.GetVerdict(incarnation) == nil {
+			delete(agent.gateways.verdicts, incarnation)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// transferVersion changes only when an older agent could not ignore the change.
+const transferVersion = 1
+
+// transfer is a decoded offer or handoff.
+type transfer struct {
+	vm     VM
+	epoch  model.Epoch
+	source model.Host
+	// destination is zero in an offer.
+	destination model.Host
+	connections conntrack.Table
+	message     *ovgatev1.Transfer
+}
+
+func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) ([]byte, error) {
+	return proto.Marshal(&ovgatev1.Transfer{
+		Version:            transferVersion,
+		Vm:                 encodeVM(vm),
+		Epoch:              uint64(epoch),
+		Source:             encodeHost(agent.self),
+		SourceRegistration: agent.registration,
+		Destination:        encodeHost(destination),
+		Gateways:           agent.encodeGateways(),
+		Connections:        connections,
+	})
+}
+
+func decodeTransfer(data []byte) (*transfer, error) {
+	message := &ovgatev1.Transfer{}
+	if err := proto.Unmarshal(data, message); err != nil {
+		return nil, fmt.Errorf("decode offer or handoff: %w: %w", err, ErrInvalid)
+	}
+	if message.Version != transferVersion || message.Epoch < 2 {
+		return nil, fmt.Errorf("offer or handoff has version %d and epoch %d, expected version %d and an epoch above 1: %w",
+			message.Version, message.Epoch, transferVersion, ErrInvalid)
+	}
+	vm, err := decodeVM(message.Vm)
+	if err != nil {
+		return nil, fmt.Errorf("decode offer or handoff: %w", err)
+	}
+	decoded := &transfer{vm: vm, epoch: model.Epoch(message.Epoch), source: decodeHost(message.Source), destination: decodeHost(message.Destination), message: message}
+	if err := decoded.connections.Decode(message.Connections); err != nil {
+		return nil, fmt.Errorf("handoff of VM %s: %w: %w", vm.ID, err, ErrInvalid)
+	}
+	return decoded, nil
+}
+
+// addPeers makes the source and the gateways known, so that the host needs no control plane to receive the VM.
+func (agent *Agent) addPeers(received *transfer) {
+	agent.addGateways(received.message.Gateways)
+	if received.source == agent.self {
+		return
+	}
+	if _, err := agent.mesh.AddRegistration(received.message.SourceRegistration); err != nil {
+		agent.logger.Warn("the source's registration is refused, so its forwarded packets will be dropped", "vm", received.vm.ID, "error", err)
+	}
+}
