@@ -2,10 +2,13 @@ TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
 LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
 
-.PHONY: build test lint generate
+.PHONY: build demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+
+demo: build
+	bin/ovgate-sim demo
 
 test: lint
 	go test -race -timeout 60m ./...

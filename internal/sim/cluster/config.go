@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// MaxGatewayProcessCount is the number of processes for which each gateway node has ports.
+const MaxGatewayProcessCount = 16
+
+// defaultHostCoreCount keeps the thread count low, so that thousands of hosts fit one machine.
+const defaultHostCoreCount = 2
+
+// Config describes a cluster.
+type Config struct {
+	ControlCount, GatewayCount, HostCount int
+	// GatewayProcessCount is the number of processes of each gateway node. Zero means 1.
+	GatewayProcessCount int
+	// GatewayCoreCount is GOMAXPROCS of a gateway process. Zero divides the machine's cores among them.
+	GatewayCoreCount int
+	// HostCoreCount is GOMAXPROCS of a host process. Zero means 2.
+	HostCoreCount int
+	// ControlFlags, GatewayFlags and HostFlags are further ovgated flags, such as "--engine=epoll".
+	ControlFlags, GatewayFlags, HostFlags []string
+	// Addresses maps node names to IPv4 addresses, which several nodes may share. Every other node
+	// gets a loopback address of its own.
+	Addresses map[string]netip.Addr
+	// StandaloneAgent is the path of ovgated. If it is set, each host runs `ovgated host` beside
+	// its hypervisor, and accepts only linux VMs.
+	StandaloneAgent string
+	// Seed determines the random choices of the fault injection.
+	Seed uint64
+	// Traffic is the setup of the workload's guest application, if there is one.
+	Traffic json.RawMessage `json:",omitempty"`
+	// Faults are the initial faults.
+	Faults Faults
+}
+
+// Options belong to one handle of a cluster.
+type Options struct {
+	// Detach lets the cluster outlive this process. Otherwise it ends with it, even on SIGKILL.
+	Detach bool
+	// OnExit is called when a process that this handle started exits without having been asked to.
+	OnExit func(process Process, err error)
+}
+
+func (config *Config) getGatewayProcessCount() int { return cmp.Or(config.GatewayProcessCount, 1) }
+
+func (config *Config) validate() error {
+	switch nodeCount := config.ControlCount + config.GatewayCount + config.HostCount; {
+	case !slices.Contains([]int{1, 3, 5}, config.ControlCount):
+		return fmt.Errorf("control node count is %d, expected 1, 3 or 5", config.ControlCount)
+	case config.GatewayCount < 0 || config.HostCount < 0:
+		return fmt.Errorf("gateway count is %d and host count %d, expected 0 or more", config.GatewayCount, config.HostCount)
+	case max(nodeCount, config.GatewayCount, config.HostCount) > maxNodeCount:
+		return fmt.Errorf("node count is %d, expected at most %d", nodeCount, maxNodeCount)
+	case config.GatewayProcessCount < 0 || config.GatewayProcessCount > MaxGatewayProcessCount:
+		return fmt.Errorf("gateway process count is %d, expected 1 to %d", config.GatewayProcessCount, MaxGatewayProcessCount)
+	case config.GatewayCoreCount < 0 || config.HostCoreCount < 0:
+		return fmt.Errorf("gateway core count is %d and host core count %d, expected 0 or more", config.GatewayCoreCount, config.HostCoreCount)
+	}
+	for name, address := range config.Addresses {
+		if !address.Is4() {
+			return fmt.Errorf("address %s of node %q is not an IPv4 address", address, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+// Package demo shows verified sessions surviving migrations, and being reset when their gateway dies.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/hypervisor"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
+)
+
+// The tenant and overlay that StartCluster creates.
+const (
+	Tenant      = "demo"
+	Overlay     = "default"
+	overlayCIDR = "10.0.0.0/16"
+)
+
+const (
+	sessionsPerVM = 10
+	// observationTime is how long after a resume the sessions are watched for a stall.
+	observationTime = 400 * time.Millisecond
+	// The limits that promises P1 and P3 set.
+	stallLimit = 2 * time.Second
+	resetLimit = 5 * time.Second
+	runTimeout = 55 * time.Second
+)
+
+var (
+	vmNames   = []string{"web", "database", "shell"}
+	blackouts = []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 3100 * time.Millisecond, 65 * time.Millisecond}
+)
+
+// StartCluster starts a cluster with one tenant and one overlay.
+func StartCluster(ctx context.Context, directory string, config cluster.Config, options cluster.Options) (*cluster.Cluster, error) {
+	c, err := cluster.Start(ctx, directory, config, options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = c.Admin().CreateTenant(ctx, &ovgatev1.CreateTenantRequest{Name: Tenant}); err == nil {
+		_, err = c.Admin().CreateOverlay(ctx, &ovgatev1.CreateOverlayRequest{Overlay: &ovgatev1.Overlay{Name: Overlay, Tenant: Tenant, Cidr: overlayCIDR}})
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create tenant %q with overlay %q: %w", Tenant, Overlay, err), c.Close())
+	}
+	return c, nil
+}
+
+type demo struct {
+	cluster *cluster.Cluster
+	client  *client.Client
+	output  io.Writer
+	vms     []hypervisor.Spec
+	// sessions holds the open sessions.
+	sessions []*session
+
+	worstStall, clientResetTime, guestResetTime time.Duration
+	verifiedBytes                               int
+}
+
+// Run starts a cluster in directory, runs the demonstration and stops the cluster. It returns an
+// error if a session breaks a promise.
+func Run(ctx context.Context, directory string, config cluster.Config, output io.Writer) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	d, start := &demo{output: output}, time.Now()
+	if d.cluster, err = StartCluster(ctx, directory, config, cluster.Options{}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.cluster.Close()) }()
+	fmt.Fprintf(output, "Started %d control nodes, %d gateways and %d hosts, each its own process, in %.1f s.\n",
+		config.ControlCount, config.GatewayCount, config.HostCount, time.Since(start).Seconds())
+	clientConfig, err := client.LoadConfig(d.cluster.AdminConfigFile())
+	if err != nil {
+		return err
+	}
+	if d.client, err = client.New(clientConfig, client.Options{}); err != nil {
+		return err
+	}
+	defer d.client.Close()
+	defer func() {
+		for _, session := range d.sessions {
+			session.abort()
+		}
+	}()
+	for _, step := range []func(context.Context) error{d.openSessions, d.migrateVMs, d.killGateway, d.closeSessions} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(output, "\nVerified %d echoed bytes: 0 wrong bytes, 0 sessions lost to a migration.\n", d.verifiedBytes)
+	fmt.Fprintf(output, "Worst stall after a resume: %s (limit %s). Reset time after the gateway kill: %s (limit %s).\n",
+		formatDuration(d.worstStall), stallLimit, formatDuration(max(d.clientResetTime, d.guestResetTime)), resetLimit)
+	if d.worstStall > stallLimit || max(d.clientResetTime, d.guestResetTime) > resetLimit {
+		return errors.New("a limit was exceeded")
+	}
+	return nil
+}
+
+func formatDuration(duration time.Duration) string {
+	return fmt.Sprintf("%.1f ms", duration.Seconds()*1000)
+}
+
+func (d *demo) openSessions(ctx context.Context) error {
+	for _, name := range vmNames {
+		vm, _, err := d.cluster.CreateVM(ctx, cluster.VMRequest{Name: name, Tenant: Tenant, Overlay: Overlay})
+		if err != nil {
+			return err
+		}
+		if err := d.cluster.WaitUntilConnectable(ctx, vm); err != nil {
+			return err
+		}
+		d.vms = append(d.vms, vm)
+		for range sessionsPerVM {
+			if err := d.openSession(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	fmt.Fprintf(d.output, "Opened %d sessions to %d VMs. Each sends %d random bytes every %s and verifies the echo.\n\n",
+		len(d.sessions), len(d.vms), messageSize, messageInterval)
+	return nil
+}
+
+func (d *demo) openSession(ctx context.Context, vmName string) error {
+	connection, err := d.client.Dial(ctx, client.Target{Name: vmName, Port: cluster.EchoPort})
+	if err != nil {
+		return fmt.Errorf("connect to VM %q: %w", vmName, err)
+	}
+	d.sessions = append(d.sessions, startSession(connection, vmName))
+	return nil
+}
+
+func (d *demo) migrateVMs(ctx context.Context) error {
+	const rowFormat = "%-9s %-17s %10s %14s %14s\n"
+	fmt.Fprintf(d.output, rowFormat, "VM", "migration", "blackout", "median stall", "worst stall")
+	for index, blackout := range blackouts {
+		vm := d.vms[index%len(d.vms)]
+		migration, err := d.cluster.MigrateVM(ctx, vm, "", blackout, hypervisor.AbortNone)
+		if err != nil {
+			return err
+		}
+		var stalls []time.Duration
+		for _, session := range d.sessions {
+			if session.vmName != vm.Name {
+				continue
+			}
+			stall, err := session.measureStall(ctx, migration.ResumeTime)
+			if err != nil {
+				return fmt.Errorf("session to VM %q after its migration: %w", vm.Name, err)
+			}
+			stalls = append(stalls, stall)
+		}
+		slices.Sort(stalls)
+		d.worstStall = max(d.worstStall, slices.Max(stalls))
+		fmt.Fprintf(d.output, rowFormat, vm.Name, migration.Source+" -> "+migration.Destination,
+			formatDuration(blackout), formatDuration(stalls[len(stalls)/2]), formatDuration(slices.Max(stalls)))
+	}
+	return nil
+}
+
+func (d *demo) killGateway(ctx context.Context) error {
+	gateway := d.sessions[0].connection.Info().Gateway
+	isAffected := func(session *session) bool { return session.connection.Info().Gateway == gateway }
+	affected := slices.DeleteFunc(slices.Clone(d.sessions), func(session *session) bool { return !isAffected(session) })
+	fmt.Fprintf(d.output, "\nKilling %s, which carries %d of the sessions.\n", gateway, len(affected))
+	killTime := monotime.Now()
+	if err := d.cluster.Kill(gateway); err != nil {
+		return err
+	}
+	for _, session := range affected {
+		err := session.wait(ctx)
+		if client.GetCode(err) == "" {
+			return errors.Join(errors.New("a session of the killed gateway ended without a reset"), err)
+		}
+		d.clientResetTime = max(d.clientResetTime, time.Duration(session.endTime-killTime))
+		d.verifiedBytes += session.getVerifiedBytes()
+	}
+	d.sessions = slices.DeleteFunc(d.sessions, isAffected)
+	fmt.Fprintf(d.output, "Its clients got a reset (%s) within %s.\n", client.GetCode(affected[0].err), formatDuration(d.clientResetTime))
+	if err := d.waitForGuestResets(ctx); err != nil {
+		return err
+	}
+	d.guestResetTime = time.Duration(monotime.Now() - killTime)
+	fmt.Fprintf(d.output, "The guests got a reset within %s.\n", formatDuration(d.guestResetTime))
+	for _, session := range affected {
+		if err := d.openSession(ctx, session.vmName); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(d.output, "Reconnected %d sessions through the other gateways.\n", len(affected))
+	return sleep(ctx, observationTime)
+}
+
+// waitForGuestResets returns when the guests hold only the connections of the open sessions.
+func (d *demo) waitForGuestResets(ctx context.Context) error {
+	for {
+		connectionCount := 0
+		for _, hostName := range d.cluster.Names(cluster.RoleHost) {
+			statuses, err := d.cluster.Hypervisor(hostName).List(ctx)
+			if err != nil {
+				return fmt.Errorf("wait for the resets at the guests: %w", err)
+			}
+			for _, status := range statuses {
+				connectionCount += status.Statistics.OpenConnectionCount
+			}
+		}
+		if connectionCount <= len(d.sessions) {
+			return nil
+		}
+		if err := sleep(ctx, messageInterval); err != nil {
+			return fmt.Errorf("guests hold %d connections, expected %d: %w", connectionCount, len(d.sessions), err)
+		}
+	}
+}
+
+func (d *demo) closeSessions(ctx context.Context) error {
+	for _, session := range d.sessions {
+		if err := session.finish(ctx); err != nil {
+			return fmt.Errorf("close a session to VM %q: %w", session.vmName, err)
+		}
+		d.verifiedBytes += session.getVerifiedBytes()
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,166 @@
+// Package node is the main program of a simulated node: an unchanged daemon whose hooks are
+// filled by the fault injection. A host process also holds the hypervisor and its guests.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/gateway"
+	"github.com/ovgate/ovgate/internal/host"
+	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/fault"
+	"github.com/ovgate/ovgate/internal/sim/guest"
+	"github.com/ovgate/ovgate/internal/sim/hypervisor"
+	"github.com/ovgate/ovgate/internal/sim/traffic"
+)
+
+// RunIfRequested returns at once, unless package cluster started this process. It must be the
+// first call of every main function and TestMain that starts a cluster.
+func RunIfRequested() {
+	var err error
+	switch arguments := os.Args[1:]; {
+	case len(arguments) == 2 && arguments[0] == cluster.KeeperCommand:
+		err = runKeeper(arguments[1])
+	case len(arguments) == 4 && arguments[0] == cluster.NodeCommand:
+		err = runNode(arguments[1], arguments[2], arguments[3])
+	default:
+		return
+	}
+	if err != nil {
+		slog.Error("the process failed", "error", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func runKeeper(directory string) error {
+	c, err := cluster.Open(directory)
+	if err != nil {
+		return err
+	}
+	return c.RunKeeper()
+}
+
+// process is the calling node process.
+type process struct {
+	cluster  *cluster.Cluster
+	node     cluster.Node
+	index    int
+	injector *fault.Injector
+}
+
+func runNode(directory, name, indexText string) (err error) {
+	var p process
+	if p.index, err = strconv.Atoi(indexText); err != nil {
+		return fmt.Errorf("parse the process index: %w", err)
+	}
+	if p.cluster, err = cluster.Open(directory); err != nil {
+		return err
+	}
+	if p.node, err = p.cluster.GetNode(name); err != nil {
+		return err
+	}
+	if err := p.cluster.ConfirmRecorded(p.node, p.index); err != nil {
+		return err
+	}
+	if p.injector, err = p.cluster.FollowFaults(p.node, p.index); err != nil {
+		return err
+	}
+	defer p.injector.Close()
+	// As in ovgated, the first signal ends the context and the second one the process.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	switch p.node.Role {
+	case cluster.RoleControl:
+		return p.runControl(ctx)
+	case cluster.RoleGateway:
+		return p.runGateway(ctx)
+	}
+	return p.runHost(ctx)
+}
+
+// configureDaemon applies the node's ovgated flags, and configures the logging.
+func (p *process) configureDaemon(common *daemon.Config, addFlags func(*pflag.FlagSet)) error {
+	flags := pflag.NewFlagSet(string(p.node.Role), pflag.ContinueOnError)
+	common.AddFlags(flags)
+	addFlags(flags)
+	if err := flags.Parse(p.cluster.GetDaemonFlags(p.node, p.index)); err != nil {
+		return fmt.Errorf("parse the flags of `ovgated %s`: %w", p.node.Role, err)
+	}
+	if flags.NArg() > 0 {
+		return fmt.Errorf("%q is not a flag of `ovgated %s`", flags.Arg(0), p.node.Role)
+	}
+	return common.ConfigureLogging()
+}
+
+// dial connects from the node's own address, by which partitions recognize it.
+func (p *process) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.node.Address.AsSlice()}}
+	return dialer.DialContext(ctx, network, address)
+}
+
+func (p *process) runControl(ctx context.Context) error {
+	config := control.DefaultConfig()
+	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
+		return err
+	}
+	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.injector, DialContext: p.dial})
+}
+
+func (p *process) runGateway(ctx context.Context) error {
+	config := gateway.DefaultConfig()
+	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
+		return err
+	}
+	return gateway.Run(ctx, config, gateway.Options{TunnelInterceptor: p.injector, DialContext: p.dial, FeedInterceptor: p.injector.InterceptRecord})
+}
+
+func (p *process) runHost(ctx context.Context) error {
+	if p.cluster.Config().StandaloneAgent != "" {
+		return p.runHypervisor(ctx, host.NewClient(cluster.AgentSocket))
+	}
+	config := host.DefaultConfig()
+	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
+		return err
+	}
+	agent, err := host.Start(ctx, config, host.Options{TunnelInterceptor: p.injector, DialContext: p.dial})
+	if err != nil {
+		return err
+	}
+	defer agent.Close()
+	return p.runHypervisor(ctx, agent)
+}
+
+func (p *process) runHypervisor(ctx context.Context, agent host.API) error {
+	var applications []guest.ApplicationFactory
+	if setup := p.cluster.Config().Traffic; len(setup) > 0 {
+		factory, err := traffic.NewGuestFactory(setup, p.node.Name)
+		if err != nil {
+			return err
+		}
+		applications = append(applications, factory)
+	}
+	server, err := hypervisor.Start(hypervisor.Config{
+		Listen:       p.cluster.HypervisorAddress(p.node.Name),
+		Directory:    p.cluster.GetWorkingDirectory(p.node.Name),
+		Agent:        agent,
+		Applications: applications,
+		Logger:       slog.Default(),
+	})
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return server.Close()
+}

@@ -1,0 +1,47 @@
+# Injecting partitions and machine loss
+
+## Problem
+
+The workloads need partitions between arbitrary nodes, a control plane that is unreachable even for clients, and a gateway machine whose kernel sends no FIN, RST or ACK. Three constraints shaped the answer:
+
+- Black-box tests run `ovgate` in the machine's own network namespace, and that namespace's firewall must not change.
+- The production binaries have no fault switch, and some sockets belong to libraries (etcd's peer transport).
+- A partition must be silent. If the kernel still acknowledges or resets, a client learns of the failure early, and the test no longer checks the verdict protocol.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Wrap connections and stop reading | Reasoned about only. The kernel keeps acknowledging, so TCP's backoff after a partition is never exercised, and etcd's sockets have no hook. |
+| A namespace for each node, with nftables | Reasoned about only. Faithful, but needs thousands of veth pairs for a large fleet, and clients would have to enter a namespace. Still right for deployment tests. |
+| SIGSTOP alone for machine loss | Reasoned about only. The kernel acknowledges data and completes handshakes, which makes it the same fault as a freeze. |
+| A classic BPF filter on each socket of the node process | Chosen for partitions. It runs before TCP, so a dropped packet gets no answer. Each node has its own loopback address, so the filter matches source ranges. |
+| A TCP MD5 key on each established socket, then SIGSTOP | Chosen for machine loss, with the filter on listeners and UDP sockets. A filter cannot drop outgoing segments. With a key that the peer lacks, each kernel discards the other's segments, also the FIN or RST at the process's death. |
+
+The node finds its sockets through `/proc/self/fd`, so no daemon needs a hook for this.
+
+## Measurements
+
+One process with 18,800 TCP sockets, on a shared 32-core AMD EPYC virtual machine with Linux 7.3:
+
+| Operation | Time |
+| --- | --- |
+| Attach a filter to every socket | 832 ms (one run; attaching alone takes 19 µs, because the kernel compiles each) |
+| Partition from a peer that has none of the connections, skipping them | 150 to 247 ms (three runs) |
+| Heal | 128 to 200 ms (three runs) |
+| Machine loss | 217 ms (one run) |
+
+So connected sockets get a filter only if their peer is blocked. A fault's start is taken before the call, so these times count against the product.
+
+With only an MTU set, the datagram interceptor costs 4.1 ns for each message of up to 64 datagrams, allocates nothing, and leaves segmentation offload intact.
+
+## Wrong guesses
+
+- Socket filters were expected to work without root. This kernel accepts them on UDP sockets, but returns EPERM for TCP. Partitions and machine loss therefore report `unsupported` without root. `smoke.yaml` and the demo use neither.
+- The first test failed with EOPNOTSUPP on a listener: Go opens listeners as Multipath TCP by default. `go.mod` now turns that off for all programs, so that simulated and production sockets stay the same.
+
+## Ending a cluster
+
+A parent-death signal reaches only direct children. It would miss a node that `node start` restarted from another process, and it removes no `linux` VM. Each cluster therefore has a keeper process that reads a pipe from the creator and runs the logic of `down` at EOF. The keeper also holds a listener on the first address of the cluster's block, so that no other cluster takes the addresses of dead nodes.
+
+`os/exec` blocks one thread for each child that it waits for, and threads count against `pid_max`. Children are awaited through a pidfd in the network poller instead.
