@@ -3,6 +3,8 @@ package control
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,13 +20,20 @@ func BenchmarkFleet(b *testing.B) {
 	cluster, ctx := startCluster(b, 3, nil), b.Context()
 	measureStep := func(unit string, count int, step func(index int) error) {
 		startTime := time.Now()
+		durations := make([]time.Duration, count)
 		var group errgroup.Group
 		group.SetLimit(128)
 		for index := range count {
-			group.Go(func() error { return step(index) })
+			group.Go(func() error {
+				defer func(stepStart time.Time) { durations[index] = time.Since(stepStart) }(time.Now())
+				return step(index)
+			})
 		}
 		requireSuccess(b, group.Wait())
 		b.ReportMetric(float64(time.Since(startTime).Milliseconds()), unit+"-ms")
+		if count > 1 {
+			b.ReportMetric(float64(slices.Max(durations).Milliseconds()), unit+"-slowest-ms")
+		}
 	}
 	measureStep("1-hosts", hostCount, func(index int) error {
 		cluster.registerHost(fmt.Sprint("host-", index)).Close()
@@ -53,8 +62,14 @@ func BenchmarkFleet(b *testing.B) {
 	measureStep("6-tickets", ticketCount, func(index int) error {
 		return getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
 	})
+	cluster.transport.CloseIdleConnections()
+	cluster.transport = &http.Transport{TLSClientConfig: cluster.transport.TLSClientConfig.Clone(), DisableKeepAlives: true}
+	cluster.transport.TLSClientConfig.NextProtos = nil
+	measureStep("7-handshakes", ticketCount, func(index int) error {
+		return getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
+	})
 	cluster.stopAll()
-	measureStep("7-restart", 3, func(index int) error {
+	measureStep("8-restart", 3, func(index int) error {
 		cluster.startNode(index)
 		cluster.waitForTickets(index, "vm-0")
 		return nil

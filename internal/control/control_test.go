@@ -18,7 +18,9 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 func getError[Response any](_ Response, err error) error { return err }
@@ -315,6 +317,15 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 	requireSuccess(t, errors.Join(stream.Err(), stream.Close()))
 
+	// This gateway's lease is not in the backup. Its mesh tells the restored node about it.
+	gateway := cluster.startGateway("gateway-0")
+	socket, err := tunnel.Listen(netip.MustParseAddrPort(gateway.registration.Endpoint), tunnel.SocketOptions{})
+	requireSuccess(t, err)
+	defer socket.Close()
+	gatewayMesh, err := mesh.New(mesh.Config{Identity: gateway.identity, Credentials: gateway.credentials, Registration: gateway.signed, Socket: socket})
+	requireSuccess(t, err)
+	go gatewayMesh.Serve()
+
 	cluster.stopAll()
 	requireSuccess(t, os.RemoveAll(cluster.configs[0].DataDirectory))
 	requireSuccess(t, Restore(cluster.configs[0], &backup))
@@ -322,6 +333,14 @@ func TestBackupAndRestore(t *testing.T) {
 	cluster.waitUntilReady()
 	if listed, err := cluster.newAdmin(0, token).ListVMs(t.Context(), &ovgatev1.ListVMsRequest{}); err != nil || len(listed.Vms) != 1 || listed.Vms[0].Id != vm.Id {
 		t.Fatalf("restored VMs are %v, %v, expected %v", listed, err, vm)
+	}
+	waitUntil(t, "a ticket for the adopted gateway", func() error {
+		gatewayMesh.Introduce(netip.MustParseAddrPort(cluster.configs[0].ClusterListen))
+		return getError(cluster.requestTickets(0, token, "web"))
+	})
+	cluster.startGateway("gateway-1")
+	if listed, err := cluster.newOperator(0).ListLeases(t.Context(), &ovgatev1.ListLeasesRequest{}); err != nil || len(listed.Leases) != 2 || listed.Leases[0].Address == listed.Leases[1].Address {
+		t.Fatalf("leases are %v, %v, expected two distinct addresses", listed, err)
 	}
 }
 

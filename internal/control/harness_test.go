@@ -184,6 +184,7 @@ func (cluster *testCluster) createTenant(index int, tenant, vmName, role string)
 type testNode struct {
 	*feed.Client
 	credentials  *pki.Credentials
+	identity     *mesh.Identity
 	registration *ovgatev1.Registration
 }
 
@@ -200,7 +201,7 @@ func (cluster *testCluster) newNode(role ovgatev1.Role, name, endpoint string) t
 	}
 	client := feed.NewClient(config)
 	cluster.t.Cleanup(client.Close)
-	return testNode{Client: client, credentials: credentials, registration: identity.NewRegistration(credentials.Identity, netip.MustParseAddrPort(endpoint))}
+	return testNode{Client: client, credentials: credentials, identity: identity, registration: identity.NewRegistration(credentials.Identity, netip.MustParseAddrPort(endpoint))}
 }
 
 func (cluster *testCluster) registerHost(name string) testNode {
@@ -214,6 +215,7 @@ func (cluster *testCluster) registerHost(name string) testNode {
 // testGateway follows the feed, reports that it hears host-0, and has one session of tenant red.
 type testGateway struct {
 	testNode
+	signed  *ovgatev1.Signed
 	session *ovgatev1.Session
 	// ignoresDrain stands in for a gateway whose feed is cut off.
 	ignoresDrain atomic.Bool
@@ -260,7 +262,7 @@ func (cluster *testCluster) startGateway(name string) *testGateway {
 	gateway := &testGateway{testNode: cluster.newNode(ovgatev1.Role_ROLE_GATEWAY, name, listener.Addr().String()), locations: map[model.VMID]model.Location{}}
 	gateway.registration.ClientEndpoint, gateway.registration.DataPorts = listener.Addr().String(), []uint32{1}
 	gateway.session = &ovgatev1.Session{Id: model.IncarnationID(gateway.registration.Incarnation).String(), Tenant: "red", Gateway: name}
-	_, err = gateway.RegisterGateway(t.Context(), gateway.registration)
+	gateway.signed, err = gateway.RegisterGateway(t.Context(), gateway.registration)
 	requireSuccess(t, err)
 
 	var subscription *feed.Subscription

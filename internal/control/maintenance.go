@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -39,7 +41,13 @@ func (n *node) runMaintenance(ctx context.Context) {
 		repeatTask(ctx, peerInterval, n.peersChanged, func() { hosts = n.updateMesh(hosts) })
 	})
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
-	group.Go(func() { repeatTask(ctx, janitorInterval, nil, func() { n.removeExpired(ctx) }) })
+	group.Go(func() {
+		repeatTask(ctx, janitorInterval, nil, func() {
+			if err := errors.Join(n.adoptRunningGateways(ctx), n.removeExpired(ctx)); err != nil {
+				n.logger.Debug("store maintenance postponed", "error", err)
+			}
+		})
+	})
 	group.Wait()
 }
 
@@ -136,6 +144,19 @@ func (n *node) storeLearnedVerdicts(ctx context.Context) {
 	}
 }
 
+// adoptRunningGateways stores the leases of the gateways that the mesh hears and the store lacks,
+// so that a restore from a backup never lets an address in use be leased again.
+func (n *node) adoptRunningGateways(ctx context.Context) error {
+	peers := slices.DeleteFunc(n.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return !n.mesh.IsHeard(peer) })
+	n.mirror.Read(func(state *directory.State) {
+		peers = slices.DeleteFunc(peers, func(peer *mesh.Peer) bool { return state.Gateways[peer.Incarnation] != nil })
+	})
+	return n.mirror.Catalog.WriteEach(ctx, len(peers), func(transaction *directory.Transaction, index int) error {
+		transaction.AdoptGateway(peers[index].Registration, peers[index].Signed)
+		return nil
+	})
+}
+
 func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID, verdict *ovgatev1.Signed) error {
 	return n.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
 		transaction.RecordVerdict(incarnation, verdict)
@@ -143,16 +164,14 @@ func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID
 	})
 }
 
-func (n *node) removeExpired(ctx context.Context) {
+func (n *node) removeExpired(ctx context.Context) error {
 	var mutations []directory.Mutation
 	n.janitorMutex.Lock()
 	n.mirror.Read(func(state *directory.State) { mutations = n.janitor.FindExpired(state, time.Now()) })
 	n.janitorMutex.Unlock()
-	if err := n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
+	return n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
 		return mutations[index](transaction)
-	}); err != nil {
-		n.logger.Debug("expired records not removed", "error", err)
-	}
+	})
 }
 
 func (n *node) getReleaseTime(incarnation model.IncarnationID) time.Time {

@@ -68,6 +68,9 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 	if err := validateRegistration(ctx, request.Registration, ovgatev1.Role_ROLE_GATEWAY); err != nil {
 		return nil, err
 	}
+	if err := service.adoptRunningGateways(ctx); err != nil {
+		return nil, err
+	}
 	response := &ovgatev1.RegisterGatewayResponse{}
 	return response, service.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) (err error) {
 		response.Registration, err = transaction.RegisterGateway(request.Registration, service.ingressRanges, service.credentials.Sign)

@@ -51,6 +51,15 @@ func (transaction *Transaction) RegisterGateway(request *ovgatev1.Registration, 
 	return signed, nil
 }
 
+// AdoptGateway restores the record of a running incarnation from its verified registration. Only a
+// store that was restored from a backup lacks it. If an outdated record has the same address, the
+// address is free once both are released.
+func (transaction *Transaction) AdoptGateway(registration *ovgatev1.Registration, signed *ovgatev1.Signed) {
+	if transaction.Gateways[model.IncarnationID(registration.Incarnation)] == nil {
+		transaction.setGateway(&ovgatev1.StoredGateway{Registration: registration, Signed: signed, Generation: transaction.GetLastGeneration(registration.Name) + 1})
+	}
+}
+
 // findIngressAddress returns the first address that has no lease and is in no overlay. An overlay
 // can overlap a range that was added after it.
 func (state *State) findIngressAddress(ranges []netip.Prefix) (netip.Addr, error) {

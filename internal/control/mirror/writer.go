@@ -23,7 +23,8 @@ const (
 
 	queueLength   = 4096
 	maxGroupBytes = 1 << 20
-	commitTimeout = 5 * time.Second
+	// commitTimeout ends the wait for a proposal that a failed leader has lost.
+	commitTimeout = 3 * time.Second
 )
 
 var errGroupFull = errors.New("the group is full")
