@@ -1,0 +1,39 @@
+# How control nodes write to the store
+
+## Problem
+
+Every control node accepts writes, and their rules span records: unique names, addresses and VNIs, no VM without its overlay, no overlay over a lease. The customer's fleet needs 18,000 small writes and 40,000 VMs before the first session. Location reports arrive at all nodes meanwhile.
+
+## Options
+
+1. **One etcd transaction for each request, with a key for each unique index.** Reasoned about only. A VM would need four keys, so the store and every cold start would handle four times the records. Each rule would exist twice, as a comparison and as an error message.
+2. **Validate against the in-memory mirror, and guard with one version key.** The rules become plain I/O-free code and all writes are serializable, but they commit one at a time.
+3. **Option 2 with group commit.** The writer runs every waiting mutation against the mirror under its lock, collects the writes, undoes them, and commits them as one transaction. Readers never see the tentative state.
+4. **Option 3, and the winner yields.** A node that wins has its next group ready before a loser has validated its own again. So the loser's transaction writes a marker in its else branch, and a winner that sees a new marker sleeps for twice its commit time.
+
+`BenchmarkFleet`, step 2: 6,000 sequences of tenant, overlay and token, 128 in flight, spread over three nodes in one process. Options 3 and 4 alternated. The machine's load average rose from about 2 to 32 during the runs, from other work.
+
+| Option | Total, s | Slowest sequence, ms |
+| --- | --- | --- |
+| 2 (one run, with the yield) | 48.1 | 3,218 |
+| 3 | 5.3, 7.2, 5.7 | 472, 708, 390 |
+| 4 | 3.4, 2.9, 5.2 | 205, 209, 294 |
+
+Option 4 is in use. The yield was meant only for fairness, and was expected to cost throughput. It was faster in each pair, probably because groups grow while a node sleeps and fewer transactions lose; that was not measured separately.
+
+## Reports have their own writer
+
+Locations, host registrations and verdicts depend only on the record that they replace. Their writer compares each key's revision instead of the version key, so a migration storm never conflicts with administration, and two nodes conflict only over the same VM. The location is part of the VM's one record, so a report cannot bring a deleted VM back.
+
+## Costs
+
+- A request above one transaction is validated under the mirror's lock, which stops that node's broker for the time of the validation. The whole import of 40,000 VMs takes 2.0 to 2.8 s; the lock's share was not measured.
+- A write that is in flight when the leader dies has an unknown outcome, and is reported as such after 3 s. It is not retried, since a creation would then answer that the name exists.
+
+## Time
+
+Quarantine and retention count from each node's own first observation, on its monotonic clock. A stored wall-clock time would let one skewed control node release an address early. The price is that a restart of all nodes starts the periods again.
+
+## A gap in the first version
+
+A restore from a backup dropped the leases granted after it, while their gateways kept running. Their addresses could have been leased again. A registration is signed and includes the address, so control nodes now adopt every gateway that their mesh hears and the store lacks, before each allocation.
