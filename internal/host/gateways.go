@@ -140,15 +140,16 @@ func (agent *Agent) handleFeedRegistration(signed *ovgatev1.Signed) {
 
 func (agent *Agent) handleSnapshot() {
 	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
 	for incarnation, snapshotCount := range agent.gateways.listed {
 		if snapshotCount != agent.gateways.snapshotCount {
 			delete(agent.gateways.listed, incarnation)
 		}
 	}
 	agent.gateways.snapshotCount++
-	agent.mutex.Unlock()
 	if agent.hasSnapshot.Swap(true) {
-		// The control plane may have been restored from a backup that lacks this incarnation.
+		// The control plane may have been restored from a backup that lacks this incarnation and its reports.
+		agent.table.RepeatReports()
 		agent.needsRegistration.Store(true)
 		agent.reporterSignal.notify()
 	}

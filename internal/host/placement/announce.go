@@ -146,6 +146,15 @@ func (table *Table) ListReports() []model.Location {
 	return reports
 }
 
+// RepeatReports makes the location of every running VM a report again.
+func (table *Table) RepeatReports() {
+	for id, record := range table.records {
+		if record.role == RoleRunning {
+			table.unreported[id] = record.location
+		}
+	}
+}
+
 // GetIssuedCount returns the number of locations that the Table has issued. When it changes, there is a new report.
 func (table *Table) GetIssuedCount() uint64 { return table.issuedCount }
 

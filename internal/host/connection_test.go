@@ -1,0 +1,179 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func TestStreamSurvivesMigrations(t *testing.T) {
+	for kind, startGuest := range guestStarters {
+		t.Run(kind, func(t *testing.T) {
+			port, listener := startGuest(t)
+			path := newTestPath(t, port)
+			path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
+			connection := path.gateway.newDialer(path.vm)()
+			accepted, err := listener.Accept()
+			requireSuccess(t, err)
+			var copiers sync.WaitGroup
+			defer copiers.Wait()
+			defer accepted.Close()
+			defer connection.Close()
+			sent := make([]byte, 2<<20)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+			requireSuccess(t, connection.SetDeadline(time.Now().Add(4*testTimeout)))
+			copiers.Go(func() { _, _ = io.Copy(accepted, accepted) })
+			copiers.Go(func() { _, _ = connection.Write(sent) })
+
+			agents, received := []*Agent{path.agent, path.cluster.startHost("b")}, make([]byte, len(sent)/8)
+			for index := range 8 {
+				_, err := io.ReadFull(connection, received)
+				if err != nil || !bytes.Equal(received, sent[index*len(received):][:len(received)]) {
+					t.Fatalf("part %d of the echo differs, or failed with %v", index, err)
+				}
+				migrateVM(t, agents[index%2], agents[1-index%2], path.vm, port)
+			}
+		})
+	}
+}
+
+// acceptIdleConnections returns the guest's side of count new connections.
+func acceptIdleConnections(t *testing.T, dial func() net.Conn, listener net.Listener, count int) (connections []net.Conn) {
+	for range count {
+		dial()
+		accepted, err := listener.Accept()
+		requireSuccess(t, err)
+		t.Cleanup(func() { accepted.Close() })
+		connections = append(connections, accepted)
+	}
+	return connections
+}
+
+func waitForConnectionCount(t *testing.T, agent *Agent, vm VM, expected int) {
+	t.Helper()
+	_, attached := agent.getVM(vm.ID)
+	waitUntil(t, "the connection table has the expected size", func() bool { return attached.getConnectionCount() == expected })
+}
+
+func TestVerdictResetsIdleConnections(t *testing.T) {
+	for kind, startGuest := range guestStarters {
+		for _, situation := range []string{"running", "migrated", "paused", "aborted", "restarted"} {
+			t.Run(kind+"/"+situation, func(t *testing.T) {
+				t.Parallel()
+				port, listener := startGuest(t)
+				cluster := newTestCluster(t)
+				gateway, config, vm := cluster.startGateway("gateway-0", ingressAddress), cluster.newConfig("a"), newTestVM()
+				owner, other := cluster.startAgent(&config), cluster.startHost("b")
+				gateway.greet(owner)
+				attachVM(t, owner, vm, 0, port)
+				gateway.waitForLocation(vm, 1, model.StateRunning, owner)
+				connections := acceptIdleConnections(t, gateway.newDialer(vm), listener, tickleBurstSize+10)
+
+				switch situation {
+				case "running":
+					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+				case "migrated":
+					migrateVM(t, owner, other, vm, port)
+					owner = other
+					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+				case "paused":
+					handoff, _ := pauseVM(t, owner, other, vm)
+					owner = other
+					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+					resumeVM(t, owner, handoff, port)
+				case "aborted":
+					handoff, _ := pauseVM(t, owner, other, vm)
+					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+					_, err := owner.Abort(t.Context(), handoff, port)
+					requireSuccess(t, err)
+				case "restarted":
+					requireSuccess(t, owner.Close())
+					owner = cluster.startAgent(&config)
+					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+					attachVM(t, owner, vm, 1, port)
+				}
+				for index, connection := range connections {
+					requireSuccess(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+					if _, err := connection.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "reset") {
+						t.Fatalf("Read on connection %d returned %v, expected a reset", index, err)
+					}
+				}
+				waitForConnectionCount(t, owner, vm, 0)
+			})
+		}
+	}
+}
+
+func TestIdleProbeKeepsLiveConnectionsAndRemovesStaleOnes(t *testing.T) {
+	for kind, startGuest := range guestStarters {
+		t.Run(kind, func(t *testing.T) {
+			port, listener := startGuest(t)
+			path := newTestPath(t, port)
+			path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
+			connection := path.gateway.newDialer(path.vm)()
+			accepted, err := listener.Accept()
+			requireSuccess(t, err)
+			defer accepted.Close()
+
+			_, attached := path.agent.getVM(path.vm.ID)
+			attached.mutex.Lock()
+			attached.connections.TrackInbound(conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: 1, GuestPort: guestPort}, path.gateway.incarnation, 0)
+			attached.connections.MarkIdle()
+			idle := attached.connections.Sweep()
+			attached.mutex.Unlock()
+			attached.sendTickles(t.Context(), idle)
+			waitForConnectionCount(t, path.agent, path.vm, 1)
+
+			requireSuccess(t, accepted.SetDeadline(time.Now().Add(testTimeout)))
+			_, writeErr := connection.Write([]byte{1})
+			_, readErr := accepted.Read(make([]byte, 1))
+			requireSuccess(t, errors.Join(writeErr, readErr))
+		})
+	}
+}
+
+// The file is read while the agent runs, as a successor would find it after SIGKILL.
+func TestStateFileFollowsConnectionsInBoundedSize(t *testing.T) {
+	cluster := newTestCluster(t)
+	gateway, config, vm, guest := cluster.startGateway("gateway-0", ingressAddress), cluster.newConfig("a"), newTestVM(), newRecordingGuest()
+	agent := cluster.startAgent(&config)
+	gateway.greet(agent)
+	attachVM(t, agent, vm, 0, guest)
+	gateway.sendSegment(agent, vm, 1, 1)
+	guest.expectSequence(t, 1)
+	key := conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: guestPort, GuestPort: guestPort}
+	expected := conntrack.AppendConnection(nil, key, gateway.incarnation)
+	isSaved := func() bool {
+		data, _ := os.ReadFile(filepath.Join(config.DataDirectory, stateFileName))
+		gateways, connections, _ := decodeState(data)
+		return len(gateways.GetRegistrations()) == 1 && bytes.Contains(connections[vm.ID], expected) && len(data) < 3*maxAppendedSize
+	}
+	waitUntil(t, "the connection is in the state file", isSaved)
+	for range 200 {
+		agent.state.addConnections(model.NewVMID(), bytes.Repeat(expected, 1000))
+		waitUntil(t, "the state file is compact and complete", isSaved)
+	}
+}
+
+func FuzzDecodeState(f *testing.F) {
+	f.Add([]byte("\x14\x12\x12\x0a\x100123456789abcdef"))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		_, connections, _ := decodeState(append([]byte(stateFileHeader), records...))
+		for id, data := range connections {
+			if len(data) > len(records) {
+				t.Fatalf("VM %s has %d bytes of connections from %d bytes of records", id, len(data), len(records))
+			}
+		}
+	})
+}
