@@ -25,7 +25,8 @@ const (
 	// failurePenalty is the time for which a broker that failed or was silent is tried last.
 	failurePenalty = 5 * time.Second
 	// placeholderURL is the base URL of the generated clients. brokerPool.Do replaces its host.
-	placeholderURL = "https://broker"
+	placeholderURL        = "https://broker"
+	maxBrokerResponseSize = 1 << 20
 )
 
 // clockOrigin is the zero of readClock.
@@ -96,7 +97,7 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		pool.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout}
 	}
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
-	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil))
+	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
 	return pool, nil
 }
 

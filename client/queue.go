@@ -20,7 +20,8 @@ func (chunk *chunk) release() {
 
 func (chunk *chunk) bytes() []byte { return chunk.data[chunk.start:chunk.end] }
 
-// byteQueue is a FIFO of pooled chunks. It holds none when it is empty.
+// byteQueue is a FIFO of pooled chunks, and holds none when it is empty. Unlike the ring of package
+// bytequeue, it can pass its oldest bytes to a consumer that uses them without the lock.
 type byteQueue struct {
 	head, tail *chunk
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/client"
+)
+
+// hangupTimeout is the time for which a session may still end in order after SIGHUP. OpenSSH sends
+// that signal to its ProxyCommand right after writing its last message.
+const hangupTimeout = time.Second
+
+func (app *application) newConnectCommand() *cobra.Command {
+	var halfCloseTimeout time.Duration
+	var isSSHHost bool
+	command := &cobra.Command{
+		Use:   "connect TARGET PORT",
+		Short: "Carry one session on stdin and stdout",
+		Long: `Carry one session on stdin and stdout. TARGET is a VM's name or service/NAME.
+
+Stdout carries only the guest's bytes, and is closed when the guest ends its stream. The end of
+stdin half-closes the session. The exit status is 0 only if the guest ended its stream in order
+and received every byte of stdin that was read.`,
+		Example: `  ssh -o ProxyCommand='ovgate connect %h %p' web-1
+  printf 'GET / HTTP/1.0\r\n\r\n' | ovgate connect service/web 80`,
+		Args:              expectArguments("TARGET", "PORT"),
+		ValidArgsFunction: completeFirstName(app, listVMs),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			target, err := app.parseTarget(arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			if halfCloseTimeout < 0 {
+				return newUsageError("--half-close-timeout is %v, expected zero or more", halfCloseTimeout)
+			}
+			if isSSHHost {
+				target.Name = strings.TrimSuffix(target.Name, sshHostSuffix)
+			}
+			if isTerminal(app.In) && !command.Flags().Changed("half-close-timeout") {
+				halfCloseTimeout = idlePollInterval
+			}
+			return app.runConnect(command.Context(), target, halfCloseTimeout)
+		},
+	}
+	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
+		"after the guest's stream has ended, exit once stdin has been idle for this long; 0 waits for its end; a terminal exits at once")
+	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshHostSuffix)
+	return command
+}
+
+func isTerminal(stream io.Reader) bool {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration) error {
+	dialer, err := app.newClient()
+	if err != nil {
+		return err
+	}
+	conn, err := dialer.Dial(ctx, target)
+	// The session does not need the broker's connection.
+	dialer.Close()
+	if err != nil {
+		return err
+	}
+	hangups := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(hangups, syscall.SIGHUP)
+		defer signal.Stop(hangups)
+	}
+	result := make(chan error, 1)
+	go func() { result <- relay(conn, localEnd{app.In, app.Out, app.Out.Close, halfCloseTimeout}) }()
+	select {
+	case err := <-result:
+		return err
+	case <-hangups:
+	}
+	select {
+	case <-conn.Done():
+	case <-time.After(hangupTimeout):
+	}
+	return exitStatus(128 + int(syscall.SIGHUP))
+}

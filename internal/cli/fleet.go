@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/atomicfile"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+var gatewayColumns = []string{"name", "state", "ingress_address", "session_count", "session_capacity", "feed_lag_ms", "version", "reason"}
+
+func listGateways(ctx context.Context, app *application) ([]*ovgatev1.Gateway, error) {
+	response, err := callAdmin(ctx, app, adminClient.ListGateways, &ovgatev1.ListGatewaysRequest{})
+	return response.GetGateways(), err
+}
+
+func (app *application) newGatewayCommand() *cobra.Command {
+	undrain := &cobra.Command{
+		Use:               "undrain NAME",
+		Short:             "Let a drained gateway take new sessions again",
+		Example:           "  ovgate gateway undrain gateway-0",
+		Args:              expectArguments("NAME"),
+		ValidArgsFunction: completeFirstName(app, listGateways),
+		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
+			response, err := callAdmin(ctx, app, adminClient.UndrainGateway, &ovgatev1.UndrainGatewayRequest{Name: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return app.printResult(response, "gateway %s is no longer draining", arguments[0])
+		}),
+	}
+	return newParentCommand("gateway", "List and drain gateways", newListCommand(app, "gateway", listGateways, gatewayColumns...), app.newDrainCommand(), undrain)
+}
+
+func (app *application) newDrainCommand() *cobra.Command {
+	var shouldWait bool
+	var deadline time.Duration
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Stop new sessions on a gateway",
+		Long: `Return once no new session can start on the gateway. Its open sessions continue, and the drain
+lasts through restarts until 'gateway undrain'.`,
+		Example: `  ovgate gateway drain gateway-0
+  ovgate gateway drain gateway-0 --wait --deadline 2h
+  ovgate session list --gateway gateway-0`,
+		Args:              expectArguments("NAME"),
+		ValidArgsFunction: completeFirstName(app, listGateways),
+	}
+	command.RunE = app.runAdmin(func(ctx context.Context, arguments []string) error {
+		request := &ovgatev1.DrainGatewayRequest{Name: arguments[0]}
+		if command.Flags().Changed("deadline") {
+			request.Deadline = durationpb.New(deadline)
+		}
+		response, err := callAdmin(ctx, app, adminClient.DrainGateway, request)
+		if err != nil {
+			return err
+		}
+		if !shouldWait {
+			return app.printResult(response, "gateway %s takes no new sessions", request.Name)
+		}
+		if err := app.waitUntilDrained(ctx, request.Name); err != nil {
+			return err
+		}
+		return app.printResult(response, "gateway %s has no sessions", request.Name)
+	})
+	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the last session has ended, with progress on stderr")
+	command.Flags().DurationVar(&deadline, "deadline", 0, "reset the remaining sessions, spread over a period that ends after this duration (default: never)")
+	return command
+}
+
+// waitUntilDrained returns once every incarnation of the named gateway is drained or dead.
+func (app *application) waitUntilDrained(ctx context.Context, name string) error {
+	for lastProgress := ""; ; {
+		gateways, err := listGateways(ctx, app)
+		if err != nil {
+			return err
+		}
+		progress, sessionCount := "", uint32(0)
+		for _, gateway := range gateways {
+			if gateway.Name != name || gateway.State == "drained" || gateway.State == "dead" {
+				continue
+			}
+			if gateway.State == "ready" {
+				return newFailure("aborted", "drain it again", "gateway %s was undrained during the wait", name)
+			}
+			sessionCount += gateway.SessionCount
+			progress = fmt.Sprintf("gateway %s is %s; open sessions: %d", name, gateway.State, sessionCount)
+		}
+		if progress == "" {
+			return nil
+		}
+		if progress != lastProgress {
+			fmt.Fprintln(app.Err, progress)
+			lastProgress = progress
+		}
+		if err := sleep(ctx, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func listHosts(ctx context.Context, app *application) ([]*ovgatev1.Host, error) {
+	response, err := callAdmin(ctx, app, adminClient.ListHosts, &ovgatev1.ListHostsRequest{})
+	return response.GetHosts(), err
+}
+
+func (app *application) newHostCommand() *cobra.Command {
+	remove := newDeleteCommand(app, "host", "Remove the registration of a host that has no VMs", "host-7", listHosts, func(ctx context.Context, name string) (proto.Message, error) {
+		return callAdmin(ctx, app, adminClient.DeleteHost, &ovgatev1.DeleteHostRequest{Name: name})
+	})
+	return newParentCommand("host", "List and remove hosts", newListCommand(app, "host", listHosts, "name", "endpoint", "vm_count", "gateway_count", "version"), remove)
+}
+
+func listLeases(ctx context.Context, app *application) ([]*ovgatev1.Lease, error) {
+	response, err := callAdmin(ctx, app, adminClient.ListLeases, &ovgatev1.ListLeasesRequest{})
+	return response.GetLeases(), err
+}
+
+func (app *application) newLeaseCommand() *cobra.Command {
+	return newParentCommand("lease", "List the ingress addresses that are held or in quarantine",
+		newListCommand(app, "lease", listLeases, "address", "gateway", "incarnation", "reusable_at"))
+}
+
+func (app *application) newBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save a consistent copy of the control plane's store",
+		Long: `Save a consistent copy of the control plane's store, for 'ovgated restore'. FILE is replaced only
+once the copy is complete. The copy holds token hashes, so only the user can read the file.`,
+		Example: "  ovgate backup ovgate-$(date +%F).backup",
+		Args:    expectArguments("FILE"),
+		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
+			stream, err := callAdmin(ctx, app, adminClient.Backup, &ovgatev1.BackupRequest{})
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			size := 0
+			if err := atomicfile.Write(arguments[0], 0o600, func(file io.Writer) (err error) {
+				for err == nil && stream.Receive() {
+					size += len(stream.Msg().Data)
+					_, err = file.Write(stream.Msg().Data)
+				}
+				return cmp.Or(err, stream.Err())
+			}); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(app.Out, "wrote %d bytes to %s\n", size, arguments[0])
+			return err
+		}),
+	}
+}

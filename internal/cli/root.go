@@ -1,0 +1,234 @@
+// Package cli implements the ovgate command.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/version"
+)
+
+const (
+	configVariable = "OVGATE_CONFIG"
+	tokenVariable  = "OVGATE_TOKEN"
+	// adminRetryDelay is the mean delay before a request is repeated while no broker is available.
+	adminRetryDelay = 300 * time.Millisecond
+)
+
+// Streams are the standard streams of a run.
+type Streams struct {
+	In io.Reader
+	// Out is closed by connect at the end of the guest's stream.
+	Out io.WriteCloser
+	Err io.Writer
+}
+
+// application holds the global flags and what the commands of one run share.
+type application struct {
+	Streams
+	globalFlags    *pflag.FlagSet
+	configPath     string
+	tenant         string
+	output         choice
+	logLevel       choice
+	connectTimeout time.Duration
+	clientTimeout  time.Duration
+
+	// hasStarted separates the errors of a command from those of its command line.
+	hasStarted bool
+	// admin is created by the first call of getAdmin.
+	admin adminClient
+}
+
+type adminClient = ovgatev1connect.AdminServiceClient
+
+// Run executes the command line arguments and returns the exit status.
+func Run(ctx context.Context, arguments []string, streams Streams) int {
+	app := &application{Streams: streams}
+	root := app.newRootCommand()
+	root.SetArgs(arguments)
+	command, err := root.ExecuteContextC(ctx)
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
+	if _, isUsage := errors.AsType[usageError](err); isUsage || err != nil && !app.hasStarted {
+		app.printError(newFailure(codeInvalidArgument, fmt.Sprintf("see '%s --help'", command.CommandPath()), "%v", err))
+		return 2
+	}
+	if err != nil {
+		app.printError(err)
+		return 1
+	}
+	return 0
+}
+
+func (app *application) newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "ovgate",
+		Short: "Open sessions that survive VM migrations, and manage the cluster that carries them",
+		Example: `  ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
+  ovgate ssh alice@web-1
+  ovgate forward db-1 5432`,
+		Version:       version.Get(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if app.connectTimeout <= 0 || app.clientTimeout <= 0 {
+				return fmt.Errorf("--connect-timeout is %v and --client-timeout is %v, expected positive durations", app.connectTimeout, app.clientTimeout)
+			}
+			err := command.ValidateRequiredFlags()
+			app.hasStarted = err == nil
+			return err
+		},
+	}
+	root.SetIn(app.In)
+	root.SetOut(app.Out)
+	root.SetErr(app.Err)
+	flags := root.PersistentFlags()
+	app.globalFlags = flags
+	flags.StringVar(&app.configPath, "config", "", "configuration `FILE` (default: $"+configVariable+", or ovgate/config.yaml in the user's configuration directory)")
+	flags.StringVar(&app.tenant, "tenant", "", "`TENANT` to act on with an operator's token")
+	flags.DurationVar(&app.connectTimeout, "connect-timeout", client.DefaultConnectTimeout, "time for which to retry while no broker or gateway is available")
+	flags.DurationVar(&app.clientTimeout, "client-timeout", client.DefaultClientTimeout, "time for which a session waits while the network is down")
+	app.output.define(root, flags, "output", "o", "output `FORMAT`", "table", "json")
+	app.logLevel.define(root, flags, "log-level", "", "least `LEVEL` of the messages on stderr", "warn", "debug", "info", "error")
+	mustSucceed(root.RegisterFlagCompletionFunc("tenant", completeNames(app, listTenants)))
+
+	addGroup(root, "Session commands:", app.newConnectCommand(), app.newForwardCommand(), app.newSSHCommand())
+	addGroup(root, "Setup commands:", app.newLoginCommand(), app.newConfigSSHCommand(), app.newDoctorCommand())
+	addGroup(root, "Tenant commands:", app.newTenantCommand(), app.newOverlayCommand(), app.newTokenCommand(), app.newVMCommand(), app.newServiceCommand(), app.newSessionCommand())
+	addGroup(root, "Fleet commands:", app.newStatusCommand(), app.newGatewayCommand(), app.newHostCommand(), app.newLeaseCommand(), app.newBackupCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds children. An unknown child is an error.
+func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
+// mustSucceed guards the cobra calls that fail only for a flag name that does not exist.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (app *application) getConfigPath() (string, error) {
+	if path := cmp.Or(app.configPath, os.Getenv(configVariable)); path != "" {
+		return path, nil
+	}
+	return client.DefaultConfigPath()
+}
+
+// loadConfig reads the configuration file and applies the environment's token.
+func (app *application) loadConfig() (client.Config, error) {
+	path, err := app.getConfigPath()
+	if err != nil {
+		return client.Config{}, newFailure(codeInvalidConfig, "name it with --config", "%v", err)
+	}
+	config, err := client.LoadConfig(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return config, newFailure(codeInvalidConfig, "create it with 'ovgate login', or name another with --config", "%s does not exist", path)
+	}
+	if err != nil {
+		return config, newFailure(codeInvalidConfig, "correct the file, or replace it with 'ovgate login'", "%v", err)
+	}
+	config.Token = cmp.Or(strings.TrimSpace(os.Getenv(tokenVariable)), config.Token)
+	return config, checkToken(config.Token)
+}
+
+func checkToken(token string) error {
+	if token == "" || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return &client.Error{Code: client.CodeUnauthenticated, Message: "the token is empty, or has a space or a character that no token has"}
+	}
+	return nil
+}
+
+func (app *application) getClientOptions() client.Options {
+	var level slog.Level
+	mustSucceed(level.UnmarshalText([]byte(app.logLevel.value)))
+	logger := slog.New(slog.NewTextHandler(app.Err, &slog.HandlerOptions{Level: level}))
+	return client.Options{ConnectTimeout: app.connectTimeout, ClientTimeout: app.clientTimeout, Logger: logger}
+}
+
+// newClient also makes the file's tenant the default of --tenant.
+func (app *application) newClient() (*client.Client, error) {
+	config, err := app.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	app.tenant = cmp.Or(app.tenant, config.Tenant)
+	return client.New(config, app.getClientOptions())
+}
+
+func (app *application) getAdmin() (adminClient, error) {
+	if app.admin == nil {
+		dialer, err := app.newClient()
+		if err != nil {
+			return nil, err
+		}
+		app.admin = dialer.Admin()
+	}
+	return app.admin, nil
+}
+
+// runAdmin adapts a command that uses the management API. It loads the configuration first.
+func (app *application) runAdmin(run func(ctx context.Context, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if _, err := app.getAdmin(); err != nil {
+			return err
+		}
+		return run(command.Context(), arguments)
+	}
+}
+
+// callAdmin calls method, and repeats the call until the connect timeout while no broker is
+// available. That error means that nothing was written, so it is safe for mutations too.
+func callAdmin[Request, Response any](ctx context.Context, app *application, method func(adminClient, context.Context, Request) (Response, error), request Request) (Response, error) {
+	for deadline := time.Now().Add(app.connectTimeout); ; {
+		response, err := method(app.admin, ctx, request)
+		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || time.Until(deadline) <= 0 {
+			return response, err
+		}
+		if err := sleep(ctx, min(adminRetryDelay/2+rand.N(adminRetryDelay), time.Until(deadline))); err != nil {
+			return response, err
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

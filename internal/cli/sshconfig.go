@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/internal/atomicfile"
+)
+
+const (
+	blockBegin = "# BEGIN ovgate (written by 'ovgate config-ssh'; changes inside are overwritten)"
+	// blockBeginPrefix identifies blockBegin, whose remark may change.
+	blockBeginPrefix = "# BEGIN ovgate"
+	blockEnd         = "# END ovgate"
+	byteOrderMark    = "\uFEFF"
+)
+
+func (app *application) newConfigSSHCommand() *cobra.Command {
+	var path string
+	var isDryRun, isRemoval bool
+	command := &cobra.Command{
+		Use:   "config-ssh",
+		Short: "Let ssh, scp, rsync and editors reach every VM as VM.ovgate",
+		Long: `Add a "Host *.ovgate" block to the OpenSSH configuration, or update it. Every other line stays as
+it is. A new block goes first, because ssh uses the first value that it finds.`,
+		Example: `  ovgate config-ssh
+  scp report.pdf alice@web-1.ovgate:
+  ovgate config-ssh --dry-run`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return app.runConfigSSH(path, isDryRun, isRemoval) },
+	}
+	command.Flags().StringVar(&path, "ssh-config", "", "OpenSSH configuration `FILE` (default ~/.ssh/config)")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
+	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the block")
+	return command
+}
+
+func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) error {
+	if path == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return newFailure(codeLocal, "name the file with --ssh-config", "%v", err)
+		}
+		path = filepath.Join(home, ".ssh", "config")
+	}
+	var block []string
+	if !isRemoval {
+		proxyCommand, err := app.formatProxyCommand()
+		if err != nil {
+			return err
+		}
+		// "Host *" makes the user's options that follow the block apply to all hosts again.
+		block = []string{blockBegin, "Host *" + sshHostSuffix, "    ProxyCommand " + proxyCommand, "Host *", blockEnd}
+	}
+	current, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	updated, err := replaceBlock(string(current), block)
+	if err != nil {
+		return newFailure(codeInvalidConfig, "remove the rest of that block and run the command again", "%s: %v", path, err)
+	}
+	if isDryRun {
+		_, err := io.WriteString(app.Out, updated)
+		return err
+	}
+	if updated == string(current) {
+		_, err := fmt.Fprintln(app.Out, path, "is up to date")
+		return err
+	}
+	mode := fs.FileMode(0o600)
+	if info, err := os.Stat(path); err == nil {
+		mode = info.Mode().Perm()
+	}
+	if err := atomicfile.WriteBytes(path, []byte(updated), mode); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(app.Out, "updated", path)
+	return err
+}
+
+// replaceBlock returns content with block in place of the managed block, or at the start if it has
+// none. It keeps every other byte, and fails unless the markers are absent or form one pair.
+func replaceBlock(content string, block []string) (string, error) {
+	body := strings.TrimPrefix(content, byteOrderMark)
+	lines := slices.Collect(strings.Lines(body))
+	begin, end := -1, -1
+	for index, line := range lines {
+		marker := strings.TrimSpace(line)
+		isBegin := marker == blockBeginPrefix || strings.HasPrefix(marker, blockBeginPrefix+" ")
+		switch {
+		case isBegin && begin < 0:
+			begin = index
+		case marker == blockEnd && begin >= 0 && end < 0:
+			end = index
+		case isBegin || marker == blockEnd:
+			return "", fmt.Errorf("line %d: unexpected marker %q", index+1, marker)
+		}
+	}
+	if begin >= 0 && end < 0 {
+		return "", fmt.Errorf("line %d: the block has no %q", begin+1, blockEnd)
+	}
+	newline := "\n"
+	if len(lines) > 0 && strings.HasSuffix(lines[0], "\r\n") {
+		newline = "\r\n"
+	}
+	var replacement strings.Builder
+	for _, line := range block {
+		replacement.WriteString(line + newline)
+	}
+	lines = slices.Replace(lines, max(begin, 0), end+1, replacement.String())
+	return content[:len(content)-len(body)] + strings.Join(lines, ""), nil
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// maxNamedHosts keeps the summary on one screen.
+const maxNamedHosts = 10
+
+// fleetStatus is the output of the status command.
+type fleetStatus struct {
+	Brokers             []string       `json:"brokers"`
+	GatewayCounts       map[string]int `json:"gateway_counts"` // by state
+	HostCount           int            `json:"host_count"`
+	VMCount             uint64         `json:"vm_count"`
+	SessionCount        uint64         `json:"session_count"`
+	StalledSessionCount uint64         `json:"stalled_session_count"`
+	// FreeSessionCapacity counts ready gateways only.
+	FreeSessionCapacity uint64        `json:"free_session_capacity"`
+	Problems            []string      `json:"problems"`
+	Gateways            []jsonMessage `json:"gateways"`
+}
+
+func (app *application) newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the fleet's health",
+		Example: `  ovgate status
+  ovgate status --output json | jq .problems`,
+		Args: cobra.NoArgs,
+		RunE: app.runAdmin(func(ctx context.Context, _ []string) error {
+			var identity *ovgatev1.GetIdentityResponse
+			var gateways []*ovgatev1.Gateway
+			var hosts []*ovgatev1.Host
+			group, ctx := errgroup.WithContext(ctx)
+			group.Go(func() (err error) {
+				identity, err = callAdmin(ctx, app, adminClient.GetIdentity, &ovgatev1.GetIdentityRequest{})
+				return err
+			})
+			group.Go(func() (err error) { gateways, err = listGateways(ctx, app); return err })
+			group.Go(func() (err error) { hosts, err = listHosts(ctx, app); return err })
+			if err := group.Wait(); err != nil {
+				return err
+			}
+			return app.printStatus(summarizeFleet(identity.Brokers, gateways, hosts), gateways)
+		}),
+	}
+}
+
+func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovgatev1.Host) fleetStatus {
+	status := fleetStatus{Brokers: brokers, GatewayCounts: map[string]int{}, HostCount: len(hosts), Problems: []string{}, Gateways: wrapRows(gateways)}
+	addProblem := func(format string, arguments ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+	}
+	for _, gateway := range gateways {
+		status.GatewayCounts[gateway.State]++
+		status.SessionCount += uint64(gateway.SessionCount)
+		status.StalledSessionCount += uint64(gateway.StalledSessionCount)
+		switch gateway.State {
+		case "ready":
+			status.FreeSessionCapacity += uint64(gateway.SessionCapacity - min(gateway.SessionCount, gateway.SessionCapacity))
+		case "unavailable":
+			addProblem("gateway %s is unavailable: %s", gateway.Name, gateway.Reason)
+		case "dead":
+			addProblem("gateway %s is dead", gateway.Name)
+		}
+	}
+	if status.GatewayCounts["ready"] == 0 {
+		addProblem("no gateway is ready, so new sessions are refused")
+	}
+	var unheardHosts []string
+	for _, host := range hosts {
+		status.VMCount += uint64(host.VmCount)
+		if int(host.GatewayCount) < status.GatewayCounts["ready"] {
+			unheardHosts = append(unheardHosts, host.Name)
+		}
+	}
+	if count := len(unheardHosts); count > 0 {
+		addProblem("hosts that not every ready gateway hears: %d (%s); see 'ovgate host list'", count, strings.Join(unheardHosts[:min(count, maxNamedHosts)], ", "))
+	}
+	if status.StalledSessionCount > 0 {
+		addProblem("stalled sessions: %d; see 'ovgate session list --stalled'", status.StalledSessionCount)
+	}
+	return status
+}
+
+func (app *application) printStatus(status fleetStatus, gateways []*ovgatev1.Gateway) error {
+	if app.isJSON() {
+		return app.printJSON(status)
+	}
+	var states []string
+	for _, state := range slices.Sorted(maps.Keys(status.GatewayCounts)) {
+		states = append(states, fmt.Sprintf("%d %s", status.GatewayCounts[state], state))
+	}
+	var lines bytes.Buffer
+	fmt.Fprintf(&lines, "control plane\thas quorum; brokers: %s\n", strings.Join(status.Brokers, ", "))
+	fmt.Fprintf(&lines, "gateways\t%s\n", cmp.Or(strings.Join(states, ", "), "none"))
+	fmt.Fprintf(&lines, "hosts\t%d, with %d VMs\n", status.HostCount, status.VMCount)
+	fmt.Fprintf(&lines, "sessions\t%d open, %d stalled, capacity for %d more\n", status.SessionCount, status.StalledSessionCount, status.FreeSessionCapacity)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(&lines, "problem\t%s\n", flattenText(problem))
+	}
+	lines.WriteString("\n")
+	if err := app.printTable(lines.Bytes()); err != nil {
+		return err
+	}
+	return printRows(app, gateways, gatewayColumns)
+}

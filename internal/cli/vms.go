@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
+)
+
+func listVMs(ctx context.Context, app *application) ([]*ovgatev1.VM, error) {
+	return app.findVMs(ctx, &ovgatev1.ListVMsRequest{})
+}
+
+func (app *application) findVMs(ctx context.Context, filter *ovgatev1.ListVMsRequest) ([]*ovgatev1.VM, error) {
+	filter.Tenant = app.tenant
+	response, err := callAdmin(ctx, app, adminClient.ListVMs, filter)
+	return response.GetVms(), err
+}
+
+func (app *application) newVMCommand() *cobra.Command {
+	filter := &ovgatev1.ListVMsRequest{}
+	list := newListCommand(app, "VM", func(ctx context.Context, _ *application) ([]*ovgatev1.VM, error) { return app.findVMs(ctx, filter) },
+		"name", "tenant", "overlay", "address", "host", "state", "epoch", "id")
+	list.Flags().StringVar(&filter.Name, "name", "", "only VMs with this `NAME`")
+	list.Flags().StringVar(&filter.Host, "host", "", "only VMs on this `HOST`")
+	return newParentCommand("vm", "Manage the directory of VMs", list, app.newVMImportCommand(), app.newVMDeleteCommand(), app.newVMReportLostCommand())
+}
+
+func (app *application) newVMImportCommand() *cobra.Command {
+	var isDryRun bool
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Register existing VMs from a CSV file",
+		Long: `Register existing VMs from a CSV file, or from stdin if FILE is "-". The first row names the
+columns: provider_id, name and overlay, and optionally tenant, address, host and id.
+
+The whole file is checked before anything is written. A VM whose provider_id is registered
+already is left as it is, so the command can be repeated.`,
+		Example: `  ovgate vm import vms.csv --dry-run
+  ovgate vm import vms.csv --output json > registered.json`,
+		Args: expectArguments("FILE"),
+		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
+			input, err := app.openInput(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			vms, err := parseVMFile(input, app.tenant)
+			if err != nil {
+				return newFailure(codeInvalidArgument, "see 'ovgate vm import --help'", "%s: %v", arguments[0], err)
+			}
+			response, err := callAdmin(ctx, app, adminClient.CreateVMs, &ovgatev1.CreateVMsRequest{Vms: vms, DryRun: isDryRun})
+			if err != nil {
+				return err
+			}
+			verb := "registered"
+			if isDryRun {
+				verb = "would register"
+			}
+			return app.printResult(response, "%s %d VMs; %d were registered already", verb, response.CreatedCount, len(vms)-int(response.CreatedCount))
+		}),
+	}
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the file against the directory and write nothing")
+	return command
+}
+
+func (app *application) openInput(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(app.In), nil
+	}
+	return os.Open(path)
+}
+
+func (app *application) newVMDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "delete NAME...",
+		Short:             "Remove VMs from the directory and reset their sessions with vm_gone",
+		Example:           "  ovgate vm delete web-1 --tenant acme",
+		Args:              expectArguments("NAME..."),
+		ValidArgsFunction: completeNames(app, listVMs),
+		RunE: app.runAdmin(func(ctx context.Context, names []string) error {
+			var ids []string
+			for _, name := range names {
+				vms, err := app.findVMs(ctx, &ovgatev1.ListVMsRequest{Name: name})
+				switch {
+				case err != nil:
+					return err
+				case len(vms) == 0:
+					return &client.Error{Code: client.CodeNotFound, Message: fmt.Sprintf("VM %q does not exist", name)}
+				case len(vms) > 1:
+					return newFailure(codeInvalidArgument, "select one with --tenant", "%d tenants have a VM %q", len(vms), name)
+				}
+				ids = append(ids, vms[0].Id)
+			}
+			return app.deleteVMs(ctx, ids)
+		}),
+	}
+}
+
+func (app *application) newVMReportLostCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "report-lost ID...",
+		Short: "Report VMs that were lost with their host, by VM ID",
+		Long: `Remove VMs that were lost with their host, and reset their sessions with vm_gone. The argument "-"
+reads IDs from stdin. IDs that are already gone are ignored.
+
+Take the IDs from the hypervisor's records. The directory may still show a VM on the lost host
+after it has migrated away, and a name may already belong to the VM's replacement.`,
+		Example: `  ovgate vm report-lost 5f1c9a0e7b3d4c268a91e0d4b7c3f582
+  ovgate vm report-lost - < lost-ids.txt`,
+		Args: expectArguments("ID..."),
+		RunE: app.runAdmin(func(ctx context.Context, ids []string) error {
+			if len(ids) == 1 && ids[0] == "-" {
+				input, err := io.ReadAll(decodeText(app.In))
+				if err != nil {
+					return fmt.Errorf("read VM IDs from stdin: %w", err)
+				}
+				ids = strings.Fields(string(input))
+			}
+			return app.deleteVMs(ctx, ids)
+		}),
+	}
+}
+
+func (app *application) deleteVMs(ctx context.Context, ids []string) error {
+	response, err := callAdmin(ctx, app, adminClient.DeleteVMs, &ovgatev1.DeleteVMsRequest{Ids: ids})
+	if err != nil {
+		return err
+	}
+	return app.printResult(response, "deleted %d of %d VMs", response.DeletedCount, len(ids))
+}
