@@ -47,6 +47,7 @@ func main() {
 		newVMCommand(directory),
 		newFaultCommand(directory),
 		newDemoCommand(directory),
+		newRunCommand(directory),
 	)
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

@@ -1,0 +1,183 @@
+// Package runner runs a workload on a local cluster and checks the result.
+//
+// Package schedule makes the decisions. This package provisions the fleet, executes those decisions
+// and the node faults, records what happened and when, and gives that history to package checker.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/sim/checker"
+	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
+	"github.com/ovgate/ovgate/internal/sim/traffic"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+// defaultStartupTimeout bounds the startup of a workload without a wall time limit.
+const defaultStartupTimeout = 15 * time.Minute
+
+// Options are the settings of a run that are not part of its workload.
+type Options struct {
+	// Directory receives the cluster's state, the logs and the traffic records.
+	Directory string
+	// ConfigureCluster, if not nil, may change the cluster's configuration before its start.
+	ConfigureCluster func(*cluster.Config)
+	// Progress receives a line of text every few seconds, and one for each fault.
+	Progress io.Writer
+}
+
+// run is the state of one call to Run. The fields above history do not change once the timeline begins.
+type run struct {
+	workload  *workload.Workload
+	plan      *workload.Plan
+	options   Options
+	startTime int64
+	layout    layout
+	setup     traffic.Setup
+	cluster   *cluster.Cluster
+	clients   *traffic.Clients
+	timeline  traffic.Timeline
+	monitor   *monitor
+
+	history *history
+	// tasks are the goroutines of the timeline: the scheduler's loop, its actions, and the faults.
+	tasks         sync.WaitGroup
+	progressMutex sync.Mutex
+}
+
+// Run runs definition, and ends every process that it started before it returns. A workload that
+// this machine cannot run gives a report with the result "unsupported". An error means that the
+// run did not reach its end, for example because ctx ended.
+//
+// If resources.file_descriptors_per_process is below the hard limit of the calling process, Run
+// lowers that limit, so that every process of the run inherits it.
+func Run(ctx context.Context, definition *workload.Workload, options Options) (*checker.Report, error) {
+	r := &run{workload: definition, options: options, startTime: monotime.Now(), history: newHistory()}
+	var err error
+	if r.layout, err = prepareLayout(definition); err != nil {
+		if unsupported, ok := errors.AsType[*unsupportedError](err); ok {
+			return checker.NewUnsupportedReport(definition.Name, unsupported.Error()), nil
+		}
+		return nil, err
+	}
+	if r.plan, err = workload.NewPlan(definition); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	r.setup = traffic.Setup{Seed: uint64(definition.Seed), Sessions: definition.Sessions, Probes: definition.Probes}
+	// A new name for each run keeps an earlier run's records in the same directory out of this check.
+	if r.setup.RecordDirectory, err = os.MkdirTemp(options.Directory, "records-"); err != nil {
+		return nil, err
+	}
+	input, err := r.execute(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.check(input)
+}
+
+// execute starts the processes, runs the timeline and ends the processes.
+func (r *run) execute(ctx context.Context) (input checker.Input, err error) {
+	startup, cancel := context.WithTimeout(ctx, cmp.Or(workload.Seconds(r.workload.Resources.WallTimeLimitS), defaultStartupTimeout))
+	defer cancel()
+	if err := r.startCluster(startup); err != nil {
+		return input, fmt.Errorf("start the cluster: %w", err)
+	}
+	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	tokens, err := r.provisionFleet(startup)
+	if err != nil {
+		return input, fmt.Errorf("provision the fleet: %w", err)
+	}
+	if err := r.startClients(tokens); err != nil {
+		return input, fmt.Errorf("start the clients: %w", err)
+	}
+	defer func() { err = errors.Join(err, r.clients.Close()) }()
+	return r.runTimeline(ctx)
+}
+
+// runTimeline runs ramp-up, phases and verification, and measures what is left afterwards.
+func (r *run) runTimeline(ctx context.Context) (checker.Input, error) {
+	r.monitor = newMonitor(r.cluster, r.clients.PIDs())
+	if err := r.monitor.recordBaseline(); err != nil {
+		return checker.Input{}, err
+	}
+	r.timeline = newTimeline(r.workload.Timeline)
+	r.clients.Begin(r.timeline)
+
+	taskContext, cancelTasks := context.WithCancel(ctx)
+	defer r.tasks.Wait()
+	defer cancelTasks()
+	r.tasks.Go(func() { r.driveSchedule(taskContext) })
+	r.tasks.Go(func() { r.monitor.run(taskContext) })
+	r.tasks.Go(func() { r.showProgress(taskContext) })
+	r.startNodeFaults(taskContext)
+
+	if err := r.clients.Wait(ctx); err != nil {
+		return checker.Input{}, fmt.Errorf("run the clients: %w", err)
+	}
+	final := r.measureFinalState(ctx)
+	cancelTasks()
+	r.tasks.Wait()
+	if ctx.Err() != nil {
+		return checker.Input{}, context.Cause(ctx)
+	}
+	return r.buildCheckerInput(final)
+}
+
+func newTimeline(definition workload.Timeline) traffic.Timeline {
+	// The first scripted announcement can precede the first phase by a second.
+	const minLeadTime = 100 * time.Millisecond
+	rampUp := workload.Seconds(definition.RampUpS)
+	timeline := traffic.Timeline{RampStart: monotime.Now() + int64(minLeadTime+max(time.Second-rampUp, 0))}
+	timeline.Start = timeline.RampStart + int64(rampUp)
+	timeline.Stop = timeline.Start + int64(definition.GetPhasesEnd())
+	timeline.End = timeline.Stop + int64(workload.Seconds(definition.VerificationS))
+	return timeline
+}
+
+// getOffset converts a CLOCK_MONOTONIC time to an offset from the start of the first phase.
+func (r *run) getOffset(instant int64) time.Duration {
+	return time.Duration(instant - r.timeline.Start)
+}
+
+// getInstant is the inverse of getOffset.
+func (r *run) getInstant(offset time.Duration) int64 { return r.timeline.Start + int64(offset) }
+
+// startTask runs task in a goroutine. Its error is a violation, unless the run ended first.
+func (r *run) startTask(ctx context.Context, description string, task func() error) {
+	r.tasks.Go(func() {
+		if err := task(); err != nil && ctx.Err() == nil {
+			r.addViolation("goal: %s: %v", description, err)
+		}
+	})
+}
+
+func (r *run) addViolation(format string, arguments ...any) {
+	violation := fmt.Sprintf(format, arguments...)
+	r.printf("%s", violation)
+	r.history.addViolation(violation)
+}
+
+// sleepUntil waits for deadline, a CLOCK_MONOTONIC time, or for the end of ctx.
+func sleepUntil(ctx context.Context, deadline int64) error {
+	return sleep(ctx, monotime.Until(deadline))
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,99 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
+)
+
+const (
+	leakPollInterval = 250 * time.Millisecond
+	// gatewayReportAge is how old a session count in the gateway list may be. A leak is counted
+	// only if it is still listed this long after the end of verification.
+	gatewayReportAge = time.Second
+	// measurementTimeout bounds one measurement of the whole fleet.
+	measurementTimeout = 15 * time.Second
+)
+
+// finalState is what remains after verification.
+type finalState struct {
+	gatewaySessionCount, guestConnectionCount, leakedAddressCount int
+}
+
+// measureFinalState waits until nothing remains or verification has ended.
+func (r *run) measureFinalState(ctx context.Context) finalState {
+	for {
+		isLast := monotime.Until(r.timeline.End+int64(gatewayReportAge)) <= 0
+		state, err := r.countLeaks(ctx)
+		if isLast && err != nil && ctx.Err() == nil {
+			r.addViolation("promise: leaked_sessions and leaked_addresses are unknown: %v", err)
+		}
+		if isLast || (err == nil && state == finalState{}) || sleep(ctx, leakPollInterval) != nil {
+			r.sampleAllHostBuffers(ctx)
+			return state
+		}
+	}
+}
+
+func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	if state.guestConnectionCount, err = r.countGuestConnections(ctx); err != nil {
+		return state, err
+	}
+	// The leases come first, so that each one's owner is in the later list of gateways.
+	leases, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListLeases, &ovgatev1.ListLeasesRequest{})
+	if err != nil {
+		return state, err
+	}
+	gateways, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().ListGateways, &ovgatev1.ListGatewaysRequest{})
+	if err != nil {
+		return state, err
+	}
+	liveGateways := slices.DeleteFunc(gateways.Gateways, func(gateway *ovgatev1.Gateway) bool {
+		return gateway.State == "dead" || !r.isNodeRunning(gateway.Name)
+	})
+	for _, gateway := range liveGateways {
+		state.gatewaySessionCount += int(gateway.SessionCount)
+	}
+	for _, lease := range leases.Leases {
+		hasOwner := slices.ContainsFunc(liveGateways, func(gateway *ovgatev1.Gateway) bool { return gateway.Incarnation == lease.Incarnation })
+		if !hasOwner && lease.ReusableAt == nil {
+			state.leakedAddressCount++
+		}
+	}
+	return state, nil
+}
+
+// countGuestConnections also records the statistics of every VM.
+func (r *run) countGuestConnections(ctx context.Context) (int, error) {
+	var connectionCount atomic.Int64
+	err := runConcurrently(ctx, r.workload.Fleet.HostCount, maxConcurrentHostCalls, func(ctx context.Context, host int) error {
+		statuses, err := r.getHypervisor(host).List(ctx)
+		if err != nil && !r.history.isHostStopped(host) {
+			return fmt.Errorf("list the VMs of %s: %w", cluster.HostName(host), err)
+		}
+		r.history.recordStatistics(statuses...)
+		for _, status := range statuses {
+			connectionCount.Add(int64(status.Statistics.OpenConnectionCount))
+		}
+		return nil
+	})
+	return int(connectionCount.Load()), err
+}
+
+func (r *run) sampleAllHostBuffers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	// The figure has no limit, and a host that is rebooting has already been read.
+	_ = runConcurrently(ctx, r.workload.Fleet.HostCount, maxConcurrentHostCalls, func(ctx context.Context, host int) error {
+		r.monitor.sampleHostBuffers(ctx, cluster.HostName(host))
+		return nil
+	})
+}
