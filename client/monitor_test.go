@@ -1,0 +1,159 @@
+package client
+
+import (
+	"log/slog"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+type fakeWitness struct {
+	address string
+	verdict atomic.Pointer[ovgatev1.Signed]
+	// queries receives a value after each answer, if it has room.
+	queries chan struct{}
+}
+
+func startWitness(t *testing.T) *fakeWitness {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { socket.Close() })
+	witness := &fakeWitness{address: socket.LocalAddr().String(), queries: make(chan struct{})}
+	go func() {
+		for buffer := make([]byte, frame.QuerySize); ; {
+			count, source, err := socket.ReadFrom(buffer)
+			if err != nil {
+				return
+			}
+			incarnation, _ := frame.ParseVerdictQuery(buffer[:count])
+			datagram, _ := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: uint64(incarnation), Verdict: witness.verdict.Load()})
+			_, _ = socket.WriteTo(datagram, source)
+			select {
+			case witness.queries <- struct{}{}:
+			default:
+			}
+		}
+	}()
+	return witness
+}
+
+func signVerdict(t *testing.T, issuer *pki.Credentials, incarnation uint64) *ovgatev1.Signed {
+	signed, err := issuer.Sign(&ovgatev1.Verdict{Incarnation: incarnation})
+	check(t, err)
+	return signed
+}
+
+func TestOnlyAVerifiedVerdictResetsSilentSessions(t *testing.T) {
+	t.Parallel()
+	cluster, witness := newFakeCluster(t), startWitness(t)
+	client := cluster.newClient(Options{})
+	var conns []*Conn
+	for range 3 {
+		conn, leg := cluster.openSession(client)
+		leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
+		conns = append(conns, conn)
+	}
+	for _, verdict := range []*ovgatev1.Signed{nil, signVerdict(t, newFakeCluster(t).control, testIncarnation), signVerdict(t, cluster.control, testIncarnation+1)} {
+		witness.verdict.Store(verdict)
+		for range 3 {
+			receive(t, witness.queries)
+		}
+		check(t, conns[0].Err())
+	}
+	witness.verdict.Store(signVerdict(t, cluster.gateway, testIncarnation))
+	for _, conn := range conns {
+		receive(t, conn.Done())
+		expectCode(t, conn.Err(), CodeGatewayLost)
+	}
+}
+
+func TestVerdictBeforeOpenedMovesToTheNextOffer(t *testing.T) {
+	t.Parallel()
+	cluster, witness := newFakeCluster(t), startWitness(t)
+	witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+	second := cluster.startGateway(admission.Config{})
+	second.Incarnation++
+	cluster.broker.tickets.Witnesses = []string{witness.address}
+	cluster.broker.tickets.Offers = append(cluster.broker.tickets.Offers, second)
+	results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: testTimeout}))
+	cluster.acceptTicket()
+	if conn, _ := cluster.finishDial(results); conn.Info().Incarnation != second.Incarnation {
+		t.Fatalf("the session is on incarnation %d, expected %d", conn.Info().Incarnation, second.Incarnation)
+	}
+}
+
+func TestBrokerServesVerdictsWithoutUDP(t *testing.T) {
+	t.Parallel()
+	proxyOptions, _ := startProxy(t, "secret")
+	var conns []*Conn
+	for _, options := range []Options{{}, proxyOptions} {
+		cluster := newFakeCluster(t)
+		cluster.broker.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+		conn, _ := cluster.openSession(cluster.newClient(options))
+		conns = append(conns, conn)
+	}
+	for _, conn := range conns {
+		receive(t, conn.Done())
+		expectCode(t, conn.Err(), CodeGatewayLost)
+	}
+}
+
+type lineWriter chan string
+
+func (writer lineWriter) Write(line []byte) (int, error) {
+	writer <- string(line)
+	return len(line), nil
+}
+
+func TestOutageWarnsAndTheSessionContinues(t *testing.T) {
+	t.Parallel()
+	cluster, lines := newFakeCluster(t), make(lineWriter, 10)
+	client := cluster.newClient(Options{Logger: slog.New(slog.NewTextHandler(lines, nil))})
+	conn, leg := cluster.openSession(client)
+	cluster.broker.refusal.Store(newRefusal(connect.CodeUnavailable, "down"))
+	if line := receive(t, lines); !strings.Contains(line, "waiting for the network") {
+		t.Fatalf("logged %q, expected the warning", line)
+	}
+	leg.send(encodeFrame(frame.TypeData, []byte("x")))
+	_, err := conn.Read(make([]byte, 1))
+	check(t, err)
+}
+
+func TestClientTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	conn, _ := cluster.openSession(cluster.newClient(Options{ClientTimeout: 3 * time.Second}))
+	receive(t, conn.Done())
+	expectCode(t, conn.Err(), CodeClientTimeout)
+}
+
+func TestSilenceActions(t *testing.T) {
+	const networkReturn = time.Minute
+	for name, test := range map[string]struct {
+		reportedAddress string
+		expected        map[time.Duration]action // by time since networkReturn
+	}{
+		"same address":    {"192.0.2.1", map[time.Duration]action{0: actionProbe, probeInterval: actionProbe}},
+		"changed address": {"192.0.2.2", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
+	} {
+		state := &silence{start: time.Second, probedAt: time.Second, clientAddress: "192.0.2.1"}
+		for now := 4 * time.Second; now <= networkReturn+addressChangeDelay; now += queryInterval {
+			var observed evidence
+			if now >= networkReturn {
+				observed = evidence{answeredAt: now, gatewayAnsweredAt: now, clientAddress: test.reportedAddress}
+			}
+			if got := state.decideAction(now, observed, DefaultClientTimeout); got != test.expected[now-networkReturn] {
+				t.Errorf("%s: action at %v is %d, expected %d", name, now, got, test.expected[now-networkReturn])
+			}
+		}
+	}
+}
