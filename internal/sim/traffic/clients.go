@@ -112,8 +112,9 @@ func (clients *Clients) startWorker(executable string, config workerConfig) erro
 	}
 	process.command.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxWorkerCoreCount)))
 	process.command.Stderr = os.Stderr
-	// A terminal's SIGINT goes to the parent only, which then closes the worker's stdin.
-	process.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// A terminal's SIGINT goes to the parent only, which then closes the worker's stdin. Linux
+	// also divides CPU time among sessions first, and each node is a session of its own.
+	process.command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, err := process.command.StdinPipe()
 	if err != nil {
 		return err
