@@ -29,7 +29,8 @@ var (
 // discarded its copy and its Cancel has succeeded. A timeout is not such a refusal.
 type API interface {
 	// Attach states that a VM runs here, and returns its epoch. epoch is 0 for a new VM. After an
-	// agent restart, the hypervisor attaches each running VM with the last epoch that it was given.
+	// agent restart, the hypervisor attaches each running VM with the last epoch that it was given,
+	// plus 2 if a Pause of that VM has had no answer, because the exited agent may have announced it.
 	Attach(ctx context.Context, vm VM, epoch model.Epoch, port Port) (model.Epoch, error)
 	// Offer returns the opaque description of a running VM for Prepare.
 	Offer(ctx context.Context, id model.VMID) (offer []byte, err error)

@@ -205,6 +205,7 @@ type AttachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    *VMIdentity            `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The last epoch that an agent returned for the VM, or 0 for a new VM.
+	// Add 2 if a Pause has had no answer since.
 	Epoch         uint64     `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Device        *TAPDevice `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields

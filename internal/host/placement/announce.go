@@ -117,7 +117,8 @@ func (table *Table) HandleAck(now time.Time, gateway model.IncarnationID, locati
 	}
 }
 
-// learnLocation processes a location that a gateway or the directory knows.
+// learnLocation processes a location that a gateway or the directory knows. It never overrides one
+// that runs on another host, so an attachment of a VM that has left cannot take its sessions.
 func (table *Table) learnLocation(now time.Time, location model.Location) {
 	record := table.records[location.VM]
 	if record == nil || location.State == model.StateDeleted || !location.Supersedes(record.location) {
@@ -128,7 +129,7 @@ func (table *Table) learnLocation(now time.Time, location model.Location) {
 		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
 	case record.role == RoleRunning && location.State == model.StatePaused:
 		// An earlier process of this agent announced a pause, and exited before the hypervisor received
-		// the handoff. The hypervisor has since attached the VM as running, which is an abort.
+		// the handoff. The hypervisor has since attached the VM at the earlier epoch, which is an abort.
 		table.runVM(now, record, location.Epoch+1)
 	case record.role == RoleRunning && location.Host == table.self:
 		// The hypervisor attached the VM with an outdated epoch.

@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+var startTime = time.Unix(1, 0)
+
+func newRunningTable(t *testing.T, epoch model.Epoch) *Table {
+	table := NewTable(newTestHost(0))
+	table.AddGateway(startTime, 1)
+	requireResult(t, table.Attach(startTime, testVM, epoch), nil)
+	table.TakeUpdates()
+	return table
+}
+
+func requireResult(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func TestAnnouncementBacksOffUntilAcknowledged(t *testing.T) {
+	table := newRunningTable(t, 1)
+	var repeats []int64
+	for next := table.RepeatAnnouncements(startTime); len(repeats) < 8; next = table.RepeatAnnouncements(next) {
+		repeats = append(repeats, next.Sub(startTime).Milliseconds())
+	}
+	if expected := []int64{5, 10, 20, 40, 80, 160, 260, 360}; !slices.Equal(repeats, expected) || len(table.TakeUpdates()) != len(expected) {
+		t.Fatalf("repeats are at %v ms, expected one update at each of %v", repeats, expected)
+	}
+	table.HandleAck(startTime, 1, table.GetEntry(testVM).Location)
+	if next := table.RepeatAnnouncements(startTime.Add(time.Hour)); !next.IsZero() || len(table.TakeUpdates()) > 0 {
+		t.Fatal("the announcement continues after its acknowledgment")
+	}
+}
+
+func TestForwardingAwaitsEveryLiveGateway(t *testing.T) {
+	table := newRunningTable(t, 1)
+	running := table.GetEntry(testVM).Location
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1)), nil)
+	table.Detach(startTime, testVM, 2)
+	table.AddGateway(startTime, 2)
+	table.HandleAck(startTime, 1, running)
+	table.RemoveExpired(startTime.Add(24 * time.Hour))
+	if entry := table.GetEntry(testVM); !entry.BlocksReboot() || len(entry.Awaited) != 2 {
+		t.Fatalf("entry is %+v, expected it to await two gateways", entry)
+	}
+	table.HandleAck(startTime, 1, table.GetEntry(testVM).Location)
+	table.RemoveGateway(2)
+	if entry := table.GetEntry(testVM); entry.BlocksReboot() || entry.Role != RoleForwarding {
+		t.Fatalf("entry is %+v, expected forwarding that does not block a reboot", entry)
+	}
+}
+
+func TestNewerLocationFromGateway(t *testing.T) {
+	for name, test := range map[string]struct {
+		known         model.Location
+		expectedEpoch model.Epoch
+	}{
+		"unanswered pause":        {model.Location{Epoch: 6, State: model.StatePaused, Host: newTestHost(1)}, 7},
+		"outdated epoch":          {model.Location{Epoch: 9, State: model.StateRunning, Host: newTestHost(0)}, 9},
+		"running on another host": {model.Location{Epoch: 6, State: model.StateRunning, Host: newTestHost(1)}, 5},
+		"deleted":                 {model.Location{Epoch: 9, State: model.StateDeleted}, 5},
+	} {
+		table := newRunningTable(t, 5)
+		test.known.VM = testVM
+		table.HandleAck(startTime, 1, test.known)
+		if entry := table.GetEntry(testVM); entry.Role != RoleRunning || entry.Location.Epoch != test.expectedEpoch {
+			t.Errorf("%s: entry is %+v, expected running at epoch %d", name, entry, test.expectedEpoch)
+		}
+	}
+}
+
+func TestEventsOutOfOrderAreRefused(t *testing.T) {
+	table := newRunningTable(t, 5)
+	requireResult(t, table.Prepare(startTime, testVM, 6), ErrConflict)
+	requireResult(t, table.Resume(startTime, testVM, 6), ErrConflict)
+	requireResult(t, table.Abort(startTime, testVM, 6), ErrConflict)
+	requireResult(t, table.Pause(startTime, model.VMID{2}, newTestHost(1)), ErrNotFound)
+
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1)), nil)
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(2)), ErrConflict)
+	requireResult(t, table.Attach(startTime, testVM, 5), ErrConflict)
+
+	table.HandleAck(startTime, 1, model.Location{VM: testVM, Epoch: 6, State: model.StateRunning, Host: newTestHost(1)})
+	requireResult(t, table.Abort(startTime, testVM, 6), ErrConflict)
+	requireResult(t, table.Delete(startTime, testVM), ErrConflict)
+
+	requireResult(t, table.Resume(startTime, testVM, 7), nil)
+	requireResult(t, table.Delete(startTime, testVM), nil)
+	requireResult(t, table.Attach(startTime, testVM, 8), ErrConflict)
+}
+
+func TestPreparedDestinationStatesNoLocation(t *testing.T) {
+	table := NewTable(newTestHost(1))
+	table.AddGateway(startTime, 1)
+	requireResult(t, table.Prepare(startTime, testVM, 2), nil)
+	table.AddGateway(startTime, 2)
+	if !table.HandleProbe(1, testVM) || len(table.TakeUpdates()) > 0 || len(table.ListReports()) > 0 {
+		t.Fatal("a prepared destination denied the VM or stated a location")
+	}
+}
+
+func TestRedirectsAreRateLimited(t *testing.T) {
+	table := newRunningTable(t, 1)
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1)), nil)
+	table.TakeUpdates()
+	for index := range time.Duration(100) {
+		table.RoutePacket(startTime.Add(index*redirectInterval/50), testVM, 1, 1)
+	}
+	if count := len(table.TakeUpdates()); count != 2 {
+		t.Fatalf("100 packets in two intervals caused %d redirects, expected 2", count)
+	}
+}
