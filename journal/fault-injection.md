@@ -33,6 +33,8 @@ One process with 18,800 TCP sockets, on a shared 32-core AMD EPYC virtual machin
 
 So connected sockets get a filter only if their peer is blocked. A fault's start is taken before the call, so these times count against the product.
 
+In a 5 s capture after a machine loss with one busy session, the lost gateway's address sent three TCP segments, each with the MD5 option, and no UDP. The client ended with `gateway_lost`.
+
 With only an MTU set, the datagram interceptor costs 4.1 ns for each message of up to 64 datagrams, allocates nothing, and leaves segmentation offload intact.
 
 ## Wrong guesses
@@ -45,3 +47,5 @@ With only an MTU set, the datagram interceptor costs 4.1 ns for each message of 
 A parent-death signal reaches only direct children. It would miss a node that `node start` restarted from another process, and it removes no `linux` VM. Each cluster therefore has a keeper process that reads a pipe from the creator and runs the logic of `down` at EOF. The keeper also holds a listener on the first address of the cluster's block, so that no other cluster takes the addresses of dead nodes.
 
 `os/exec` blocks one thread for each child that it waits for, and threads count against `pid_max`. Children are awaited through a pidfd in the network poller instead.
+
+1,200 hosts and 16 gateways were ready in 6.8 s and ended in 1.8 s (one run). An idle host process has 7.3 threads with `GOMAXPROCS=2`. With `GOMAXPROCS=1` it has 5.9, and a proportional set size of 5.2 MiB (200 hosts). So 4,000 hosts need about 24,000 to 29,000 of the 32,768 PIDs; that size was not run.
