@@ -19,7 +19,9 @@ Option 3 is in use. Its cost is that a deleted token or VM still works at anothe
 | On open connections | 0.75, 0.74, 1.20 |
 | Each with a TLS handshake | 1.7, 2.7, 7.8 |
 
-The handshakes dominate. The worst run coincided with a load average near 32 from other work. Nothing here has been profiled or tuned.
+The handshakes dominate. The worst run coincided with a load average near 32 from other work.
+
+On the local cluster of separate processes, 20,000 complete dials took 10.5 s and 5.8 s at a load average near 24, with no failure. In the second run the three control nodes used 1.35 ms of CPU for each dial. A profile of one gave 42% to the TLS handshake (22% the hybrid key exchange), 14% to system calls and 11% to `IssueTickets`, of which signing is 8%. So cheaper tickets would gain little; the key exchange is the next thing to try.
 
 ## Tickets expire on the gateway's clock
 

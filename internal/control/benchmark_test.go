@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
 )
 
 // BenchmarkFleet times each step of bringing up a fleet of 40,000 VMs on three control nodes.
@@ -68,8 +70,17 @@ func BenchmarkFleet(b *testing.B) {
 	measureStep("7-handshakes", ticketCount, func(index int) error {
 		return getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
 	})
+	var subscribers sync.WaitGroup
+	b.Cleanup(subscribers.Wait)
+	measureStep("8-subscriptions", hostCount, func(index int) error {
+		host, applied := cluster.newNode(ovgatev1.Role_ROLE_HOST, fmt.Sprint("host-", index), "127.0.0.1:1"), make(chan struct{})
+		subscription := feed.NewSubscription(host.Client, feed.Handler{SnapshotApplied: sync.OnceFunc(func() { close(applied) })}, nil)
+		subscribers.Go(func() { subscription.Run(ctx) })
+		<-applied
+		return nil
+	})
 	cluster.stopAll()
-	measureStep("8-restart", 3, func(index int) error {
+	measureStep("9-restart", 3, func(index int) error {
 		cluster.startNode(index)
 		cluster.waitForTickets(index, "vm-0")
 		return nil
