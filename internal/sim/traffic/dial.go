@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -33,7 +32,6 @@ type productDialer struct {
 	brokers         []string
 	sourceAddresses []netip.Addr // Used in turn, so that ephemeral ports do not run out.
 	dialCount       atomic.Uint64
-	handshakes      handshakeLimiter
 }
 
 // dialTrace collects the gateways that one attempt connects to. It is a context value and its own key.
@@ -43,7 +41,7 @@ type dialTrace struct {
 }
 
 func newProductDialer(config client.Config, sourcePrefix netip.Prefix) (*productDialer, error) {
-	dialer := &productDialer{brokers: config.Brokers, handshakes: make(handshakeLimiter, max(runtime.GOMAXPROCS(0)/2, 1))}
+	dialer := &productDialer{brokers: config.Brokers}
 	for address := sourcePrefix.Masked().Addr().Next(); sourcePrefix.Contains(address) && len(dialer.sourceAddresses) < maxSourceAddressCount; address = address.Next() {
 		dialer.sourceAddresses = append(dialer.sourceAddresses, address)
 	}
@@ -71,11 +69,7 @@ func (dialer *productDialer) dialSocket(ctx context.Context, network, address st
 			socketDialer.LocalAddr, socketDialer.Control = net.TCPAddrFromAddrPort(source), deferPortSelection
 		}
 	}
-	socket, err := socketDialer.DialContext(ctx, network, address)
-	if err != nil || !isTCP {
-		return socket, err
-	}
-	return dialer.handshakes.wrapConnection(socket.(*net.TCPConn)), nil
+	return socketDialer.DialContext(ctx, network, address)
 }
 
 // deferPortSelection lets connect choose the port, which can reuse one for another destination.
