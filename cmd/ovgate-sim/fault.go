@@ -43,6 +43,7 @@ func newFaultNetworkCommand(directory *string) *cobra.Command {
 	flags.Float64Var(&network.DuplicateFraction, "duplicate", 0, "`fraction` of the datagrams that are sent twice")
 	flags.Float64Var(&network.ReorderFraction, "reorder", 0, "`fraction` of the datagrams that are held for --reorder-delay")
 	flags.DurationVar(&network.ReorderDelay, "reorder-delay", 5*time.Millisecond, "extra delay of a reordered datagram")
+	flags.DurationVar(&network.ReplayDelay, "replay-after", 0, "send every datagram once more after this time")
 	flags.IntVar(&network.MTUBytes, "mtu", 0, "drop outer IP packets of more than this many `bytes`")
 	command.PreRun = func(*cobra.Command, []string) {
 		if network.ReorderFraction == 0 {
@@ -66,6 +67,7 @@ func newFaultLocationUpdatesCommand(directory *string) *cobra.Command {
 	jitter := flags.Duration("jitter", 0, "bound of a uniform extra delay, which reorders records")
 	flags.Float64Var(&updates.DropFraction, "drop", 0, "`fraction` of the records that are dropped")
 	flags.Float64Var(&updates.DuplicateFraction, "duplicate", 0, "`fraction` of the records that are delivered twice")
+	flags.BoolVar(&updates.Stalled, "stall", false, "stop the whole feed at its next location record")
 	duplicateDelay := flags.Duration("duplicate-delay", 0, "time from a record to its duplicate")
 	slowGateways := flags.StringToString("slow-gateway", nil, "extra delay at one gateway, as `NAME=DURATION` (repeatable)")
 	command.RunE = withCluster(directory, func(command *cobra.Command, c *cluster.Cluster, _ []string) (err error) {
@@ -188,9 +190,9 @@ func describeFaults(faults cluster.Faults) []faultRow {
 	if faults.Network != (fault.Network{}) {
 		rows = append(rows, faultRow{Type: "network", Description: fmt.Sprintf("%+v", faults.Network)})
 	}
-	if updates := faults.LocationUpdates; updates.DelayMS.IsSet() || updates.DropFraction+updates.DuplicateFraction > 0 || len(updates.ExtraDelay) > 0 {
-		rows = append(rows, faultRow{Type: "location-updates", Description: fmt.Sprintf("mean delay %g ms, drop %g, duplicate %g, slow gateways %v",
-			updates.DelayMS.Expectation(), updates.DropFraction, updates.DuplicateFraction, updates.ExtraDelay)})
+	if updates := faults.LocationUpdates; updates.DelayMS.IsSet() || updates.DropFraction+updates.DuplicateFraction > 0 || len(updates.ExtraDelay) > 0 || updates.Stalled {
+		rows = append(rows, faultRow{Type: "location-updates", Description: fmt.Sprintf("mean delay %g ms, drop %g, duplicate %g, slow gateways %v, stalled %t",
+			updates.DelayMS.Expectation(), updates.DropFraction, updates.DuplicateFraction, updates.ExtraDelay, updates.Stalled)})
 	}
 	if faults.DisabledPaths != (fault.DisabledPaths{}) {
 		rows = append(rows, faultRow{Type: "disable-paths", Description: fmt.Sprintf("%+v", faults.DisabledPaths)})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +20,7 @@ func newNodeCommand(directory *string) *cobra.Command {
 	return newGroupCommand("node", "List, start, kill and freeze nodes",
 		newNodeListCommand(directory),
 		newNodeStartCommand(directory),
+		newNodeFlagsCommand(directory),
 		newNodeActionCommand(directory, "kill", "Send SIGKILL to the processes of nodes, and wait for their exit", (*cluster.Cluster).Kill),
 		newNodeActionCommand(directory, "stop", "Send SIGTERM to the processes of nodes, on which a gateway drains", sendSignal(syscall.SIGTERM)),
 		newNodeActionCommand(directory, "freeze", "Send SIGSTOP to the processes of nodes", sendSignal(syscall.SIGSTOP)),
@@ -46,6 +48,22 @@ func newNodeListCommand(directory *string) *cobra.Command {
 	return command
 }
 
+func newNodeFlagsCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:     "flags NAME",
+		Short:   "Print the ovgated flags of a node's first process, one on each line",
+		Example: "  ovgate-sim --dir /tmp/trial node flags control-0",
+		Args:    cobra.ExactArgs(1),
+		RunE: withCluster(directory, func(command *cobra.Command, c *cluster.Cluster, names []string) error {
+			node, err := c.GetNode(names[0])
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), strings.Join(c.GetDaemonFlags(node, 0), "\n"))
+			}
+			return err
+		}),
+	}
+}
+
 func newNodeStartCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "start NAME...",
@@ -59,7 +77,9 @@ a node may rightly wait, for example for a quorum. Fail if a process exits.`,
 	}
 	timeout := command.Flags().Duration("timeout", time.Minute, "time limit for the nodes to become ready")
 	processIndex := command.Flags().Int("process", 0, "start only the process with this `index`, which on a gateway node may be a new one")
+	extraFlags := command.Flags().StringArray("flag", nil, "a further ovgated `flag` for this start only, as in --flag=--assume-lost=control-2 (repeatable)")
 	command.RunE = withCluster(directory, func(command *cobra.Command, c *cluster.Cluster, arguments []string) error {
+		c.SetExtraFlags(*extraFlags)
 		names := expandRoles(c, arguments)
 		var err error
 		if command.Flags().Changed("process") {

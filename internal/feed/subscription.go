@@ -28,8 +28,8 @@ const initialRetryDelay = 50 * time.Millisecond
 
 var errSilentStream = errors.New("the control node sent no heartbeat")
 
-// Interceptor is the simulator's hook on location records. It must not block, and may call
-// deliver any number of times, from any goroutine.
+// Interceptor is the simulator's hook on location records. It may call deliver any number of
+// times, from any goroutine. While it blocks, the whole stream waits.
 type Interceptor func(record model.Location, deliver func())
 
 // Handler receives the feed. Calls are serialized, none follows the return of Subscription.Run, and

@@ -29,6 +29,9 @@ func (c *Cluster) StartNodes(ctx context.Context, names ...string) error {
 	return waitForProcesses(ctx, processes, c.checkStarted)
 }
 
+// SetExtraFlags replaces Options.ExtraFlags. No other method may run at the same time.
+func (c *Cluster) SetExtraFlags(flags []string) { c.options.ExtraFlags = flags }
+
 // SpawnNodes is StartNodes without the wait.
 func (c *Cluster) SpawnNodes(ctx context.Context, names ...string) error {
 	if err := c.rebootLostMachines(ctx, names); err != nil {
@@ -78,6 +81,7 @@ func (c *Cluster) spawnNodeProcess(process Process) error {
 		arguments := append([]string{"host", "--api-socket=" + AgentSocket}, c.GetDaemonFlags(c.nodesByName[process.Name], 0)...)
 		command = exec.Command(c.state.Config.StandaloneAgent, arguments...)
 	}
+	command.Args = append(command.Args, c.options.ExtraFlags...)
 	command.Dir = c.GetWorkingDirectory(process.Name)
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(c.getCoreCount(process.Role)))
 	if err := errors.Join(os.MkdirAll(command.Dir, 0o700), os.MkdirAll(process.DataDirectory, 0o700)); err != nil {

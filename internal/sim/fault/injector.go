@@ -35,6 +35,8 @@ type injectorState struct {
 	Settings
 	// perDatagram is false if whole messages can pass, which preserves segmentation offload.
 	perDatagram bool
+	// replaced is closed when other settings apply.
+	replaced chan struct{}
 }
 
 // NewInjector returns an Injector without faults for one process of the named node.
@@ -60,10 +62,14 @@ func (injector *Injector) Close() {
 // Apply replaces the settings. What is already delayed keeps its delivery time.
 func (injector *Injector) Apply(settings Settings) {
 	network, paths := settings.Network, settings.DisabledPaths
-	injector.state.Store(&injectorState{
+	previous := injector.state.Swap(&injectorState{
 		Settings:    settings,
 		perDatagram: network != Network{MTUBytes: network.MTUBytes} || paths.Announcement || paths.Forwarding,
+		replaced:    make(chan struct{}),
 	})
+	if previous != nil {
+		close(previous.replaced)
+	}
 }
 
 // Intercept implements tunnel.Interceptor.
@@ -77,6 +83,10 @@ func (injector *Injector) Intercept(destination netip.AddrPort, message []byte, 
 			continue
 		}
 		delays, copyCount := injector.drawDatagramDelays(&state.Network)
+		if replayDelay := state.Network.ReplayDelay; replayDelay > 0 {
+			delays[copyCount] = replayDelay
+			copyCount++
+		}
 		for _, delay := range delays[:copyCount] {
 			if delay == 0 {
 				send(destination, datagram)
@@ -116,7 +126,8 @@ func (state *injectorState) usesDisabledPath(datagram []byte) bool {
 }
 
 // drawDatagramDelays returns the delay of each copy of a datagram. A lost datagram has no copy.
-func (injector *Injector) drawDatagramDelays(network *Network) (delays [2]time.Duration, copyCount int) {
+// The last element is left for a replay.
+func (injector *Injector) drawDatagramDelays(network *Network) (delays [3]time.Duration, copyCount int) {
 	injector.mutex.Lock()
 	defer injector.mutex.Unlock()
 	copyCount = injector.drawCopyCount(network.LossFraction, network.DuplicateFraction)
@@ -143,6 +154,9 @@ func (injector *Injector) drawCopyCount(dropFraction, duplicateFraction float64)
 // InterceptRecord is a feed.Interceptor. It calls deliver up to two times.
 func (injector *Injector) InterceptRecord(_ model.Location, deliver func()) {
 	state := injector.state.Load()
+	for ; state.LocationUpdates.Stalled; state = injector.state.Load() {
+		<-state.replaced
+	}
 	if state.DisabledPaths.Feed {
 		return
 	}

@@ -20,6 +20,8 @@ type Network struct {
 	// ReorderFraction of the datagrams are held for ReorderDelay.
 	ReorderFraction float64
 	ReorderDelay    time.Duration
+	// ReplayDelay, unless zero, is the time after which every datagram is sent once more.
+	ReplayDelay time.Duration
 	// MTUBytes is the size of the largest outer IP packet. Zero means no limit.
 	MTUBytes int
 }
@@ -34,6 +36,7 @@ func (network Network) Validate() error {
 		validateDelay("delay", network.OneWayDelay),
 		validateDelay("jitter", network.Jitter),
 		validateDelay("reorder delay", network.ReorderDelay),
+		validateDelay("replay delay", network.ReplayDelay),
 		validateFraction("loss", network.LossFraction),
 		validateFraction("duplicate", network.DuplicateFraction),
 		validateFraction("reorder", network.ReorderFraction))
@@ -48,6 +51,8 @@ type LocationUpdates struct {
 	DuplicateDelayMS workload.Distribution
 	// ExtraDelay is added at the gateway node with the given name.
 	ExtraDelay map[string]time.Duration
+	// Stalled stops the whole feed at its next location record, so that every later record waits too.
+	Stalled bool
 }
 
 // Validate reports the values that are out of range.

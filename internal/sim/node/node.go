@@ -32,8 +32,8 @@ func RunIfRequested() {
 	switch arguments := os.Args[1:]; {
 	case len(arguments) == 2 && arguments[0] == cluster.KeeperCommand:
 		err = runKeeper(arguments[1])
-	case len(arguments) == 4 && arguments[0] == cluster.NodeCommand:
-		err = runNode(arguments[1], arguments[2], arguments[3])
+	case len(arguments) >= 4 && arguments[0] == cluster.NodeCommand:
+		err = runNode(arguments[1], arguments[2], arguments[3], arguments[4:])
 	default:
 		return
 	}
@@ -58,10 +58,12 @@ type process struct {
 	node     cluster.Node
 	index    int
 	injector *fault.Injector
+	// extraFlags follow the flags that the cluster gives the daemon.
+	extraFlags []string
 }
 
-func runNode(directory, name, indexText string) (err error) {
-	var p process
+func runNode(directory, name, indexText string, extraFlags []string) (err error) {
+	p := process{extraFlags: extraFlags}
 	if p.index, err = strconv.Atoi(indexText); err != nil {
 		return fmt.Errorf("parse the process index: %w", err)
 	}
@@ -95,7 +97,7 @@ func (p *process) configureDaemon(common *daemon.Config, addFlags func(*pflag.Fl
 	flags := pflag.NewFlagSet(string(p.node.Role), pflag.ContinueOnError)
 	common.AddFlags(flags)
 	addFlags(flags)
-	if err := flags.Parse(p.cluster.GetDaemonFlags(p.node, p.index)); err != nil {
+	if err := flags.Parse(append(p.cluster.GetDaemonFlags(p.node, p.index), p.extraFlags...)); err != nil {
 		return fmt.Errorf("parse the flags of `ovgated %s`: %w", p.node.Role, err)
 	}
 	if flags.NArg() > 0 {
