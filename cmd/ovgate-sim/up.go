@@ -25,7 +25,7 @@ func addDaemonFlags(flags *pflag.FlagSet) func(*cluster.Config) {
 	logLevel := flags.String("log-level", "", "log `level` of all daemons")
 	processCount := flags.Int("gateway-processes", 0, "`count` of processes on each gateway node")
 	coreCount := flags.Int("gateway-cores", 0, "core `count` of each gateway process, by default an equal share and at least 2")
-	hostCoreCount := flags.Int("host-cores", 0, "core `count` of each host process, by default 2")
+	hostCoreCount := flags.Int("host-cores", 0, "core `count` of each host process, by default 2, or 1 if hosts outnumber the cores")
 	controlFlags := flags.StringArray("control-flag", nil, "further `flag` of ovgated control, as in --control-flag=--ingress-quarantine=5s (repeatable)")
 	gatewayFlags := flags.StringArray("gateway-flag", nil, "further `flag` of ovgated gateway (repeatable)")
 	hostFlags := flags.StringArray("host-flag", nil, "further `flag` of ovgated host (repeatable)")

@@ -21,7 +21,7 @@ type Config struct {
 	GatewayProcessCount int
 	// GatewayCoreCount is GOMAXPROCS of a gateway process. Zero divides the machine's cores among them.
 	GatewayCoreCount int
-	// HostCoreCount is GOMAXPROCS of a host process. Zero means 2.
+	// HostCoreCount is GOMAXPROCS of a host process. Zero means 2, or 1 if hosts outnumber the cores.
 	HostCoreCount int
 	// ControlFlags, GatewayFlags and HostFlags are further ovgated flags, such as "--engine=epoll".
 	ControlFlags, GatewayFlags, HostFlags []string

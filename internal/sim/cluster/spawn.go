@@ -107,6 +107,10 @@ func (c *Cluster) getCoreCount(role Role) int {
 	config, machineCoreCount := &c.state.Config, runtime.GOMAXPROCS(0)
 	switch role {
 	case RoleHost:
+		if config.HostCount > machineCoreCount {
+			// With a second processor, the runtime wakes a second thread for each packet.
+			return cmp.Or(config.HostCoreCount, 1)
+		}
 		return cmp.Or(config.HostCoreCount, defaultHostCoreCount)
 	case RoleGateway:
 		share := machineCoreCount / (config.GatewayCount * config.getGatewayProcessCount())
