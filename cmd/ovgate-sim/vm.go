@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/demo"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/linuxvm"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
 )
 
 // vmOperationTimeout bounds the wait for a frozen host or an unavailable control plane.
@@ -83,6 +85,17 @@ namespace for "vm exec", and needs root.`,
 	return command
 }
 
+// migrationRow is the JSON output of `vm migrate`.
+type migrationRow struct {
+	Host       string    `json:"host"`
+	PauseTime  time.Time `json:"pause_time"`
+	ResumeTime time.Time `json:"resume_time"`
+}
+
+func convertToWallTime(monotonicTime int64) time.Time {
+	return time.Now().Add(monotime.Until(monotonicTime))
+}
+
 func newVMMigrateCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "migrate NAME",
@@ -94,6 +107,7 @@ func newVMMigrateCommand(directory *string) *cobra.Command {
 	destination := command.Flags().String("to", "", "destination `host`, by default a random running one")
 	blackout := command.Flags().Duration("blackout", 100*time.Millisecond, "time for which the VM is paused")
 	isAborted := command.Flags().Bool("abort", false, "resume on the source after the blackout")
+	format := addOutputFlag(command)
 	command.RunE = withVM(directory, func(command *cobra.Command, c *cluster.Cluster, spec hypervisor.Spec, _ []string) error {
 		if *blackout < 0 {
 			return fmt.Errorf("--blackout is %s, expected 0 or more", *blackout)
@@ -111,6 +125,9 @@ func newVMMigrateCommand(directory *string) *cobra.Command {
 		hostName := migration.Destination
 		if *isAborted {
 			hostName = migration.Source
+		}
+		if *format == "json" {
+			return json.NewEncoder(command.OutOrStdout()).Encode(migrationRow{hostName, convertToWallTime(migration.PauseTime), convertToWallTime(migration.ResumeTime)})
 		}
 		pause := time.Duration(migration.RunningTime - migration.PauseTime).Round(100 * time.Microsecond)
 		fmt.Fprintf(command.OutOrStdout(), "%s resumed on %s after %s\n", spec.Name, hostName, pause)

@@ -92,7 +92,8 @@ func TestSessionsSurviveMigrations(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	output, err := harness.Run(exec.CommandContext(t.Context(), harness.GetBinary(t, "ovgate-sim"), "demo", "--dir", t.TempDir()))
+	arguments := append([]string{"demo", "--dir", t.TempDir()}, harness.GetEngineFlags()...)
+	output, err := harness.Run(exec.CommandContext(t.Context(), harness.GetBinary(t, "ovgate-sim"), arguments...))
 	if err != nil || !strings.Contains(output, "Worst stall") {
 		t.Fatalf("demo returned %v with output:\n%s", err, output)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ const outerHeaderSize = 20 + 8
 // It is safe for concurrent use.
 type Injector struct {
 	nodeName string
+	isHost   bool
 	state    atomic.Pointer[injectorState]
 	// Location records have their own queue, so that applying one never delays a datagram.
 	datagrams, records *delayQueue
@@ -45,6 +47,7 @@ func NewInjector(seed uint64, nodeName string, processIndex int) *Injector {
 	hash.Write([]byte(nodeName))
 	injector := &Injector{
 		nodeName:  nodeName,
+		isHost:    strings.HasPrefix(nodeName, "host-"),
 		datagrams: newDelayQueue(),
 		records:   newDelayQueue(),
 		random:    rand.New(rand.NewPCG(seed, hash.Sum64()+uint64(processIndex))),
@@ -81,6 +84,9 @@ func (injector *Injector) Intercept(destination netip.AddrPort, message []byte, 
 	for datagram := range slices.Chunk(message, segmentSize) {
 		if !state.fitsMTU(len(datagram)) || state.usesDisabledPath(datagram) {
 			continue
+		}
+		if state.DisabledPaths.Announcement && injector.isHost {
+			clearEpoch(datagram)
 		}
 		delays, copyCount := injector.drawDatagramDelays(&state.Network)
 		if replayDelay := state.Network.ReplayDelay; replayDelay > 0 {
@@ -123,6 +129,16 @@ func (state *injectorState) usesDisabledPath(datagram []byte) bool {
 	cause := message.GetLocationUpdate().GetCause()
 	return paths.Announcement && cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT ||
 		paths.Forwarding && cause == ovgatev1.LocationCause_LOCATION_CAUSE_REDIRECT
+}
+
+// clearEpoch hides the epoch in a guest's packet. A newer epoch makes the gateway probe the
+// sender, so the packet of a guest that keeps sending would act as an announcement.
+func clearEpoch(datagram []byte) {
+	var header tunnel.Header
+	if _, err := tunnel.Parse(datagram, &header); err == nil && !header.Control && header.HopCount == 0 {
+		header.Epoch = 0
+		header.Encode(datagram)
+	}
 }
 
 // drawDatagramDelays returns the delay of each copy of a datagram. A lost datagram has no copy.

@@ -66,7 +66,7 @@ func (updates LocationUpdates) Validate() error {
 
 // DisabledPaths selects the ways in which a gateway must not learn a VM's location.
 type DisabledPaths struct {
-	// Announcement drops the owner's location announcements.
+	// Announcement drops the owner's location announcements, and hides the epoch in its guests' packets.
 	Announcement bool
 	// Forwarding drops the packets that an old host forwards, and its redirects.
 	Forwarding bool
