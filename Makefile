@@ -2,13 +2,18 @@ TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
 LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
 
-.PHONY: build demo test lint generate
+.PHONY: build demo bench test lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
 demo: build
 	bin/ovgate-sim demo
+
+# BENCH_BIN=DIR measures other binaries, BENCH_REPORT=FILE writes JSON, and BENCH_FLAGS=--help lists the options.
+bench: $(if $(BENCH_BIN),,build)
+	CGO_ENABLED=0 go build -o $(TOOLS)/bench ./bench
+	$(TOOLS)/bench --bin "$${BENCH_BIN:-bin}" --report "$${BENCH_REPORT:-}" $(BENCH_FLAGS)
 
 test: lint
 	go test -race -timeout 60m ./...

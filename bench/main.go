@@ -1,0 +1,152 @@
+// Command bench measures ovgate beside HAProxy with TLS over kernel VXLAN. It needs root.
+// docs/performance.md describes the rows and the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/bench/load"
+	"github.com/ovgate/ovgate/bench/testbed"
+)
+
+// options are the command's flags.
+type options struct {
+	binaryDirectory, reportFile, cpuList, engine, holdSystem string
+	benchmarkNames                                           []string
+	gatewayFlags, haproxySettings, haproxySysctls            []string
+	runCount, hostCount                                      int
+	duration                                                 time.Duration
+}
+
+func main() {
+	if err := newRootCommand().Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "bench:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	var o options
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure ovgate beside HAProxy with TLS over kernel VXLAN",
+		Example: `  make bench BENCH_REPORT=report.json
+  make bench BENCH_FLAGS='--rows round_trips,memory --engine native --cpus 16-31'
+  make bench BENCH_FLAGS='--rows bulk_upload --hold ovgate'`,
+		Args:          cobra.NoArgs,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+			defer stop()
+			return runBenchmarks(ctx, o)
+		},
+	}
+	command.CompletionOptions.DisableDefaultCmd = true
+	flags := command.Flags()
+	flags.StringVar(&o.binaryDirectory, "bin", "bin", "`directory` with the ovgate and ovgated to measure")
+	flags.StringVar(&o.reportFile, "report", "", "`file` for the rows as JSON")
+	flags.StringSliceVar(&o.benchmarkNames, "rows", nil, "`names` of the benchmarks to run (default: all): "+strings.Join(listBenchmarkNames(), ", "))
+	flags.StringVar(&o.cpuList, "cpus", "", "`list` of the CPUs to use, such as 16-31 (default: all allowed)")
+	flags.IntVar(&o.runCount, "runs", 3, "`count` of runs of each system for each row")
+	flags.DurationVar(&o.duration, "duration", 2*time.Second, "measured time of one run")
+	flags.IntVar(&o.hostCount, "hosts", 16, "`count` of hosts, each with one guest, in the rows with many sessions")
+	flags.StringVar(&o.engine, "engine", "", "`name` of the gateway engine (default: that of ovgated)")
+	flags.StringArrayVar(&o.gatewayFlags, "gateway-flag", nil, "further `flag` of ovgated gateway (repeatable)")
+	flags.StringArrayVar(&o.haproxySettings, "haproxy-setting", nil, "further `line` of HAProxy's global section, which overrides the row's (repeatable)")
+	flags.StringArrayVar(&o.haproxySysctls, "haproxy-sysctl", nil, "`NAME=VALUE` for HAProxy's network namespace, which overrides the row's (repeatable)")
+	flags.StringVar(&o.holdSystem, "hold", "", "keep the first steady load on this `system` (ovgate or haproxy) until an interrupt, for profiling")
+	addChildCommand(command, testbed.GuestCommand, 0, func([]string) error { return load.ServeGuest(os.Stdout) })
+	addChildCommand(command, testbed.WorkerCommand, 0, func([]string) error { return load.RunWorker(os.Stdin, os.Stdout) })
+	addChildCommand(command, testbed.PollCommand, 0, func([]string) error { return testbed.PollBacklog() })
+	addChildCommand(command, testbed.ConnectCommand, 2, func(arguments []string) error { return load.Connect(arguments[0], arguments[1], os.Stdin, os.Stdout) })
+	addChildCommand(command, testbed.ForwardCommand, 2, func(arguments []string) error { return load.Forward(arguments[0], arguments[1], os.Stdout) })
+	return command
+}
+
+// addChildCommand defines a subcommand that the benchmark starts inside its namespaces.
+func addChildCommand(root *cobra.Command, name string, argumentCount int, run func(arguments []string) error) {
+	root.AddCommand(&cobra.Command{
+		Use: name, Hidden: true, Args: cobra.ExactArgs(argumentCount),
+		RunE: func(_ *cobra.Command, arguments []string) error { return run(arguments) },
+	})
+}
+
+func (o *options) validate() error {
+	for _, name := range o.benchmarkNames {
+		if !slices.Contains(listBenchmarkNames(), name) {
+			return fmt.Errorf("--rows names %q, expected some of %s", name, strings.Join(listBenchmarkNames(), ", "))
+		}
+	}
+	switch {
+	case o.runCount < 1 || o.duration < minDuration:
+		return fmt.Errorf("--runs is %d and --duration %s, expected at least 1 and %s", o.runCount, o.duration, minDuration)
+	case o.hostCount < 1 || o.hostCount > testbed.MaxHostCount:
+		return fmt.Errorf("--hosts is %d, expected 1 to %d", o.hostCount, testbed.MaxHostCount)
+	case o.holdSystem != "" && !slices.Contains(systems, testbed.System(o.holdSystem)):
+		return fmt.Errorf("--hold is %q, expected ovgate or haproxy", o.holdSystem)
+	case os.Geteuid() != 0:
+		return errors.New("network namespaces and linux VMs need root: run `sudo make bench`")
+	}
+	if err := testbed.RequirePrograms("haproxy", "ip", "bridge", "sysctl", "taskset", filepath.Join(o.binaryDirectory, "ovgated")); err != nil {
+		return fmt.Errorf("%w\ninstall haproxy, iproute2, procps and util-linux, and build ovgate with `make build`", err)
+	}
+	return nil
+}
+
+func (o *options) selectCPUs() (testbed.CPUSet, error) {
+	allowed, err := testbed.GetAllowedCPUs()
+	cpus := allowed
+	if err == nil && o.cpuList != "" {
+		cpus, err = testbed.ParseCPUSet(o.cpuList)
+	}
+	if err == nil && (len(cpus) < testbed.MinCPUCount || slices.ContainsFunc(cpus, func(cpu int) bool { return !slices.Contains(allowed, cpu) })) {
+		err = fmt.Errorf("the CPUs are %s, expected at least %d of the allowed %s", cpus, testbed.MinCPUCount, allowed)
+	}
+	return cpus, err
+}
+
+// runBenchmarks continues after a benchmark has failed, and reports the rows of the others.
+func runBenchmarks(ctx context.Context, o options) (err error) {
+	if o.binaryDirectory, err = filepath.Abs(o.binaryDirectory); err != nil {
+		return err
+	}
+	if err := o.validate(); err != nil {
+		return err
+	}
+	r := &runner{options: o}
+	if r.cpus, err = o.selectCPUs(); err != nil {
+		return err
+	}
+	if err := testbed.NewLayout(r.cpus, 1).Control.PinProcess(); err != nil {
+		return err
+	}
+	if r.directory, err = os.MkdirTemp("", "ovgate-bench-"); err != nil {
+		return err
+	}
+	var failures error
+	for _, b := range benchmarks {
+		if ctx.Err() == nil && (o.benchmarkNames == nil || slices.Contains(o.benchmarkNames, b.name)) {
+			failures = errors.Join(failures, r.runBenchmark(ctx, b))
+		}
+	}
+	r.report.writeTable(os.Stdout, r.describeSetup())
+	if o.reportFile != "" {
+		err = r.report.writeJSON(o.reportFile)
+	}
+	if failures != nil {
+		return errors.Join(fmt.Errorf("%w\nthe logs are in %s", failures, r.directory), err)
+	}
+	return errors.Join(err, os.RemoveAll(r.directory), context.Cause(ctx))
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/ovgate/ovgate/bench/testbed"
+)
+
+// sample is one run of one system.
+type sample struct {
+	Value float64 `json:"value"`
+	// GatewayLoad is the non-idle fraction of the gateway's CPUs.
+	GatewayLoad float64 `json:"gateway_load"`
+	// HostCPU includes the guests. It and ClientCPU are in the row's CPUUnit.
+	HostCPU   float64 `json:"host_cpu"`
+	ClientCPU float64 `json:"client_cpu"`
+}
+
+// cpuUnit turns the CPU-seconds of a window into a cost.
+type cpuUnit struct {
+	name       string
+	getDivisor func(window) float64
+}
+
+var (
+	busyCores            = cpuUnit{"cores", func(w window) float64 { return w.seconds }}
+	microsecondsPerCount = cpuUnit{"us each", func(w window) float64 { return w.getCount() / 1e6 }}
+	millisecondsPerGbit  = cpuUnit{"ms/Gbit", func(w window) float64 { return convertToGbit(w.getCount()) / 1e3 }}
+)
+
+func convertToGbit(byteCount float64) float64 { return byteCount * 8 / 1e9 }
+
+// row is one line of the table.
+type row struct {
+	name, unit    string
+	isLowerBetter bool
+	cpuUnit       cpuUnit
+	samples       map[testbed.System][]sample
+}
+
+func (r *row) addSample(system testbed.System, value float64, w window) {
+	if r.samples == nil {
+		r.samples = map[testbed.System][]sample{}
+	}
+	divisor := r.cpuUnit.getDivisor(w)
+	r.samples[system] = append(r.samples[system], sample{value, w.gatewaySeconds / w.seconds / float64(w.gatewayCPUCount), w.hostSeconds / divisor, w.clientSeconds / divisor})
+}
+
+func getValue(s sample) float64 { return s.Value }
+
+// listSorted returns one field of a system's samples.
+func (r *row) listSorted(system testbed.System, getField func(sample) float64) (values []float64) {
+	for _, s := range r.samples[system] {
+		values = append(values, getField(s))
+	}
+	slices.Sort(values)
+	return values
+}
+
+func (r *row) computeMedian(system testbed.System, getField func(sample) float64) float64 {
+	return computeMedian(r.listSorted(system, getField))
+}
+
+// computeMedian needs at least one value.
+func computeMedian(values []float64) float64 {
+	values = slices.Sorted(slices.Values(values))
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// computeAdvantage is above 1 where ovgate is better.
+func (r *row) computeAdvantage() float64 {
+	ovgate, haproxy := r.computeMedian(testbed.Ovgate, getValue), r.computeMedian(testbed.HAProxy, getValue)
+	if r.isLowerBetter {
+		return haproxy / ovgate
+	}
+	return ovgate / haproxy
+}
+
+// computePercentileMilliseconds returns the nearest rank. It needs at least one latency.
+func computePercentileMilliseconds(latencies []time.Duration, percent int) float64 {
+	rank := (len(latencies)*percent + 99) / 100
+	return slices.Sorted(slices.Values(latencies))[rank-1].Seconds() * 1e3
+}
+
+// report collects the rows, and the notes below the table.
+type report struct {
+	rows  []*row
+	notes []string
+}
+
+// addRow appends a row that has no samples yet.
+func (r *report) addRow(added row) *row {
+	r.rows = append(r.rows, &added)
+	return &added
+}
+
+func (r *report) addNote(format string, arguments ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, arguments...))
+}
+
+// listCompleteRows omits the rows for which a failure left a system without samples.
+func (r *report) listCompleteRows() []*row {
+	return slices.DeleteFunc(slices.Clone(r.rows), func(candidate *row) bool { return len(candidate.samples) < len(systems) })
+}
+
+// formatNumber keeps three significant digits, or all before the decimal point.
+func formatNumber(value float64) string {
+	decimalCount := 2 - int(math.Floor(math.Log10(cmp.Or(math.Abs(value), 100))))
+	return strconv.FormatFloat(value, 'f', min(max(decimalCount, 0), 3), 64)
+}
+
+func (r *row) formatValues(system testbed.System) string {
+	values := r.listSorted(system, getValue)
+	return fmt.Sprintf("%s (%s-%s)", formatNumber(computeMedian(values)), formatNumber(values[0]), formatNumber(values[len(values)-1]))
+}
+
+func (r *row) formatPair(getField func(sample) float64) string {
+	return formatNumber(r.computeMedian(testbed.Ovgate, getField)) + " / " + formatNumber(r.computeMedian(testbed.HAProxy, getField))
+}
+
+func (r *report) writeTable(output io.Writer, setup string) {
+	fmt.Fprintf(output, "\n%s\nThe advantage is above 1 where ovgate is better. The last columns are ovgate / HAProxy.\n\n", setup)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ROW\tUNIT\tOVGATE\tHAPROXY\tADVANTAGE\tGATEWAY BUSY %\tHOST CPU\tCLIENT CPU\tCPU UNIT")
+	for _, line := range r.listCompleteRows() {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", line.name, line.unit,
+			line.formatValues(testbed.Ovgate), line.formatValues(testbed.HAProxy), formatNumber(line.computeAdvantage()),
+			line.formatPair(func(s sample) float64 { return math.Round(1000*s.GatewayLoad) / 10 }),
+			line.formatPair(func(s sample) float64 { return s.HostCPU }),
+			line.formatPair(func(s sample) float64 { return s.ClientCPU }), line.cpuUnit.name)
+	}
+	table.Flush()
+	for _, note := range r.notes {
+		fmt.Fprintln(output, "-", note)
+	}
+}
+
+// jsonRow is an element of the report file. Ovgate and HAProxy are medians.
+type jsonRow struct {
+	Name        string   `json:"name"`
+	Ovgate      float64  `json:"ovgate"`
+	HAProxy     float64  `json:"haproxy"`
+	Unit        string   `json:"unit"`
+	Advantage   float64  `json:"advantage"`
+	CPUUnit     string   `json:"cpu_unit"`
+	OvgateRuns  []sample `json:"ovgate_runs"`
+	HAProxyRuns []sample `json:"haproxy_runs"`
+}
+
+func (r *report) writeJSON(path string) error {
+	rows := []jsonRow{}
+	for _, line := range r.listCompleteRows() {
+		rows = append(rows, jsonRow{
+			line.name, line.computeMedian(testbed.Ovgate, getValue), line.computeMedian(testbed.HAProxy, getValue), line.unit,
+			line.computeAdvantage(), line.cpuUnit.name, line.samples[testbed.Ovgate], line.samples[testbed.HAProxy],
+		})
+	}
+	content, err := json.MarshalIndent(rows, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode the report: %w", err)
+	}
+	return os.WriteFile(path, append(content, '\n'), 0o644)
+}

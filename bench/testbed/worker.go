@@ -1,0 +1,45 @@
+package testbed
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/ovgate/ovgate/bench/load"
+)
+
+// Worker is a load.RunWorker process on the client machine.
+type Worker struct{ *Process }
+
+// StartWorker returns when the sessions are open. Without spec.Endpoints, they go to all guests in turn.
+func (d *Deployment) StartWorker(spec load.Spec) (Worker, error) {
+	spec.ConfigFile = d.getClientConfigFile()
+	if spec.Endpoints == nil {
+		for index := range d.HostCount {
+			spec.Endpoints = append(spec.Endpoints, d.GetEndpoint(index, spec.Pattern.GetPort()))
+		}
+	}
+	process, err := d.Client.Start("worker", d.executable, WorkerCommand)
+	if err != nil {
+		return Worker{}, err
+	}
+	worker := Worker{process}
+	// If the worker has exited, readReport returns the reason.
+	_ = json.NewEncoder(process.Input).Encode(spec)
+	_, err = worker.readReport()
+	return worker, err
+}
+
+// RequestReport returns the worker's answer to request.
+func (worker Worker) RequestReport(request load.Request) (load.Report, error) {
+	_ = json.NewEncoder(worker.Input).Encode(request)
+	return worker.readReport()
+}
+
+func (worker Worker) readReport() (report load.Report, err error) {
+	line, err := worker.ReadLine()
+	if err != nil {
+		return report, fmt.Errorf("read the load worker's report: %w", err)
+	}
+	err = json.Unmarshal(line, &report)
+	return report, err
+}
