@@ -54,20 +54,19 @@ type brokerPool struct {
 	brokers   []*broker
 	transport *http.Transport
 	service   ovgatev1connect.BrokerServiceClient
+	latency   latencyEstimate
 }
 
 // route directs one request. It travels in the request's context.
 type route struct {
 	credential
 	broker *broker
-	// requestCtx is the request's own context: the one that net/http passes to a dial is not cancelled with it.
-	requestCtx context.Context
 }
 
 type routeKey struct{}
 
 func withRoute(ctx context.Context, credential credential, broker *broker) context.Context {
-	return context.WithValue(ctx, routeKey{}, route{credential, broker, ctx})
+	return context.WithValue(ctx, routeKey{}, route{credential, broker})
 }
 
 // dialError means that a request was not sent.
@@ -87,34 +86,42 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		}
 		pool.brokers = append(pool.brokers, &broker{address: address})
 	}
-	pool.transport = &http.Transport{DialTLSContext: pool.dial, DisableCompression: true, DisableKeepAlives: options.FreshBrokerConnection}
+	// Session data has the post-quantum key exchange. A token will have expired long before a
+	// recording of this leg can be decrypted, and ML-KEM would be a third of its cost.
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	if !options.FreshBrokerConnection {
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		pool.transport.ForceAttemptHTTP2 = true
+	}
+	pool.transport = &http.Transport{
+		DialTLSContext: pool.dial, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: 30 * time.Second,
 		// Without a limit, every request that finds no connection would run its own handshake.
-		pool.transport.MaxConnsPerHost = 16
-		pool.transport.IdleConnTimeout = 30 * time.Second
-		pool.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout}
+		MaxConnsPerHost: 16,
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout},
 	}
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
 	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
 	return pool, nil
 }
 
-func (pool *brokerPool) dial(ctx context.Context, _, address string) (net.Conn, error) {
-	route := ctx.Value(routeKey{}).(route)
-	if pool.options.FreshBrokerConnection {
-		ctx = route.requestCtx
+func (pool *brokerPool) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	conn, err := pool.connectBroker(ctx, ctx.Value(routeKey{}).(route), func(socket net.Conn) net.Conn { return socket })
+	if err != nil {
+		return nil, err
 	}
+	return conn, nil
+}
+
+// connectBroker runs a TLS handshake on the connection that wrapSocket returns. The error is a dialError.
+func (pool *brokerPool) connectBroker(ctx context.Context, route route, wrapSocket func(net.Conn) net.Conn) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	socket, err := pool.options.dialTCP(ctx, address)
+	socket, err := pool.options.dialTCP(ctx, route.broker.address)
 	if err != nil {
 		return nil, dialError{err}
 	}
 	config := pool.tlsConfig.Clone()
 	config.ServerName = route.serverName
-	conn := tls.Client(socket, config)
+	conn := tls.Client(wrapSocket(socket), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, dialError{fmt.Errorf("TLS handshake: %w", err)}
@@ -129,6 +136,9 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 	request.Host, request.URL.Host = route.broker.address, route.broker.address
 	if route.token != "" {
 		request.Header.Set("Authorization", "Bearer "+route.token)
+	}
+	if pool.options.FreshBrokerConnection {
+		return pool.sendOneShot(request, route)
 	}
 	return pool.transport.RoundTrip(request)
 }
@@ -153,7 +163,8 @@ func (pool *brokerPool) listByPreference() []*broker {
 func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
 	brokers := pool.listByPreference()
 	refusals := make([]*Error, len(brokers))
-	response, index, err := hedge[Response]{
+	response, index, err := (&hedge[Response]{
+		latency: &pool.latency,
 		count:   len(brokers),
 		isFinal: func(err error) bool { return GetCode(err) != CodeIngressUnavailable },
 		attempt: func(ctx context.Context, index int) (Response, error) {
@@ -167,12 +178,12 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 			failure := decodeBrokerError(err, brokers[index].address)
 			if connect.IsWireError(err) {
 				refusals[index] = failure
-			} else if failure.Code == CodeIngressUnavailable && (ctx.Err() == nil || readClock()-start >= hedgeDelay) {
+			} else if failure.Code == CodeIngressUnavailable && (ctx.Err() == nil || readClock()-start >= pool.latency.getHedgeDelay()) {
 				brokers[index].recordFailure()
 			}
 			return response, failure
 		},
-	}.run(ctx)
+	}).run(ctx)
 	failure, _ := errors.AsType[*Error](err)
 	if failure != nil && failure.Code == CodeIngressUnavailable {
 		// A broker's own reason says more than another broker's being unreachable.

@@ -64,12 +64,13 @@ func (options Options) withDefaults() Options {
 
 // Client opens sessions with one token. It is safe for concurrent use.
 type Client struct {
-	options       Options
-	defaultTenant string
-	verifier      *pki.Verifier
-	brokers       *brokerPool
-	monitor       *monitor
-	credential    credential
+	options        Options
+	defaultTenant  string
+	verifier       *pki.Verifier
+	brokers        *brokerPool
+	monitor        *monitor
+	credential     credential
+	gatewayLatency *latencyEstimate
 }
 
 // credential is a token with the TLS server name that carries its admission hint.
@@ -95,12 +96,13 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	return &Client{
-		options:       options,
-		defaultTenant: config.Tenant,
-		verifier:      verifier,
-		brokers:       brokers,
-		monitor:       newMonitor(options, verifier, brokers),
-		credential:    newCredential(config.Token),
+		options:        options,
+		defaultTenant:  config.Tenant,
+		verifier:       verifier,
+		brokers:        brokers,
+		monitor:        newMonitor(options, verifier, brokers),
+		credential:     newCredential(config.Token),
+		gatewayLatency: &latencyEstimate{},
 	}, nil
 }
 

@@ -63,6 +63,9 @@ type Conn struct {
 	failure     *Error        // nil after an orderly end
 	endedAt     time.Duration // a value of readClock
 
+	// pausedFor is the time for which the gateway reported a paused VM before Opened, up to pausedAt.
+	pausedFor, pausedAt time.Duration
+
 	received     byteQueue
 	window       frame.Window
 	readDeadline deadline
@@ -83,7 +86,7 @@ type tcpOptions interface {
 func newConn(socket net.Conn, tlsConfig *tls.Config, monitor *monitor, info Info) *Conn {
 	conn := &Conn{monitor: monitor, info: info, done: make(chan struct{}), credit: frame.InitialCredit}
 	conn.readable.L, conn.writable.L = &conn.mutex, &conn.mutex
-	conn.transport = transport{Conn: socket, owner: conn}
+	conn.transport = transport{coalescingConn: coalescingConn{Conn: socket}, owner: conn}
 	conn.tls = tls.Client(&conn.transport, tlsConfig)
 	return conn
 }

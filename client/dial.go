@@ -23,6 +23,9 @@ const (
 	maxBackoff = time.Second
 )
 
+// resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
+const resultTimeout = 9 * time.Second
+
 // Target names the far end of a session.
 type Target struct {
 	// Name is a VM's name, or service/NAME.
@@ -34,8 +37,8 @@ type Target struct {
 
 // Dial opens a session. It retries CodeIngressUnavailable and CodeResourceExhausted with jitter
 // until Options.ConnectTimeout, and then returns the last failure. Once a gateway has accepted
-// the ticket, Dial waits for the guest as long as the gateway does, since the VM may be paused;
-// only ctx limits that wait. The error is an *Error, or wraps the error of ctx.
+// the ticket, Dial waits for the guest beyond that timeout, and for as long as the VM is paused.
+// The error is an *Error, or wraps the error of ctx.
 func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 	setupCtx, cancel := context.WithTimeout(ctx, client.options.ConnectTimeout)
 	defer cancel()
@@ -64,7 +67,7 @@ func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 }
 
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
-// start again.
+// start again. It returns within 9 s, plus the time for which the VM is paused.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
 	conn, failure := client.attemptSession(ctx, ctx, target)
 	if failure != nil {
@@ -82,8 +85,11 @@ func explainFailure(ctx context.Context, failure *Error) error {
 
 // attemptSession uses setupCtx until it sends a ticket, and ctx while it waits for the guest.
 func (client *Client) attemptSession(ctx, setupCtx context.Context, target Target) (*Conn, *Error) {
+	deadline := readClock() + resultTimeout
+	brokerCtx, cancel := context.WithDeadline(setupCtx, clockOrigin.Add(deadline))
+	defer cancel()
 	request := &ovgatev1.IssueTicketsRequest{Target: target.Name, Port: uint32(target.Port), Tenant: cmp.Or(target.Tenant, client.defaultTenant)}
-	tickets, _, failure := callBrokers(setupCtx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
+	tickets, _, failure := callBrokers(brokerCtx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
 		return client.brokers.service.IssueTickets(ctx, request)
 	})
 	if failure != nil {
@@ -93,26 +99,29 @@ func (client *Client) attemptSession(ctx, setupCtx context.Context, target Targe
 	tlsConfig.ServerName = admission.FormatServerName(tickets.AdmissionHint, tlsConfig.ServerName)
 	tlsConfig.NextProtos = []string{frame.ALPN}
 	tlsConfig.DynamicRecordSizingDisabled = true
+	// Go computes P-256 in assembly, which makes this hybrid cheaper than the one with X25519.
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 
 	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}
 	for offers := tickets.Offers; len(offers) > 0; {
 		// Only the handshakes are hedged. One ticket is presented at a time, so that the guest
 		// never sees a second connection.
-		conn, index, err := hedge[*Conn]{
+		conn, index, err := (&hedge[*Conn]{
+			latency: client.gatewayLatency,
 			count:   len(offers),
 			discard: (*Conn).Abort,
 			attempt: func(ctx context.Context, index int) (*Conn, error) {
-				return client.connectGateway(ctx, offers[index], tlsConfig)
+				return client.connectGateway(ctx, offers[index], tlsConfig, deadline)
 			},
-		}.run(setupCtx)
+		}).run(setupCtx)
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, failure
 		}
-		if failure = conn.open(ctx, offers[index].Ticket, tickets.Witnesses); failure == nil {
+		if failure = conn.open(ctx, offers[index].Ticket, tickets.Witnesses, &deadline); failure == nil {
 			client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
 			return conn, nil
 		}
-		if !failure.isTransient() || setupCtx.Err() != nil {
+		if !failure.isTransient() || setupCtx.Err() != nil || readClock() >= deadline {
 			break
 		}
 		offers = slices.Delete(offers, index, index+1)
@@ -121,8 +130,8 @@ func (client *Client) attemptSession(ctx, setupCtx context.Context, target Targe
 }
 
 // connectGateway returns a Conn that has completed its TLS handshake. The error is an *Error.
-func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config, deadline time.Duration) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(attemptTimeout, deadline-readClock()))
 	defer cancel()
 	socket, err := client.options.dialTCP(ctx, offer.Endpoint)
 	if err == nil {
@@ -139,8 +148,9 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 	return nil, failure
 }
 
-// open presents ticket and waits until the guest accepts. The Conn has ended if it fails.
-func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses []string) *Error {
+// open presents ticket and waits until the guest accepts. It postpones deadline, a value of
+// readClock, by the VM's pauses. The Conn has ended if it fails.
+func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses []string, deadline *time.Duration) *Error {
 	// The session ID serves error messages until Opened confirms it; the gateway checks the ticket.
 	var content ovgatev1.Ticket
 	if proto.Unmarshal(ticket.GetPayload(), &content) == nil {
@@ -152,6 +162,9 @@ func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses [
 	if err == nil {
 		_, err = conn.tls.Write(request)
 	}
+	if err == nil {
+		err = conn.transport.flushWrites()
+	}
 	if err != nil {
 		conn.fail(CodeGatewayLost, "send ticket to gateway %s: %v", conn.info.Gateway, err)
 	}
@@ -159,14 +172,13 @@ func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses [
 	go conn.receiveFrames()
 
 	stop := context.AfterFunc(ctx, func() { conn.fail(CodeConnectionReset, "cancelled while waiting for the guest") })
-	conn.mutex.Lock()
-	for !conn.isOpened && !conn.hasEnded {
-		conn.readable.Wait()
-	}
-	isOpened := conn.isOpened
-	conn.mutex.Unlock()
+	isOpened := conn.waitUntilOpened(deadline)
 	if stop() && isOpened {
 		return nil
+	}
+	if ctx.Err() == nil {
+		// This has no effect if the session has already ended.
+		conn.fail(CodeIngressUnavailable, "gateway %s did not open the session within %v", conn.info.Gateway, resultTimeout)
 	}
 	<-conn.done
 	failure := *conn.failure
@@ -175,6 +187,36 @@ func (conn *Conn) open(ctx context.Context, ticket *ovgatev1.Signed, witnesses [
 		failure.Code = CodeIngressUnavailable
 	}
 	return &failure
+}
+
+// waitUntilOpened reports false if the session ends or deadline passes first.
+func (conn *Conn) waitUntilOpened(deadline *time.Duration) bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	timer := time.AfterFunc(resultTimeout, func() {
+		conn.mutex.Lock()
+		defer conn.mutex.Unlock()
+		conn.readable.Broadcast()
+	})
+	defer timer.Stop()
+	for !conn.isOpened && !conn.hasEnded && readClock() < *deadline+conn.pausedFor {
+		timer.Reset(*deadline + conn.pausedFor - readClock())
+		conn.readable.Wait()
+	}
+	*deadline += conn.pausedFor
+	return conn.isOpened
+}
+
+// recordPause handles a Paused frame. The VM counts as paused between two of them, for at most
+// silenceThreshold.
+func (conn *Conn) recordPause() {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	now := readClock()
+	if conn.pausedAt != 0 {
+		conn.pausedFor += min(now-conn.pausedAt, silenceThreshold)
+	}
+	conn.pausedAt = now
 }
 
 func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }

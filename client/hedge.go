@@ -2,66 +2,111 @@ package client
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// hedgeDelay is the time for which a server may be silent before the next one is tried as well.
-const hedgeDelay = 300 * time.Millisecond
+// The range of the time for which a server may be silent before the next one is tried as well.
+const (
+	minHedgeDelay = 300 * time.Millisecond
+	maxHedgeDelay = 2 * time.Second
+)
 
-// hedge tries equivalent servers in order. It starts the next attempt when one fails or after
-// hedgeDelay, and cancels the others when one succeeds.
+// latencyEstimate is the moving average of the successful attempts at one kind of server. When all
+// servers are slow, or the client itself is, a hedged attempt only adds to the load.
+type latencyEstimate struct{ nanoseconds atomic.Int64 }
+
+// recordSample may lose a concurrent sample, which an average tolerates.
+func (estimate *latencyEstimate) recordSample(latency time.Duration) {
+	average := estimate.nanoseconds.Load()
+	estimate.nanoseconds.Store(average + (int64(latency)-average)/8)
+}
+
+func (estimate *latencyEstimate) getHedgeDelay() time.Duration {
+	return min(max(4*time.Duration(estimate.nanoseconds.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+// hedge tries equivalent servers in order. It starts the next attempt when one fails or after the
+// hedge delay, and cancels the others when one succeeds.
 type hedge[Result any] struct {
 	count   int
+	latency *latencyEstimate
 	attempt func(ctx context.Context, index int) (Result, error)
 	// isFinal, if set, reports whether an error makes further attempts pointless.
 	isFinal func(error) bool
 	// discard, if set, releases the result of an attempt that succeeded too late.
 	discard func(Result)
+
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mutex        sync.Mutex
+	timer        *time.Timer
+	startedCount int
+	startedAt    time.Duration // of the latest attempt
+	isDecided    bool
+	result       Result
+	index        int
+	err          error
 }
 
 // run returns the result and index of the deciding attempt: the first that succeeds or has a
 // final error, or else the last that fails. It returns after every attempt has returned.
-func (hedge hedge[Result]) run(ctx context.Context) (Result, int, error) {
-	type outcome struct {
-		result Result
-		index  int
-		err    error
+// Without hedging, all attempts run on the caller's goroutine.
+func (hedge *hedge[Result]) run(ctx context.Context) (Result, int, error) {
+	ctx, hedge.cancel = context.WithCancel(ctx)
+	defer hedge.cancel()
+	hedge.mutex.Lock()
+	defer hedge.mutex.Unlock()
+	hedge.timer = time.AfterFunc(maxHedgeDelay, func() { hedge.handleTimer(ctx) })
+	defer hedge.timer.Stop()
+	hedge.runAttempts(ctx)
+	hedge.mutex.Unlock()
+	hedge.running.Wait()
+	hedge.mutex.Lock()
+	return hedge.result, hedge.index, hedge.err
+}
+
+func (hedge *hedge[Result]) handleTimer(ctx context.Context) {
+	hedge.mutex.Lock()
+	defer hedge.mutex.Unlock()
+	// The estimate may have grown since the timer was set.
+	if remaining := hedge.startedAt + hedge.latency.getHedgeDelay() - readClock(); remaining > 0 && ctx.Err() == nil {
+		hedge.timer.Reset(remaining)
+		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome, hedge.count)
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	var decisive outcome
-	startedCount, runningCount := 0, 0
-	for {
-		if index := startedCount; index < hedge.count && (index == 0 || ctx.Err() == nil) {
-			startedCount++
-			runningCount++
-			timer.Reset(hedgeDelay)
-			go func() {
-				result, err := hedge.attempt(ctx, index)
-				outcomes <- outcome{result, index, err}
-			}()
+	hedge.runAttempts(ctx)
+}
+
+// runAttempts returns when no further attempt may start. The caller holds the mutex, which is
+// released during each attempt.
+func (hedge *hedge[Result]) runAttempts(ctx context.Context) {
+	for hedge.startedCount < hedge.count && (hedge.startedCount == 0 || ctx.Err() == nil) {
+		index, start := hedge.startedCount, readClock()
+		hedge.startedCount, hedge.startedAt = index+1, start
+		hedge.timer.Reset(hedge.latency.getHedgeDelay())
+		hedge.running.Add(1)
+		hedge.mutex.Unlock()
+		result, err := hedge.attempt(ctx, index)
+		if err == nil {
+			hedge.latency.recordSample(readClock() - start)
 		}
-		if runningCount == 0 {
-			break
-		}
-		select {
-		case <-timer.C:
-			continue
-		case decisive = <-outcomes:
-			runningCount--
-		}
-		if decisive.err == nil || hedge.isFinal != nil && hedge.isFinal(decisive.err) {
-			break
-		}
+		hedge.mutex.Lock()
+		hedge.recordOutcome(result, index, err)
+		hedge.running.Done()
 	}
-	cancel()
-	for range runningCount {
-		if late := <-outcomes; late.err == nil && hedge.discard != nil {
-			hedge.discard(late.result)
+}
+
+func (hedge *hedge[Result]) recordOutcome(result Result, index int, err error) {
+	if hedge.isDecided {
+		if err == nil && hedge.discard != nil {
+			hedge.discard(result)
 		}
+		return
 	}
-	return decisive.result, decisive.index, decisive.err
+	hedge.result, hedge.index, hedge.err = result, index, err
+	if hedge.isDecided = err == nil || hedge.isFinal != nil && hedge.isFinal(err); hedge.isDecided {
+		hedge.cancel()
+	}
 }

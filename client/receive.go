@@ -107,6 +107,8 @@ func (conn *Conn) handleFrames(input []byte) error {
 		switch received.Type {
 		case frame.TypeData, frame.TypeFin, frame.TypeCredit, frame.TypeOpened:
 			err = conn.handleStreamFrame(received)
+		case frame.TypePaused:
+			conn.recordPause()
 		case frame.TypeReset:
 			var failure ovgatev1.Failure
 			if err = proto.Unmarshal(received.Payload, &failure); err == nil {

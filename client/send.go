@@ -68,14 +68,14 @@ const (
 // So several records share a system call, a Credit frame never blocks Read, and a write deadline
 // leaves the TLS state intact.
 type transport struct {
-	net.Conn
+	coalescingConn
 	owner    *Conn
 	isQueued bool // set before the receiving goroutine starts
 }
 
 func (transport *transport) Write(records []byte) (int, error) {
 	if !transport.isQueued {
-		return transport.Conn.Write(records)
+		return transport.coalescingConn.Write(records)
 	}
 	conn := transport.owner
 	conn.mutex.Lock()

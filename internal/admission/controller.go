@@ -49,8 +49,9 @@ type Config struct {
 
 // Controller runs server handshakes. It is safe for concurrent use and owns no goroutine.
 type Controller struct {
-	config    Config
-	tlsConfig *tls.Config
+	config          Config
+	tlsConfig       *tls.Config
+	hasOneProcessor bool
 
 	mutex       sync.Mutex
 	pending     list.List // *handshakeConn, oldest first
@@ -66,7 +67,7 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	config.MaxPending = cmp.Or(config.MaxPending, 2048)
 	config.MaxWait = cmp.Or(config.MaxWait, 200*time.Millisecond)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 10*time.Second)
-	controller := &Controller{config: config, tlsConfig: tlsConfig.Clone(), queue: fairQueue{classes: map[string]*class{}}}
+	controller := &Controller{config: config, tlsConfig: tlsConfig.Clone(), hasOneProcessor: runtime.GOMAXPROCS(0) == 1, queue: fairQueue{classes: map[string]*class{}}}
 	controller.tlsConfig.GetConfigForClient = controller.admitHello
 	return controller
 }
@@ -187,9 +188,11 @@ func (controller *Controller) admitHello(hello *tls.ClientHelloInfo) (*tls.Confi
 		return nil, conn.refuse(reason)
 	}
 	conn.slotStart = time.Now()
-	// Runnable goroutines go first. Otherwise, with one processor, the backlog would form in the
-	// scheduler's run queue, which has no bound and no fairness among tenants.
-	runtime.Gosched()
+	if controller.hasOneProcessor {
+		// Runnable goroutines go first. Otherwise the backlog would form in the scheduler's run
+		// queue, which has no bound and no fairness among tenants.
+		runtime.Gosched()
+	}
 	return nil, nil
 }
 

@@ -9,9 +9,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
@@ -34,12 +36,15 @@ var withoutCompression = connect.WithCompression("gzip", nil, nil)
 
 // listeners are a TCP and a UDP socket with the same address.
 type listeners struct {
-	tcp *net.TCPListener
+	tcp net.Listener
 	udp *tunnel.Socket
 }
 
 func listenOnBoth(parameter string, endpoint netip.AddrPort, interceptor tunnel.Interceptor) (listeners, error) {
-	tcp, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(endpoint))
+	// The HTTP servers have their own timeouts and pings, so TCP keepalive would only cost system calls.
+	config := net.ListenConfig{KeepAlive: -1, Control: deferAccept}
+	config.SetMultipathTCP(false)
+	tcp, err := config.Listen(context.Background(), "tcp4", endpoint.String())
 	if err != nil {
 		return listeners{}, fmt.Errorf("%s: %w", parameter, err)
 	}
@@ -50,6 +55,15 @@ func listenOnBoth(parameter string, endpoint netip.AddrPort, interceptor tunnel.
 		return listeners{}, fmt.Errorf("%s: %w", parameter, err)
 	}
 	return listeners{tcp: tcp, udp: udp}, nil
+}
+
+// deferAccept saves a wake-up for each connection: the kernel holds it until its ClientHello arrives, or for 1 s.
+func deferAccept(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1)
+	})
+	return errors.Join(err, optionErr)
 }
 
 func (both listeners) Close() error { return errors.Join(both.tcp.Close(), both.udp.Close()) }

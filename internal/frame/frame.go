@@ -4,7 +4,8 @@
 // frames of an unknown type, so later versions can add some under the same ALPN name.
 //
 // The client sends Open. The gateway answers Opened once the guest has accepted the connection,
-// or Reset. It may send Heartbeat and Witnesses at any time. After Opened, each side sends Data
+// or Reset. Until then it repeats Paused while the VM is paused, which suspends the client's timeout.
+// It may send Heartbeat and Witnesses at any time. After Opened, each side sends Data
 // within its credit, and ends its stream with Fin. Since no side can send more than its peer
 // granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
 //
@@ -53,6 +54,7 @@ const (
 	TypeHeartbeat
 	TypeCredit
 	TypeWitnesses
+	TypePaused
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.

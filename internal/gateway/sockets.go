@@ -94,6 +94,8 @@ func (p *process) configureClientListener(_, _ string, raw syscall.RawConn) erro
 			unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
 			// Heartbeats keep data in flight, so this is the client timeout for idle sessions too.
 			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(p.config.ClientTimeout.Milliseconds())),
+			// Clients speak first, so accepting a connection before its ClientHello would only add a wake-up.
+			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1),
 		)
 		// An older kernel lacks the option and backs off to 2 minutes.
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, tcpRTOMaxMillis, int(maxClientRTO.Milliseconds()))

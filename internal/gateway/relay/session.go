@@ -291,6 +291,9 @@ func (s *session) checkConnectDeadlines() {
 	switch {
 	case route.isPaused():
 		s.deadline, s.attemptDeadline = now+connectTimeout, now+backendTimeout
+		if s.client.unsent.Len() == 0 {
+			s.client.sendEmptyFrame(frame.TypePaused)
+		}
 	case now < s.deadline && (now < s.attemptDeadline || len(s.request.Targets) == 1):
 	case !s.loop.config.Gateway.IsHostHeard(route.location.Host.Name):
 		s.fail(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Sprintf("host %s does not answer", route.location.Host.Name))
