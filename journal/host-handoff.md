@@ -28,3 +28,9 @@ A prepared destination does not answer probes. It cannot know that the pause has
 ## Check
 
 `placement/simulation_test.go` runs four host tables against three real gateway tables, with 20% loss, 20% duplication, delays of up to 2 s, partitions, restarts, aborts and late cleanups. It checks that no host states a location that was never true, that only the owner delivers, that a host that may reboot has no dependent gateway, and that all nodes converge. Seeds 0 to 199 passed on the first run; the test keeps 50.
+
+## Announcements at attach
+
+At first every attach was announced like a resume, with repeats after 5, 10 and 20 ms. Starting 40,000 VMs on 1,200 hosts under 16 gateways made 640,000 announcements, whose repeats grew faster than the gateways could answer: 5.0 million UDP drops, heartbeats lost among them, and 109 of 5,000 sessions open after the ramp-up. At the size of `storm.yaml`, gateways refused sessions with "does not hear host" in the first seconds.
+
+A new VM is now not announced, because no gateway has a session to it and each ticket carries its location. An attach after an agent restart is announced, and repeated once a second; a gateway whose sessions wait for that VM probes it every 100 ms anyway.

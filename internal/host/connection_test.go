@@ -76,7 +76,7 @@ func TestVerdictResetsIdleConnections(t *testing.T) {
 				gateway, config, vm := cluster.startGateway("gateway-0", ingressAddress), cluster.newConfig("a"), newTestVM()
 				owner, other := cluster.startAgent(&config), cluster.startHost("b")
 				gateway.greet(owner)
-				attachVM(t, owner, vm, 0, port)
+				attachVM(t, owner, vm, 1, port)
 				gateway.waitForLocation(vm, 1, model.StateRunning, owner)
 				connections := acceptIdleConnections(t, gateway.newDialer(vm), listener, tickleBurstSize+10)
 
@@ -149,7 +149,7 @@ func TestStateFileFollowsConnectionsInBoundedSize(t *testing.T) {
 	gateway, config, vm, guest := cluster.startGateway("gateway-0", ingressAddress), cluster.newConfig("a"), newTestVM(), newRecordingGuest()
 	agent := cluster.startAgent(&config)
 	gateway.greet(agent)
-	attachVM(t, agent, vm, 0, guest)
+	attachVM(t, agent, vm, 1, guest)
 	gateway.sendSegment(agent, vm, 1, 1)
 	guest.expectSequence(t, 1)
 	key := conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: guestPort, GuestPort: guestPort}

@@ -23,7 +23,7 @@ func newTestPath(t testing.TB, port Port) testPath {
 	cluster := newTestCluster(t)
 	path := testPath{cluster, cluster.startGateway("gateway-0", ingressAddress), cluster.startHost("a"), newTestVM()}
 	path.gateway.greet(path.agent)
-	attachVM(t, path.agent, path.vm, 0, port)
+	attachVM(t, path.agent, path.vm, 1, port)
 	return path
 }
 
@@ -84,7 +84,7 @@ func TestReusedAddressReceivesNothingOfTheDeletedVM(t *testing.T) {
 	requireSuccess(t, path.agent.Delete(t.Context(), path.vm.ID))
 	path.gateway.waitForLocation(path.vm, 1, model.StateDeleted, path.agent)
 	successor, guest := newTestVM(), newRecordingGuest()
-	attachVM(t, path.agent, successor, 0, guest)
+	attachVM(t, path.agent, successor, 1, guest)
 	path.gateway.sendSegment(path.agent, path.vm, 1, 1)
 	path.gateway.sendSegment(path.agent, successor, 1, 2)
 	guest.expectSequence(t, 2)

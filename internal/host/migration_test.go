@@ -163,7 +163,7 @@ func TestRestartAnnouncesOnlyWhatTheHypervisorStates(t *testing.T) {
 			gateway, config, guest := cluster.startGateway("gateway-0", ingressAddress), cluster.newConfig("a"), newRecordingGuest()
 			a, b, departed, staying := cluster.startAgent(&config), cluster.startHost("b"), newTestVM(), newTestVM()
 			gateway.greet(a)
-			attachVM(t, a, departed, 0, guest)
+			attachVM(t, a, departed, 1, guest)
 			requireSuccess(t, a.Close())
 			statePath := filepath.Join(config.DataDirectory, stateFileName)
 			oldState, err := os.ReadFile(statePath)
@@ -171,7 +171,7 @@ func TestRestartAnnouncesOnlyWhatTheHypervisorStates(t *testing.T) {
 
 			a = cluster.startAgent(&config)
 			attachVM(t, a, departed, 1, guest)
-			attachVM(t, a, staying, 0, guest)
+			attachVM(t, a, staying, 1, guest)
 			migrateVM(t, a, b, departed, guest)
 			pauseVM(t, a, b, staying)
 			gateway.waitForLocation(staying, 2, model.StatePaused, b)

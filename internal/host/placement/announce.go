@@ -34,6 +34,11 @@ func (table *Table) TakeUpdates() []Update {
 }
 
 func (table *Table) issueLocation(now time.Time, record *record, role Role, location model.Location) {
+	table.setLocation(now, record, role, location)
+	table.startAnnouncing(now, record, table.gateways)
+}
+
+func (table *Table) setLocation(now time.Time, record *record, role Role, location model.Location) {
 	record.role, record.location = role, location
 	record.expectedEpoch, record.refusedEpoch, record.redirectedAt = 0, 0, nil
 	record.expiresAt = now.Add(retentionPeriod)
@@ -41,7 +46,6 @@ func (table *Table) issueLocation(now time.Time, record *record, role Role, loca
 	table.unreported[record.id] = location
 	table.issuedCount++
 	record.awaited = nil
-	table.startAnnouncing(now, record, table.gateways)
 }
 
 func (table *Table) startAnnouncing(now time.Time, record *record, gateways []model.IncarnationID) {

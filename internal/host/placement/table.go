@@ -101,7 +101,11 @@ func (record *record) newConflict(event string, epoch model.Epoch) error {
 }
 
 // Attach records that the VM runs here at epoch, which is 0 for a new VM.
+//
+// A whole fleet may attach its VMs at once, and quick repeats would keep the gateways overloaded.
+// None are needed: a ticket carries a new VM's location, and a gateway probes for a VM that it misses.
 func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) error {
+	isNew := epoch == 0
 	record, epoch := table.getRecord(id), max(epoch, 1)
 	switch {
 	case record.role == RoleRunning && epoch <= record.location.Epoch:
@@ -109,7 +113,11 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	case record.role == RoleDeleted, epoch <= record.location.Epoch:
 		return record.newConflict("attach", epoch)
 	}
-	table.runVM(now, record, epoch)
+	table.setLocation(now, record, RoleRunning, model.Location{VM: id, Epoch: epoch, State: model.StateRunning, Host: table.self})
+	if !isNew {
+		table.startAnnouncing(now, record, table.gateways)
+		record.announcedAt, record.repeatAt = now.Add(-unreachablePeriod), now.Add(unreachableRepeatInterval)
+	}
 	return nil
 }
 

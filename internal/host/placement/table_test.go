@@ -26,8 +26,21 @@ func requireResult(t *testing.T, err, expected error) {
 	}
 }
 
+func TestAttachAnnouncesSparingly(t *testing.T) {
+	for epoch, expectedNext := range []time.Time{{}, startTime.Add(time.Second)} {
+		table := NewTable(newTestHost(0))
+		table.AddGateway(startTime, 1)
+		requireResult(t, table.Attach(startTime, testVM, model.Epoch(epoch)), nil)
+		if updates, next := table.TakeUpdates(), table.RepeatAnnouncements(startTime); len(updates) != epoch || !next.Equal(expectedNext) || len(table.ListReports()) != 1 {
+			t.Errorf("epoch %d: %d updates and a repeat at %v, expected %d and %v", epoch, len(updates), next, epoch, expectedNext)
+		}
+	}
+}
+
 func TestAnnouncementBacksOffUntilAcknowledged(t *testing.T) {
 	table := newRunningTable(t, 1)
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1)), nil)
+	table.TakeUpdates()
 	var repeats []int64
 	for next := table.RepeatAnnouncements(startTime); len(repeats) < 8; next = table.RepeatAnnouncements(next) {
 		repeats = append(repeats, next.Sub(startTime).Milliseconds())
