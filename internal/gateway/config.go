@@ -62,7 +62,7 @@ type Options struct {
 func DefaultConfig() Config {
 	return Config{
 		Listen:        "0.0.0.0:7444",
-		Engine:        "netstack",
+		Engine:        "native",
 		MTU:           1500,
 		HostTimeout:   5 * time.Minute,
 		ClientTimeout: 10 * time.Minute,
