@@ -1,0 +1,194 @@
+package failures
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/test/duplex"
+)
+
+const (
+	clientTimeout = 5 * time.Second
+	// heartbeatInterval is the longest time for which a gateway sends a client nothing.
+	heartbeatInterval  = 2 * time.Second
+	addressChangeLimit = 15 * time.Second
+)
+
+func TestMachineLossInNamespaces(t *testing.T) {
+	t.Parallel()
+	for name, machines := range map[string][]string{"gateway": {victim}, "control_node_and_gateway": {"control-0", victim}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := startTestbed(t)
+			dialer := bed.newClient(client.Options{})
+			survivors, sessions := bed.guest.OpenEachState(dialer, "gateway-1"), bed.guest.OpenEachState(dialer, victim)
+			var start time.Time
+			for _, machine := range machines {
+				start = time.Now()
+				bed.loseMachine(machine)
+			}
+			sendIfActive(sessions)
+			requireGatewayLoss(t, sessions, start)
+			for _, session := range sessions {
+				if err := session.Client.Err(); !strings.Contains(err.Error(), "declared dead") {
+					t.Errorf("%s ended with %v, expected a verdict, since the machine sends nothing", session, err)
+				}
+			}
+			duplex.RequireExchange(t, survivors...)
+		})
+	}
+}
+
+// A client that cannot use UDP asks the brokers over TLS.
+func TestMachineLossWithClientUDPBlocked(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	bed.dropPackets("client", "meta l4proto udp")
+	sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+	start := time.Now()
+	bed.loseMachine(victim)
+	requireGatewayLoss(t, sessions, start)
+}
+
+func TestClientOutageKeepsSessions(t *testing.T) {
+	t.Parallel()
+	// It ends shortly after a TCP retransmission at 12.6 s, whose successor would come at 25.4 s.
+	const outageDuration = 14 * time.Second
+	bed := startTestbed(t)
+	sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+	warnings := startIdleConnect(t, bed)
+	start := bed.disconnectClient()
+	sendIfActive(sessions)
+	select {
+	case line := <-warnings:
+		if delay := time.Since(start); !strings.Contains(line, "waiting for the network") || delay < 5*time.Second-heartbeatInterval {
+			t.Errorf("connect printed %q after %s, expected a warning after 5s of silence", line, delay)
+		}
+	case <-time.After(7 * time.Second):
+		t.Error("connect printed nothing within 7s, expected a warning after 5s of silence")
+	}
+	time.Sleep(time.Until(start.Add(outageDuration)))
+	duplex.RequireOpen(t, sessions...)
+	start = bed.reconnectClient()
+	duplex.RequireExchange(t, sessions...)
+	delay := time.Since(start).Round(time.Millisecond)
+	t.Logf("%s: the sessions continued after %s", t.Name(), delay)
+	// Only a kernel with this setting lets a socket limit its retransmission timeout.
+	if _, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms"); err == nil && delay > 5*time.Second {
+		t.Errorf("the sessions continued after %s, expected at most 5s", delay)
+	}
+	duplex.RequireClose(t, sessions...)
+}
+
+// startIdleConnect runs `ovgate connect`, and returns its first line on stderr.
+func startIdleConnect(t *testing.T, bed *testbed) <-chan string {
+	command := bed.newOvgateCommand("connect", "web", fmt.Sprint(duplex.Port))
+	_, inputErr := command.StdinPipe()
+	errorOutput, outputErr := command.StderrPipe()
+	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	bed.guest.AcceptAny()
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(errorOutput).ReadString('\n')
+		lines <- line
+	}()
+	return lines
+}
+
+// The guest allows 100 connections, which all belong to clients that vanish.
+func TestClientTimeoutResetsBothEnds(t *testing.T) {
+	t.Parallel()
+	const connectionLimit = 100
+	bed := startTestbed(t, "--client-timeout", clientTimeout.String())
+	dialer := bed.newClient(client.Options{ClientTimeout: clientTimeout})
+	sessions := bed.guest.OpenEachState(dialer, victim)
+	for len(sessions) < connectionLimit {
+		sessions = append(sessions, bed.guest.Open(dialer))
+	}
+	countConnections := func() int {
+		return strings.Count(bed.requireSuccess(bed.newCommand("web", "ss", "--tcp", "--no-header", "state", "established", "state", "close-wait")), "\n")
+	}
+	if count := countConnections(); count != connectionLimit {
+		t.Fatalf("the guest has %d connections, expected %d", count, connectionLimit)
+	}
+	start := bed.disconnectClient()
+	sendIfActive(sessions)
+	if delay := duplex.RequireClientResets(t, sessions, client.CodeClientTimeout, start, clientTimeout+time.Second); delay < clientTimeout-heartbeatInterval-time.Second {
+		t.Errorf("first client was reset after %s, expected %s of silence", delay, clientTimeout)
+	}
+	if delay := duplex.RequireGuestResets(t, sessions, start, clientTimeout+heartbeatInterval+time.Second); delay < clientTimeout {
+		t.Errorf("first guest socket was reset after %s, expected at least %s", delay, clientTimeout)
+	}
+	if count := countConnections(); count != 0 {
+		t.Errorf("the guest has %d connections, expected 0", count)
+	}
+	bed.reconnectClient()
+	duplex.RequireClose(t, bed.guest.Open(bed.newClient(client.Options{})))
+}
+
+func TestSlowReaderIsNotADeadClient(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1", "--client-timeout", timeout.String(), "--host-timeout", timeout.String())
+	session := fleet.Guest.Open(fleet.NewClient(client.Options{ClientTimeout: timeout}))
+	// The transfer grows the window beyond the kernel's initial receive buffer.
+	for range 256 {
+		if err := session.Download(64<<10, duplex.Timeout); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := session.EnterState(duplex.Blocked); err != nil {
+		t.Fatal(err)
+	}
+	for end := time.Now().Add(2 * timeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if err := session.ReadAtClient(1000); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(2 * timeout)
+	duplex.RequireOpen(t, session)
+	duplex.RequireClose(t, session)
+}
+
+func TestChangedClientAddressIsReset(t *testing.T) {
+	t.Parallel()
+	const gatewayTimeout = 15 * time.Second
+	for name, blocksUDP := range map[string]bool{"udp_allowed": false, "udp_blocked": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := startTestbed(t, "--client-timeout", gatewayTimeout.String())
+			if blocksUDP {
+				bed.dropPackets("client", "meta l4proto udp")
+			}
+			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+			start := bed.disconnectClient()
+			sendIfActive(sessions)
+			bed.run("client", "ip address flush dev eth0")
+			time.Sleep(3 * time.Second)
+			bed.run("client", "ip address add 192.0.2.101/24 dev eth0")
+			duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, bed.reconnectClient(), addressChangeLimit)
+			duplex.RequireGuestResets(t, sessions, start, gatewayTimeout+heartbeatInterval+time.Second)
+		})
+	}
+}
+
+func TestGatewayLossDuringClientOutage(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+	bed.disconnectClient()
+	start := time.Now()
+	bed.loseMachine(victim)
+	duplex.RequireGuestResets(t, sessions, start, resetLimit)
+	time.Sleep(time.Until(start.Add(faultDuration)))
+	duplex.RequireClientResets(t, sessions, client.CodeGatewayLost, bed.reconnectClient(), resetLimit)
+}
