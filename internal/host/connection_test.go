@@ -13,8 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/packet"
 )
 
 func TestStreamSurvivesMigrations(t *testing.T) {
@@ -112,6 +116,38 @@ func TestVerdictResetsIdleConnections(t *testing.T) {
 				waitForConnectionCount(t, owner, vm, 0)
 			})
 		}
+	}
+}
+
+// gVisor does not answer an empty segment inside its window, so no fixed sequence number suits a tickle ACK.
+func TestVerdictResetsConnectionWhoseWindowContainsZero(t *testing.T) {
+	const initialSequence = 1<<32 - 1000
+	for kind, startGuest := range guestStarters {
+		t.Run(kind, func(t *testing.T) {
+			port, listener := startGuest(t)
+			path := newTestPath(t, port)
+			path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
+			sendSegment := func(sequence, acknowledgment uint32, flags header.TCPFlags) {
+				data := packet.EmptySegment{
+					Source: ingressAddress.As4(), Destination: path.vm.Address.As4(), SourcePort: 1024, DestinationPort: guestPort, Sequence: sequence, Flags: flags,
+				}.Encode()
+				tcp := header.TCP(data[header.IPv4MinimumSize:])
+				tcp.SetAckNumber(acknowledgment)
+				tcp.SetChecksum(^checksum.Checksum(tcp[8:12], ^tcp.Checksum()))
+				path.gateway.data.Send(path.agent.Host().Endpoint, encodeDatagram(path.gateway.newHeader(path.vm, 1), data[:]))
+			}
+			sendSegment(initialSequence, 0, header.TCPFlagSyn)
+			reply := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload())
+			sendSegment(initialSequence+1, reply.SequenceNumber()+1, header.TCPFlagAck)
+			accepted, err := listener.Accept()
+			requireSuccess(t, err)
+			defer accepted.Close()
+
+			requireSuccess(t, errors.Join(path.agent.mesh.AddVerdict(path.gateway.verdict), accepted.SetDeadline(time.Now().Add(testTimeout))))
+			if _, err := accepted.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "reset") {
+				t.Fatalf("Read returned %v, expected a reset", err)
+			}
+		})
 	}
 }
 

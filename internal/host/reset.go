@@ -93,9 +93,7 @@ func (attached *attachment) sendTickles(ctx context.Context, keys []conntrack.Ke
 		}
 		segments = segments[:0]
 		for _, key := range burst {
-			segments = append(segments, packet.EmptySegment{
-				Source: key.Gateway, Destination: attached.address, SourcePort: key.GatewayPort, DestinationPort: key.GuestPort, Flags: header.TCPFlagAck,
-			})
+			segments = append(segments, packet.NewTickle(key.Gateway, attached.address, key.GatewayPort, key.GuestPort))
 		}
 		attached.deliverSegments(segments)
 		attached.agent.metrics.tickles.Add(float64(len(segments)))

@@ -4,6 +4,7 @@ package packet
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -111,6 +112,16 @@ type EmptySegment struct {
 	SourcePort, DestinationPort uint16
 	Sequence                    uint32
 	Flags                       header.TCPFlags
+}
+
+// NewTickle returns an ACK that makes the destination state its next expected sequence number, or
+// send a RST if it has no such connection. The sequence number is random, because not every TCP
+// answers one inside its window, and a repetition must not fail in the same way.
+func NewTickle(source, destination Address, sourcePort, destinationPort uint16) EmptySegment {
+	return EmptySegment{
+		Source: source, Destination: destination, SourcePort: sourcePort, DestinationPort: destinationPort,
+		Sequence: rand.Uint32(), Flags: header.TCPFlagAck,
+	}
 }
 
 // Encode returns the packet, with an acknowledgment number and a window of 0.
