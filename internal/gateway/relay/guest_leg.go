@@ -27,7 +27,9 @@ type guestLeg struct {
 	// resumedAt is set from a resume with unacknowledged data until the guest's next acknowledgment.
 	resumedAt      time.Duration
 	isResumeQueued bool
-	tickleCount    uint8
+	// After an abort, tickleCount counts the tickle ACKs and resetRoundCount the tickle intervals.
+	tickleCount     uint8
+	resetRoundCount uint16
 }
 
 // connectGuest opens a connection to the session's current target.

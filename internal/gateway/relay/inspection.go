@@ -63,10 +63,10 @@ func (loop *Loop) CountStalledSessions() (count int) {
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
 func (loop *Loop) ResetSessions(matches func(*Request) bool, message string) (count int) {
 	loop.visitSessions(func(s *session) {
-		if s.state != stateEnded && matches(&s.request) {
+		if matches(&s.request) {
 			s.reset(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, message)
-			// A client that has vanished must not hold up a drain.
-			s.deadline = loop.now + time.Second
+			// A client that has vanished must not hold up a drain, even if its session had ended before.
+			s.deadline = min(s.deadline, loop.now+time.Second)
 			count++
 		}
 	})

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"gvisor.dev/gvisor/pkg/tcpip/header"
-
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
@@ -21,6 +19,9 @@ const (
 	// tickleInterval exceeds Linux's tcp_invalid_ratelimit of 500 ms.
 	tickleInterval = 600 * time.Millisecond
 	maxTickleCount = 20
+	// maxResetRoundCount bounds the wait for a paused VM or a silent host. After it, the host's
+	// probe of idle connections leads to the reset.
+	maxResetRoundCount = uint16(15 * time.Minute / tickleInterval)
 )
 
 // portTable holds the ports p of one loop, for which p % stride is the loop's index.
@@ -114,9 +115,10 @@ func (loop *Loop) expireClosedLegs() time.Duration {
 	for len(*resetting) > 0 && resetting.getDeadline() <= loop.now {
 		switch leg := resetting.pop(); {
 		case leg.route == nil:
-		case leg.tickleCount >= maxTickleCount:
+		case leg.tickleCount >= maxTickleCount || leg.resetRoundCount >= maxResetRoundCount:
 			leg.release()
 		default:
+			leg.resetRoundCount++
 			leg.sendTickle()
 			resetting.push(leg, loop.now+tickleInterval)
 		}
@@ -128,18 +130,10 @@ func (loop *Loop) expireClosedLegs() time.Duration {
 // that still has the connection answers with an ACK, which tells the sequence number for a new RST.
 // A guest without it answers with a RST, which releases the leg.
 func (leg *guestLeg) sendTickle() {
-	if leg.route.isPaused() {
+	if leg.loop.getRouteStallReason(leg.route) != "" {
 		return
 	}
-	if leg.loop.config.Gateway.IsHostHeard(leg.route.location.Host.Name) {
-		leg.tickleCount++
-	}
-	tickle := packet.EmptySegment{
-		Source:          leg.loop.config.IngressAddress.As4(),
-		Destination:     leg.remote.Addr().As4(),
-		SourcePort:      leg.port,
-		DestinationPort: leg.remote.Port(),
-		Flags:           header.TCPFlagAck,
-	}.Encode()
+	leg.tickleCount++
+	tickle := packet.NewTickle(leg.loop.config.IngressAddress.As4(), leg.remote.Addr().As4(), leg.port, leg.remote.Port()).Encode()
 	copy(leg.ReservePacket(len(tickle)), tickle[:])
 }

@@ -105,15 +105,16 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 	}
 }
 
-// failRoute fails the sessions of r, and releases the legs that had none.
+// failRoute fails the sessions of r. The legs without one stay unless the VM is deleted, because
+// its guest may still have their connections when it returns.
 func failRoute(r *route, newFailure func(*session) *ovgatev1.Failure) {
 	for _, leg := range slices.Clone(r.legs) {
-		if !leg.isRelaying() {
+		if leg.isRelaying() {
+			failure := newFailure(leg.session)
+			leg.session.fail(failure.Code, failure.Message)
+		} else if r.isDeleted() {
 			leg.release()
-			continue
 		}
-		failure := newFailure(leg.session)
-		leg.session.fail(failure.Code, failure.Message)
 	}
 }
 
