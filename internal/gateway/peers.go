@@ -89,9 +89,7 @@ func (inc *incarnation) refreshWitnesses() {
 		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })
 		listed := map[string]bool{}
 		for _, peer := range peers {
-			// Another process of this node would share its failures.
-			isOwnNode := role == ovgatev1.Role_ROLE_GATEWAY && peer.Name == inc.registration.Name
-			if !isOwnNode && !listed[peer.Name] && len(listed) < maxWitnessCount {
+			if !listed[peer.Name] && len(listed) < maxWitnessCount {
 				listed[peer.Name] = true
 				witnesses.Endpoints = append(witnesses.Endpoints, peer.Registration.ClientEndpoint)
 			}
