@@ -99,6 +99,7 @@ func (conn *Conn) handshake(ctx context.Context) (err error) {
 		if err = socket.SetLinger(0); err == nil {
 			err = socket.SetKeepAlive(false)
 		}
+		configureRetransmission(conn.transport.Conn, conn.monitor.options.ClientTimeout)
 	}
 	if err == nil {
 		err = conn.tls.HandshakeContext(ctx)

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -29,8 +31,8 @@ const (
 	warningDelay = 5 * time.Second
 	// probeInterval separates the Heartbeat frames that a silent session sends while the network works.
 	probeInterval = 5 * time.Second
-	// addressChangeDelay is the time for which a session must stay silent while its gateway
-	// answers queries from another client address.
+	// addressChangeDelay is the time for which a session must stay silent while the network works
+	// with another client address.
 	addressChangeDelay = 5 * time.Second
 )
 
@@ -69,14 +71,19 @@ type evidence struct {
 	// clientAddress is the source address that the gateway itself reported at gatewayAnsweredAt.
 	clientAddress     string
 	gatewayAnsweredAt time.Duration
+	// localAddress is the source address of the last socket toward the gateway. It needs no answer over UDP.
+	localAddress string
 }
 
 // silence is the state of one silent session.
 type silence struct {
-	start           time.Duration
-	clientAddress   string // from Opened; empty before it
-	probedAt        time.Duration
-	mismatchedSince time.Duration // zero unless the gateway reports another client address
+	start         time.Duration
+	clientAddress string // from Opened; empty before it
+	localAddress  string
+	probedAt      time.Duration
+	// newAddress is empty, or the address that has replaced the session's since changedAt.
+	newAddress string
+	changedAt  time.Duration
 }
 
 type action uint8
@@ -89,21 +96,29 @@ const (
 	actionResetMoved
 )
 
+// findNewAddress returns the client's address if the network works and that is not the session's.
+func (silence *silence) findNewAddress(now time.Duration, evidence evidence) string {
+	differs := func(current, original string) bool { return current != "" && original != "" && current != original }
+	switch {
+	case now-evidence.gatewayAnsweredAt < 2*queryTimeout && differs(evidence.clientAddress, silence.clientAddress):
+		return evidence.clientAddress
+	case now-evidence.answeredAt < 2*queryTimeout && differs(evidence.localAddress, silence.localAddress):
+		return evidence.localAddress
+	}
+	return ""
+}
+
 // decideAction returns what a silent session must do at now.
 func (silence *silence) decideAction(now time.Duration, evidence evidence, clientTimeout time.Duration) action {
-	isMismatched := now-evidence.gatewayAnsweredAt < 2*queryTimeout && silence.clientAddress != "" &&
-		evidence.clientAddress != "" && evidence.clientAddress != silence.clientAddress
-	if !isMismatched {
-		silence.mismatchedSince = 0
-	} else if silence.mismatchedSince == 0 {
-		silence.mismatchedSince = now
+	if address := silence.findNewAddress(now, evidence); address != silence.newAddress {
+		silence.newAddress, silence.changedAt = address, now
 	}
 	switch {
 	case evidence.isDead:
 		return actionResetDead
 	case now-silence.start >= clientTimeout:
 		return actionResetTimeout
-	case isMismatched && now-silence.mismatchedSince >= addressChangeDelay:
+	case silence.newAddress != "" && now-silence.changedAt >= addressChangeDelay:
 		return actionResetMoved
 	case now-evidence.answeredAt < queryTimeout && now-silence.probedAt >= probeInterval:
 		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only
@@ -129,7 +144,7 @@ func (monitor *monitor) add(conn *Conn) {
 		go monitor.runWatch(current)
 	}
 	start := readClock() - silenceThreshold
-	current.sessions[conn] = &silence{start: start, probedAt: start, clientAddress: conn.clientAddress}
+	current.sessions[conn] = &silence{start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn)}
 	current.witnesses = [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses}
 }
 
@@ -141,10 +156,18 @@ func (monitor *monitor) remove(conn *Conn) {
 	}
 }
 
-// answer is the reply to a query. It is nil for a query to the brokers that failed.
+// getLocalAddress returns the source IP address of conn, or "" if it has none.
+func getLocalAddress(conn net.Conn) string {
+	address, _, _ := net.SplitHostPort(conn.LocalAddr().String())
+	return address
+}
+
+// answer is the result of a query. VerdictAnswer is nil if no reply came.
 type answer struct {
 	*ovgatev1.VerdictAnswer
 	isFromBroker bool
+	// localAddress is set for a query to the watched gateway itself.
+	localAddress string
 }
 
 func (monitor *monitor) runWatch(watch *watch) {
@@ -172,7 +195,7 @@ func (monitor *monitor) runWatch(watch *watch) {
 		}
 		if proxy == nil && !state.isDead {
 			for _, endpoint := range append(selectWitnesses(witnesses, offset), watch.endpoint) {
-				startQuery(func() answer { return monitor.queryWitness(ctx, endpoint, watch.incarnation) })
+				startQuery(func() answer { return monitor.queryWitness(ctx, endpoint, watch) })
 			}
 		}
 		if !isAskingBrokers && (proxy != nil || readClock()-state.udpAnsweredAt >= fallbackDelay) {
@@ -205,6 +228,7 @@ func selectWitnesses(witnesses []string, offset int) []string {
 
 // recordAnswer reports whether received proves that incarnation is dead.
 func (monitor *monitor) recordAnswer(state *evidence, incarnation uint64, received answer) bool {
+	state.localAddress = cmp.Or(received.localAddress, state.localAddress)
 	if received.VerdictAnswer == nil || received.Incarnation != incarnation {
 		return false
 	}
@@ -248,7 +272,7 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 		case actionResetTimeout:
 			conn.fail(CodeClientTimeout, "gateway %s was silent for %v", watch.gateway, monitor.options.ClientTimeout)
 		case actionResetMoved:
-			conn.fail(CodeConnectionReset, "the client's address changed to %s", state.clientAddress)
+			conn.fail(CodeConnectionReset, "the client's address has changed")
 		}
 	}
 	endpoints := map[string]bool{}
@@ -260,27 +284,29 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 }
 
 // queryWitness uses a new socket, so that the query leaves from the machine's current address.
-func (monitor *monitor) queryWitness(ctx context.Context, endpoint string, incarnation uint64) answer {
+func (monitor *monitor) queryWitness(ctx context.Context, endpoint string, watch *watch) (result answer) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	socket, err := monitor.options.DialContext(ctx, "udp", endpoint)
 	if err != nil {
-		return answer{}
+		return result
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	datagram := frame.EncodeVerdictQuery(model.IncarnationID(incarnation))
+	if endpoint == watch.endpoint {
+		result.localAddress = getLocalAddress(socket)
+	}
+	datagram := frame.EncodeVerdictQuery(model.IncarnationID(watch.incarnation))
 	if _, err := socket.Write(datagram); err != nil {
-		return answer{}
+		return result
 	}
 	count, err := socket.Read(datagram)
 	if err != nil {
-		return answer{}
+		return result
 	}
-	reply, err := frame.ParseVerdictAnswer(datagram[:count])
-	if err != nil {
-		return answer{}
+	if reply, err := frame.ParseVerdictAnswer(datagram[:count]); err == nil {
+		result.VerdictAnswer = reply
 	}
-	return answer{VerdictAnswer: reply}
+	return result
 }
 
 func (monitor *monitor) queryBrokers(ctx context.Context, incarnation uint64) answer {

@@ -139,17 +139,18 @@ func TestClientTimeout(t *testing.T) {
 func TestSilenceActions(t *testing.T) {
 	const networkReturn = time.Minute
 	for name, test := range map[string]struct {
-		reportedAddress string
-		expected        map[time.Duration]action // by time since networkReturn
+		reportedAddress, localAddress string
+		expected                      map[time.Duration]action // by time since networkReturn
 	}{
-		"same address":    {"192.0.2.1", map[time.Duration]action{0: actionProbe, probeInterval: actionProbe}},
-		"changed address": {"192.0.2.2", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
+		"same address":                      {"192.0.2.1", "10.0.0.1", map[time.Duration]action{0: actionProbe, probeInterval: actionProbe}},
+		"changed local address without UDP": {"", "10.0.0.2", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
+		"changed address":                   {"192.0.2.2", "10.0.0.1", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
 	} {
-		state := &silence{start: time.Second, probedAt: time.Second, clientAddress: "192.0.2.1"}
+		state := &silence{start: time.Second, probedAt: time.Second, clientAddress: "192.0.2.1", localAddress: "10.0.0.1"}
 		for now := 4 * time.Second; now <= networkReturn+addressChangeDelay; now += queryInterval {
 			var observed evidence
 			if now >= networkReturn {
-				observed = evidence{answeredAt: now, gatewayAnsweredAt: now, clientAddress: test.reportedAddress}
+				observed = evidence{answeredAt: now, gatewayAnsweredAt: now, clientAddress: test.reportedAddress, localAddress: test.localAddress}
 			}
 			if got := state.decideAction(now, observed, DefaultClientTimeout); got != test.expected[now-networkReturn] {
 				t.Errorf("%s: action at %v is %d, expected %d", name, now, got, test.expected[now-networkReturn])
