@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -82,10 +83,12 @@ lasts through restarts until 'gateway undrain'.`,
 func (app *application) waitUntilDrained(ctx context.Context, name string) error {
 	for lastProgress := ""; ; {
 		gateways, err := listGateways(ctx, app)
-		if err != nil {
+		progress, sessionCount := "", uint32(0)
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			progress = "no broker answers; the drain stays in effect"
+		} else if err != nil {
 			return err
 		}
-		progress, sessionCount := "", uint32(0)
 		for _, gateway := range gateways {
 			if gateway.Name != name || gateway.State == "drained" || gateway.State == "dead" {
 				continue
