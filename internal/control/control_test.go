@@ -202,8 +202,8 @@ func TestLocationReportsReachTheFeed(t *testing.T) {
 	requireSuccess(t, group.Wait())
 	waitForLocation(func(location model.Location) bool { return location.Epoch == 30 })
 	unregistered := model.NewVMID()
-	if found, err := gateway.LookupLocations(t.Context(), []model.VMID{id, unregistered}); err != nil || found[0].Epoch != 30 || found[1].State != model.StateDeleted {
-		t.Fatalf("lookup returned %v, %v, expected epoch 30 and a deletion", found, err)
+	if found, err := gateway.LookupLocations(t.Context(), []model.VMID{id, unregistered}); err != nil || len(found) != 1 || found[0].Epoch != 30 {
+		t.Fatalf("lookup returned %v, %v, expected epoch 30 and nothing for the unregistered VM", found, err)
 	}
 
 	requireSuccess(t, getError(cluster.newOperator(2).DeleteVMs(t.Context(), &ovgatev1.DeleteVMsRequest{Ids: []string{vm.Id}})))

@@ -139,10 +139,9 @@ func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev
 	response := &ovgatev1.LookupLocationsResponse{}
 	service.mirror.Read(func(state *directory.State) {
 		for _, id := range ids {
-			if location, known := state.GetLocation(id); location != nil {
+			// An unknown VM is not a deleted one: the store may have been restored from an earlier backup.
+			if location, _ := state.GetLocation(id); location != nil {
 				response.Locations = append(response.Locations, location)
-			} else if !known {
-				response.Locations = append(response.Locations, wire.EncodeLocation(model.Location{VM: id, State: model.StateDeleted}))
 			}
 		}
 	})

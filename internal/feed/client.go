@@ -128,8 +128,8 @@ func (client *Client) ReportLocations(ctx context.Context, locations []model.Loc
 	return newer, unknown, err
 }
 
-// LookupLocations returns the directory's locations. An unknown VM is reported as deleted, and a
-// VM that no host has reported is omitted.
+// LookupLocations returns the directory's locations. It omits an unknown VM, and one that no host
+// has reported.
 func (client *Client) LookupLocations(ctx context.Context, ids []model.VMID) (locations []model.Location, err error) {
 	request := &ovgatev1.LookupLocationsRequest{}
 	for _, id := range ids {

@@ -636,7 +636,7 @@ func (x *LookupLocationsRequest) GetVmIds() [][]byte {
 
 type LookupLocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A VM that the directory does not know, as of a read confirmed by the quorum, is reported as deleted.
+	// A VM without a location or tombstone is omitted.
 	Locations     []*Location `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
