@@ -150,7 +150,7 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 			if err != nil {
 				return err
 			}
-			last.Heartbeat = &ovgatev1.FeedHeartbeat{SentAtNs: request.SentAtNs, StalenessNs: int64(staleness)}
+			last.Heartbeat = &ovgatev1.FeedHeartbeat{SentAtNs: request.SentAtNs, StalenessNs: int64(staleness), ControlTimeUnixNs: time.Now().UnixNano()}
 		}
 		if last.Records, err = hub.takeRecords(group, member, request); err != nil {
 			return connect.NewError(connect.CodeAborted, err)

@@ -44,6 +44,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 	}
 	if heartbeat := response.Heartbeat; heartbeat != nil {
 		receiver.confirmedAt.Store(max(receiver.confirmedAt.Load(), heartbeat.SentAtNs-heartbeat.StalenessNs))
+		receiver.controlOrigin.Store(heartbeat.ControlTimeUnixNs - int64(now))
 	}
 
 	receiver.mutex.Lock()

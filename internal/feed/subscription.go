@@ -65,6 +65,8 @@ type Subscription struct {
 	// gapAge is the age of the oldest gap at the last FeedRequest.
 	gapAge          atomic.Int64
 	overlayRevision atomic.Int64
+	// controlOrigin is origin on the control plane's wall clock, in Unix nanoseconds.
+	controlOrigin atomic.Int64
 
 	// Owned by Run: what the handler holds, so that a snapshot can remove what it lacks.
 	hosts    map[string]uint64 // value: the last stream that had the record
@@ -93,6 +95,12 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 // Lag returns the age of the oldest gap or backlog, or of the last contact with the store's quorum.
 func (subscription *Subscription) Lag() time.Duration {
 	return max(subscription.readClock()-time.Duration(subscription.confirmedAt.Load()), time.Duration(subscription.gapAge.Load()))
+}
+
+// GetControlTime returns the control plane's wall clock: that of the last heartbeat, advanced by the
+// local monotonic clock. A heartbeat's delay makes it earlier, and before the first one it is in 1970.
+func (subscription *Subscription) GetControlTime() time.Time {
+	return time.Unix(0, subscription.controlOrigin.Load()).Add(subscription.readClock())
 }
 
 // OverlayRevision returns the store revision up to which the handler has applied every overlay.

@@ -29,7 +29,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 			inc.countStalledSessions()
 			drain := inc.gate.getStatus().drain
 			if drain.GetDraining() && drain.DeadlineUnixMs != 0 {
-				inc.resetFraction(deadline.getResetFraction(drain.Revision, time.Until(time.UnixMilli(drain.DeadlineUnixMs))))
+				inc.resetFraction(deadline.getResetFraction(drain.Revision, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))
 			}
 		}
 		inc.refreshHeardHosts()

@@ -204,9 +204,11 @@ type FeedHeartbeat struct {
 	// Repeats FeedRequest.sent_at_ns.
 	SentAtNs int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
 	// The age of the control node's last quorum confirmation.
-	StalenessNs   int64 `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalenessNs int64 `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	// The control node's wall clock, which is the clock of Drain.deadline_unix_ms.
+	ControlTimeUnixNs int64 `protobuf:"varint,3,opt,name=control_time_unix_ns,json=controlTimeUnixNs,proto3" json:"control_time_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedHeartbeat) Reset() {
@@ -249,6 +251,13 @@ func (x *FeedHeartbeat) GetSentAtNs() int64 {
 func (x *FeedHeartbeat) GetStalenessNs() int64 {
 	if x != nil {
 		return x.StalenessNs
+	}
+	return 0
+}
+
+func (x *FeedHeartbeat) GetControlTimeUnixNs() int64 {
+	if x != nil {
+		return x.ControlTimeUnixNs
 	}
 	return 0
 }
@@ -556,11 +565,12 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\theartbeat\x18\x03 \x01(\v2\x18.ovgate.v1.FeedHeartbeatR\theartbeat\"[\n" +
 	"\x0eNumberedRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
-	"\x06record\x18\x02 \x01(\v2\x15.ovgate.v1.FeedRecordR\x06record\"P\n" +
+	"\x06record\x18\x02 \x01(\v2\x15.ovgate.v1.FeedRecordR\x06record\"\x81\x01\n" +
 	"\rFeedHeartbeat\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
-	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"\xa8\x02\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xa8\x02\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
