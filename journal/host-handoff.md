@@ -27,7 +27,7 @@ A prepared destination does not answer probes. It cannot know that the pause has
 
 ## Check
 
-`placement/simulation_test.go` runs four host tables against three real gateway tables, with 20% loss, 20% duplication, delays of up to 2 s, partitions, restarts, aborts and late cleanups. It checks that no host states a location that was never true, that only the owner delivers, that a host that may reboot has no dependent gateway, and that all nodes converge. Seeds 0 to 199 passed on the first run; the test keeps 50.
+`placement/simulation_test.go` runs four host tables against three real gateway tables, with 20% loss, 20% duplication, delays of up to 2 s, partitions, restarts, aborts and late cleanups. It checks that no host states a location that was never true, that only the owner delivers, that a host that may reboot has no dependent gateway, and that all nodes converge. Seeds 0 to 199 passed on the first run; the simulation in `test/deterministic` has since replaced it.
 
 ## Announcements at attach
 

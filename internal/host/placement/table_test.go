@@ -2,6 +2,8 @@ package placement
 
 import (
 	"errors"
+	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,12 @@ import (
 )
 
 var startTime = time.Unix(1, 0)
+
+var testVM = model.VMID{1}
+
+func newTestHost(index int) model.Host {
+	return model.Host{Name: fmt.Sprint("host-", index), Endpoint: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(index))}
+}
 
 func newRunningTable(t *testing.T, epoch model.Epoch) *Table {
 	table := NewTable(newTestHost(0))

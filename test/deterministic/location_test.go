@@ -1,0 +1,206 @@
+package deterministic
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// virtualMachine is the hypervisors' state of one VM.
+type virtualMachine struct {
+	id model.VMID
+	// destination is nil outside a migration.
+	owner, destination  *machine
+	epoch               model.Epoch
+	isPaused, isDeleted bool
+	// probes holds the requests about the VM that gateways send at the end of the step.
+	probes []func()
+}
+
+func (m *machine) getHost() model.Host {
+	return model.Host{Name: m.name, Endpoint: netip.MustParseAddrPort("192.0.2.1:6081")}
+}
+
+func (s *simulation) findHost(host model.Host) *process {
+	return s.hosts[slices.IndexFunc(s.hosts, func(m *machine) bool { return m.name == host.Name })].process
+}
+
+// isOlder states the order of locations apart from model.Location.Supersedes.
+func isOlder(location, other model.Location) bool {
+	getRank := func(location model.Location) uint64 {
+		if location.State == model.StateDeleted {
+			return 1 << 62
+		}
+		return 4*uint64(location.Epoch) + uint64(location.State)
+	}
+	return getRank(location) < getRank(other)
+}
+
+func (s *simulation) recordLocation(vm *virtualMachine, state model.State, host *machine) {
+	s.history[model.Location{VM: vm.id, Epoch: vm.epoch, State: state, Host: host.getHost()}] = true
+}
+
+func (s *simulation) isTrue(location model.Location) bool {
+	return s.history[location] || location.State == model.StateDeleted && s.vms[location.VM[0]].isDeleted
+}
+
+func (s *simulation) getGatewayLocation(gateway *process, id model.VMID) model.Location {
+	return gateway.locator.Apply(model.Location{VM: id}, s.now)
+}
+
+// applyAtGateway checks that apply leaves a true location that is no older than the last.
+func (s *simulation) applyAtGateway(gateway *process, id model.VMID, apply func()) model.Location {
+	previous := s.getGatewayLocation(gateway, id)
+	apply()
+	current := s.getGatewayLocation(gateway, id)
+	s.require(s.isTrue(current) && !isOlder(current, previous), "%s went from %v to %v", gateway.name, previous, current)
+	return current
+}
+
+type gatewayEffects struct {
+	*simulation
+	gateway *process
+}
+
+func (gatewayEffects) Notify(locator.UserSet, locator.EventKind, model.Location) {}
+
+func (e gatewayEffects) Probe(target model.Host, id model.VMID) {
+	// The locator probes in the order of a map, which must not decide the order of the random draws.
+	e.vms[id[0]].probes = append(e.vms[id[0]].probes, func() {
+		host := e.findHost(target)
+		e.sendControlMessage(e.gateway, host, func() {
+			if !host.placement.HandleProbe(e.gateway.id, id) {
+				e.sendUnknownVM(host, e.gateway, id)
+			}
+		})
+	})
+}
+
+func (e gatewayEffects) Lookup(id model.VMID) {
+	e.vms[id[0]].probes = append(e.vms[id[0]].probes, func() {
+		control := e.drawControl()
+		e.send(e.gateway, control, func() { e.sendDirectoryRecord(control, e.gateway, id) })
+	})
+}
+
+func (s *simulation) sendUnknownVM(host, gateway *process, id model.VMID) {
+	s.sendControlMessage(host, gateway, func() { gateway.locator.ReportUnknown(host.name, id, s.now) })
+}
+
+// startHost starts an agent without any location, and attaches the VMs that run on its machine.
+func (s *simulation) startHost(m *machine) {
+	p := s.startProcess(m)
+	p.placement, p.silences = placement.NewTable(m.getHost()), map[model.IncarnationID]*silence{0: {}}
+	for _, vm := range s.vms {
+		if vm.owner == m && !vm.isPaused && !vm.isDeleted {
+			s.requireSuccess(p.placement.Attach(s.getTime(), vm.id, vm.epoch))
+		}
+	}
+}
+
+func (s *simulation) flushUpdates(host *process) {
+	for _, update := range host.placement.TakeUpdates() {
+		s.require(s.isTrue(update.Location), "%s states %v, which was never true", host.name, update.Location)
+		gateway := s.getProcess(update.Gateway)
+		s.sendControlMessage(host, gateway, func() {
+			newest := s.applyAtGateway(gateway, update.Location.VM, func() { gateway.locator.ApplyFromHost(host.name, update.Location, s.now) })
+			s.sendControlMessage(gateway, host, func() { host.placement.HandleAck(s.getTime(), gateway.id, newest) })
+		})
+	}
+}
+
+// checkForwarding fails if a host gives up a forwarding entry that a gateway known to it still needs.
+func (s *simulation) checkForwarding(host *process) {
+	for _, vm := range s.vms {
+		entry := host.placement.GetEntry(vm.id)
+		for _, m := range s.gateways {
+			if entry.Role == placement.RoleForwarding && !entry.BlocksReboot() && m.process != nil && host.peers[m.process.id] {
+				s.require(!isOlder(s.getGatewayLocation(m.process, vm.id), entry.Location), "%s may reboot, but %s depends on it", host.name, m.name)
+			}
+		}
+	}
+}
+
+// sendPacket sends a data packet of gateway to location. A packet without an answer is a timeout.
+func (s *simulation) sendPacket(gateway, from *process, location model.Location) {
+	host, vm := s.findHost(location.Host), s.vms[location.VM[0]]
+	s.send(from, host, func() {
+		if !host.peers[gateway.id] {
+			return
+		}
+		switch action, next := host.placement.RoutePacket(s.getTime(), vm.id, location.Epoch, gateway.id); action {
+		case placement.ActionDeliver:
+			s.require(host.machine == vm.owner && !vm.isPaused && !vm.isDeleted, "%s delivers to %+v", host.name, vm)
+			s.counts.deliveries++
+		case placement.ActionForward:
+			s.require(next.Epoch > location.Epoch, "%s forwards epoch %d as %d, which can loop", host.name, location.Epoch, next.Epoch)
+			s.counts.forwards++
+			s.sendPacket(gateway, host, next)
+		case placement.ActionUnknown:
+			s.sendUnknownVM(host, gateway, vm.id)
+		}
+	})
+}
+
+// advanceMigration performs the hypervisors' next event, if the agents that it needs are running.
+func (s *simulation) advanceMigration(vm *virtualMachine) {
+	destination := vm.destination
+	if destination == nil {
+		destination = drawElement(s, s.hosts)
+	}
+	if vm.isDeleted || destination == vm.owner || !s.isRunning(vm.owner.process) || !s.isRunning(destination.process) {
+		return
+	}
+	now, source, target, isAbort := s.getTime(), vm.owner.process, destination.process, s.random.IntN(4) == 0
+	switch {
+	case vm.destination == nil:
+		vm.destination = destination
+		s.requireSuccess(target.placement.Prepare(now, vm.id, vm.epoch+1))
+	case isAbort:
+		// The destination of an uncommitted migration may miss its cancellation.
+		if s.random.IntN(2) == 0 {
+			s.requireSuccess(target.placement.Cancel(now, vm.id))
+		}
+		if vm.isPaused {
+			s.requireSuccess(source.placement.Abort(now, vm.id, vm.epoch))
+			vm.epoch++
+			s.recordLocation(vm, model.StateRunning, vm.owner)
+		}
+		vm.destination, vm.isPaused = nil, false
+	case !vm.isPaused:
+		s.requireSuccess(source.placement.Pause(now, vm.id, destination.getHost()))
+		vm.epoch, vm.isPaused = vm.epoch+1, true
+		s.recordLocation(vm, model.StatePaused, destination)
+		if s.mayKillGateways && s.random.IntN(32) == 0 {
+			// The agent announces the pause and exits before it answers.
+			s.flushUpdates(source)
+			vm.epoch, vm.isPaused, vm.destination = vm.epoch+1, false, nil
+			s.recordLocation(vm, model.StateRunning, vm.owner)
+			s.startHost(vm.owner)
+		}
+	default:
+		s.requireSuccess(target.placement.Resume(now, vm.id, vm.epoch))
+		for _, peer := range s.listPeers(source) {
+			s.addPeer(target, peer)
+		}
+		vm.owner, vm.destination, vm.isPaused = destination, nil, false
+		s.recordLocation(vm, model.StateRunning, vm.owner)
+		s.counts.migrations++
+		// The cleanup may come after the VM has returned and left again.
+		epoch := vm.epoch
+		s.schedule(s.drawDuration(3*time.Second), func() { source.placement.Detach(s.getTime(), vm.id, epoch) })
+	}
+}
+
+func (s *simulation) deleteVM(vm *virtualMachine) {
+	if vm.destination == nil && s.isRunning(vm.owner.process) {
+		vm.isDeleted = true
+		s.requireSuccess(vm.owner.process.placement.Delete(s.getTime(), vm.id))
+		// The provider also tells the control plane, since the agent's report may be lost in a restart.
+		s.schedule(s.drawDuration(time.Second), func() { s.store.state.Begin().DeleteVM("", vm.id) })
+	}
+}

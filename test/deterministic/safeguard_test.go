@@ -1,0 +1,64 @@
+package deterministic
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+var removesSafeguards = flag.Bool("safeguards", false, "run TestSimulationDetectsRemovedSafeguards, which builds the simulation once for each safeguard")
+
+// safeguards maps a name to a file under internal/, the safeguard's text, and its replacement.
+var safeguards = map[string][3]string{
+	"epoch comparison":       {"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"},
+	"deletion is final":      {"model/location.go", "case other.State == StateDeleted:", "case other.State == StateDeleted && location.Epoch == 0:"},
+	"directory's epoch rule": {"control/directory/vms.go", "current := model.Location{Epoch: model.Epoch(stored.GetEpoch()), ", "current := model.Location{"},
+	"conditional cleanup":    {"host/placement/table.go", "record.role == RolePaused && record.location.Epoch == epoch {", "record.role != RoleNone {"},
+	"forwarding loop":        {"host/placement/route.go", "case epoch < record.location.Epoch:", "case record.role != RoleNone:"},
+	"stale acknowledgment":   {"host/placement/announce.go", "record != nil && !record.location.Supersedes(location) {", "record != nil {"},
+	"majority of hosts":      {"liveness/monitor.go", "len(monitor.hosts)/2", "(len(monitor.hosts)-1)/2"},
+	"witness's own silence":  {"liveness/monitor.go", "return silence >= SilenceThreshold", "return silence >= HostInterval"},
+	"confirmation expiry":    {"liveness/monitor.go", "now-confirmedAt > ConfirmationLifetime", "now-confirmedAt > time.Hour"},
+	"frozen observer":        {"liveness/clock.go", "min(max(0, now-clock.lastAdvance), clock.maxStep)", "max(0, now-clock.lastAdvance)"},
+	"silence queries":        {"liveness/monitor.go", "isGateway && monitor.knowsAllHosts", "isGateway && !monitor.knowsAllHosts"},
+	"quarantine":             {"control/directory/janitor.go", "age >= janitor.quarantine &&", "age >= janitor.quarantine/2 &&"},
+	"address is held":        {"control/directory/leases.go", "if !gateway.Released {", "if gateway.Verdict == nil {"},
+}
+
+var violationPattern = regexp.MustCompile(`seed \d+ violates an invariant.*`)
+
+func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
+	if !*removesSafeguards {
+		t.Skip("needs -safeguards")
+	}
+	for name, safeguard := range safeguards {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			originalPath := filepath.Join(harness.GetRepositoryRoot(t), "internal", safeguard[0])
+			original, err := os.ReadFile(originalPath)
+			if !strings.Contains(string(original), safeguard[1]) {
+				t.Fatalf("%s does not contain %q: %v", originalPath, safeguard[1], err)
+			}
+			alteredPath, overlayPath := filepath.Join(t.TempDir(), "altered.go"), filepath.Join(t.TempDir(), "overlay.json")
+			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {originalPath: alteredPath}})
+			altered := strings.ReplaceAll(string(original), safeguard[1], safeguard[2])
+			if err := errors.Join(err, os.WriteFile(alteredPath, []byte(altered), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^TestSimulation$", ".").CombinedOutput()
+			violations := violationPattern.FindAll(output, -1)
+			if len(violations) == 0 {
+				t.Fatalf("the simulation found no violation:\n%s", output)
+			}
+			t.Logf("%d seeds fail; %s", len(violations), violations[0])
+		})
+	}
+}
