@@ -23,7 +23,7 @@ func startEchoSession(t *testing.T, flags ...string) (*harness.Cluster, *client.
 		t.Fatal(err)
 	}
 	t.Cleanup(connection.Abort)
-	requireEcho(t, connection)
+	harness.RequireEcho(t, connection)
 	return c, connection
 }
 
@@ -39,7 +39,7 @@ func requireHeldEcho(t *testing.T, connection *client.Conn, release func()) {
 		t.Fatalf("read during the fault returned %v, expected a timeout", err)
 	}
 	release()
-	_ = connection.SetDeadline(time.Now().Add(ioTimeout))
+	_ = connection.SetDeadline(time.Now().Add(harness.IOTimeout))
 	if _, err := connection.Read(buffer); err != nil {
 		t.Fatalf("read after the fault: %v", err)
 	}
@@ -49,7 +49,7 @@ func TestNetworkDelayAppliesInBothDirections(t *testing.T) {
 	c, connection := startEchoSession(t, smallFleet...)
 	c.RunSim("fault", "network", "--delay", "60ms")
 	start := time.Now()
-	requireEcho(t, connection)
+	harness.RequireEcho(t, connection)
 	if elapsed := time.Since(start); elapsed < 120*time.Millisecond {
 		t.Errorf("round trip is %s, expected at least 120ms", elapsed)
 	}
@@ -75,7 +75,7 @@ func TestPartitions(t *testing.T) {
 		for _, sides := range partitions {
 			c.RunSim("fault", "partition", sides[0], sides[1])
 		}
-		harness.WaitUntil(t, ioTimeout, func() error {
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
 			_, err := harness.Run(c.NewOvgateCommand("connect", "--connect-timeout", "1s", "web", "7"))
 			if err == nil || !strings.Contains(err.Error(), "ingress_unavailable") {
 				return fmt.Errorf("connect during partitions %v returned %s, expected ingress_unavailable", partitions, fmt.Sprint(err))
@@ -83,9 +83,9 @@ func TestPartitions(t *testing.T) {
 			return nil
 		})
 		c.RunSim("vm", "migrate", "web")
-		requireEcho(t, connection)
+		harness.RequireEcho(t, connection)
 		c.RunSim("fault", "heal")
-		harness.WaitUntil(t, ioTimeout, func() error {
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
 			_, err := c.Connect("web", 7, "")
 			return err
 		})
@@ -97,12 +97,12 @@ func TestMachineLossIsSilentUntilTheVerdict(t *testing.T) {
 	c, connection := startEchoSession(t)
 	gateway, start := connection.Info().Gateway, time.Now()
 	c.RunSim("fault", "machine-loss", gateway)
-	err := checkEcho(connection, ioTimeout)
+	err := harness.CheckEcho(connection, harness.IOTimeout)
 	if elapsed := time.Since(start); client.GetCode(err) != client.CodeGatewayLost || elapsed < 2*time.Second {
 		t.Fatalf("session ended with %v after %s, expected gateway_lost after the silence that a verdict needs", err, elapsed)
 	}
 	c.RunSim("node", "start", gateway)
-	harness.WaitUntil(t, ioTimeout, func() error {
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
 		gateways := c.ListGateways()
 		for _, row := range gateways {
 			if row.Name == gateway && row.State == "ready" {

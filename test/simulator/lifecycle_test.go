@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"log"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,32 +15,9 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// echoServerCommand makes the test binary an echo server, to run inside a linux VM.
-const echoServerCommand = "echo-server"
-
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == echoServerCommand {
-		log.Fatal(serveEcho())
-	}
+	harness.RunGuestProgramIfRequested()
 	m.Run()
-}
-
-func serveEcho() error {
-	listener, err := net.Listen("tcp4", ":7")
-	if err != nil {
-		return err
-	}
-	fmt.Println("listening")
-	for {
-		connection, err := listener.Accept()
-		if err != nil {
-			return err
-		}
-		go func() {
-			defer connection.Close()
-			_, _ = io.Copy(connection, connection)
-		}()
-	}
 }
 
 var smallFleet = []string{"--controls", "1", "--gateways", "1", "--hosts", "2"}
@@ -101,7 +75,7 @@ func TestKilledUpEndsItsNodes(t *testing.T) {
 	if err := up.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	harness.WaitUntil(t, ioTimeout, func() error { return checkNoProcess(directory) })
+	harness.WaitUntil(t, harness.IOTimeout, func() error { return checkNoProcess(directory) })
 }
 
 func TestUpReportsInvalidDaemonFlag(t *testing.T) {
@@ -144,19 +118,19 @@ func TestLinuxVM(t *testing.T) {
 			if exitErr, ok := errors.AsType[*exec.ExitError](err); !ok || exitErr.ExitCode() != 3 {
 				t.Fatalf("vm exec returned %v, expected exit status 3", err)
 			}
-			harness.StartProcess(t, c.NewSimCommand("vm", "exec", "box", "--", os.Args[0], echoServerCommand, c.Directory))
+			c.StartLinuxEchoServer("box")
 			connection := dial(t, c.StartForward("box", 7))
 			for range 3 {
-				requireEcho(t, connection)
+				harness.RequireEcho(t, connection)
 				c.RunSim("vm", "migrate", "box")
 			}
 			if isStandalone {
 				restartAgents(t, c)
 			}
-			requireEcho(t, connection)
+			harness.RequireEcho(t, connection)
 			c.RunSim("down")
 			connection.Close()
-			harness.WaitUntil(t, ioTimeout, func() error { return checkNoProcess(c.Directory) })
+			harness.WaitUntil(t, harness.IOTimeout, func() error { return checkNoProcess(c.Directory) })
 		})
 	}
 }
@@ -167,7 +141,7 @@ func restartAgents(t *testing.T, c *harness.Cluster) {
 		if err := syscall.Kill(c.GetNode(name).PID, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
 		}
-		harness.WaitUntil(t, ioTimeout, func() error {
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
 			if pid := c.GetNode(name).PID; pid != 0 {
 				return fmt.Errorf("agent of %s still has PID %d", name, pid)
 			}

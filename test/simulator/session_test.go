@@ -5,17 +5,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"net"
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ovgate/ovgate/test/harness"
 )
-
-const ioTimeout = 30 * time.Second
 
 func dial(t *testing.T, address string) net.Conn {
 	t.Helper()
@@ -25,29 +21,6 @@ func dial(t *testing.T, address string) net.Conn {
 	}
 	t.Cleanup(func() { connection.Close() })
 	return connection
-}
-
-func checkEcho(connection net.Conn, timeout time.Duration) error {
-	_ = connection.SetDeadline(time.Now().Add(timeout))
-	message := rand.Text()
-	if _, err := io.WriteString(connection, message); err != nil {
-		return err
-	}
-	echo := make([]byte, len(message))
-	if _, err := io.ReadFull(connection, echo); err != nil {
-		return err
-	}
-	if string(echo) != message {
-		return fmt.Errorf("echo is %q, expected %q", echo, message)
-	}
-	return nil
-}
-
-func requireEcho(t *testing.T, connection net.Conn) {
-	t.Helper()
-	if err := checkEcho(connection, ioTimeout); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireOutput(t *testing.T, c *harness.Cluster, target string, port int, input, expectedPrefix string) {
@@ -67,12 +40,12 @@ func TestSessionsSurviveMigrations(t *testing.T) {
 	requireOutput(t, c, "service/front", 79, "", "web demo 198.19.24")
 
 	connection := dial(t, c.StartForward("web", 7))
-	requireEcho(t, connection)
+	harness.RequireEcho(t, connection)
 	for _, flags := range [][]string{{"--to", "host-1"}, {"--abort"}, {"--to", "host-0", "--blackout", "0s"}, {"--to", "host-2"}} {
 		c.RunSim(append([]string{"vm", "migrate", "web"}, flags...)...)
-		requireEcho(t, connection)
+		harness.RequireEcho(t, connection)
 	}
-	harness.WaitUntil(t, ioTimeout, func() error {
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
 		if vms := c.ListVMs(); len(vms) != 1 || vms[0].Host != "host-2" {
 			return fmt.Errorf("VMs are %+v, expected one on host-2", vms)
 		}
@@ -81,7 +54,7 @@ func TestSessionsSurviveMigrations(t *testing.T) {
 
 	c.RunSim("node", "kill", "controls")
 	c.RunSim("vm", "migrate", "web")
-	requireEcho(t, connection)
+	harness.RequireEcho(t, connection)
 	c.RunSim("node", "start", "controls")
 	requireOutput(t, c, "web", 7, "again\n", "again\n")
 
