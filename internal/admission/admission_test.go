@@ -188,3 +188,12 @@ func FuzzParseRefusal(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseHint(f *testing.F) {
+	f.Add(FormatServerName(TenantHint("demo"), "gateway.ovgate"))
+	f.Fuzz(func(t *testing.T, serverName string) {
+		if hint := parseHint(serverName); hint != "" && (len(hint) != len(TenantHint("")) || parseHint(FormatServerName(hint, "gateway.ovgate")) != hint) {
+			t.Errorf("server name %q has the hint %q", serverName, hint)
+		}
+	})
+}

@@ -15,7 +15,7 @@ const (
 	host    = ovgatev1.Role_ROLE_HOST
 )
 
-func newIssuer(t *testing.T) (*Authority, func(ovgatev1.Role, string) *Credentials) {
+func newIssuer(t testing.TB) (*Authority, func(ovgatev1.Role, string) *Credentials) {
 	authority, err := NewAuthority()
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,241 @@
+package relay
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/pki"
+	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// FuzzTransport checks that reads return the input unchanged, and that none spans two TLS records.
+func FuzzTransport(f *testing.F) {
+	f.Add([]byte("\x17\x03\x03\x00\x02ab\x17\x03\x03\x00\x00\x17\x03\x03\xff\xffcd"), uint8(3), uint8(200))
+	f.Fuzz(func(t *testing.T, input []byte, partSize, bufferSize uint8) {
+		var transport Transport
+		var output []byte
+		buffer, recordEnd := make([]byte, int(bufferSize)+1), 0
+		for part := range slices.Chunk(input, int(partSize)+1) {
+			for transport.input = part; len(transport.input) > 0; {
+				if len(output) == recordEnd {
+					if recordEnd += recordHeaderSize; recordEnd <= len(input) {
+						recordEnd += int(binary.BigEndian.Uint16(input[recordEnd-2:]))
+					}
+				}
+				count, err := transport.Read(buffer)
+				if output = append(output, buffer[:count]...); count == 0 || err != nil || len(output) > recordEnd {
+					t.Fatalf("a read of %d bytes with error %v ended at offset %d, in a record that ends at %d", count, err, len(output), recordEnd)
+				}
+			}
+		}
+		if _, err := transport.Read(buffer); !errors.Is(err, errWouldBlock) || !bytes.Equal(output, input) {
+			t.Fatalf("the reads returned %x and then %v, expected %x and errWouldBlock", output, err, input)
+		}
+	})
+}
+
+var (
+	fuzzIngress = netip.MustParseAddr("198.19.240.1")
+	fuzzGuest   = netip.MustParseAddrPort("10.0.0.5:7")
+	fuzzHeader  = tunnel.Header{VNI: 5, VM: model.VMID{1}, Epoch: 1, Incarnation: 9}
+)
+
+// fuzzPeer is the gateway, the engine and the guest's connection of a loop, and records what reaches the guest.
+type fuzzPeer struct {
+	Gateway
+	engine.Conn
+	written              []byte
+	inputCount, endCount int
+}
+
+func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.Location {
+	return location
+}
+func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)  {}
+func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)  {}
+func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool        { return true }
+func (*fuzzPeer) IsHostHeard(string) bool                   { return true }
+func (*fuzzPeer) GetWitnesses() ([]byte, uint32)            { return nil, 0 }
+func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string) { peer.endCount++ }
+
+func (peer *fuzzPeer) Connect(uint16, netip.AddrPort, engine.Owner) (engine.Conn, error) {
+	return peer, nil
+}
+func (*fuzzPeer) Poll() time.Duration { return 0 }
+func (*fuzzPeer) Close()              {}
+
+func (peer *fuzzPeer) Input([]byte)                { peer.inputCount++ }
+func (peer *fuzzPeer) Write(data []byte)           { peer.written = append(peer.written, data...) }
+func (*fuzzPeer) CloseWrite()                      {}
+func (*fuzzPeer) Resume()                          {}
+func (*fuzzPeer) Abort()                           {}
+func (*fuzzPeer) Release()                         {}
+func (*fuzzPeer) GetStatistics() engine.Statistics { return engine.Statistics{} }
+
+// fuzzLoop is a Loop that the test's goroutine drives. Its VM's host is the loop's own socket.
+type fuzzLoop struct {
+	*Loop
+	peer                 *fuzzPeer
+	serverTLS, clientTLS *tls.Config
+}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newFuzzLoop(f *testing.F) fuzzLoop {
+	authority, err := pki.NewAuthority()
+	requireSuccess(f, err)
+	files, err := authority.Issue(ovgatev1.Role_ROLE_GATEWAY, "gateway")
+	requireSuccess(f, err)
+	credentials, err := pki.NewCredentials(files)
+	requireSuccess(f, err)
+	socket, err := tunnel.Listen(netip.MustParseAddrPort("127.0.0.1:0"), tunnel.SocketOptions{ExternalPoll: true})
+	requireSuccess(f, err)
+	f.Cleanup(func() { socket.Close() })
+	peer := &fuzzPeer{}
+	loop, err := NewLoop(Config{
+		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
+		NewEngine: func(engine.Config) (engine.Engine, error) { return peer, nil },
+		Budget:    stream.NewBudget(0), Metrics: NewMetrics(prometheus.NewRegistry()),
+	})
+	requireSuccess(f, err)
+	f.Cleanup(loop.closeDescriptors)
+	clientTLS := credentials.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
+	clientTLS.CurvePreferences = []tls.CurveID{tls.X25519}
+	return fuzzLoop{loop, peer, credentials.NewServerTLS(), clientTLS}
+}
+
+// startSession returns a connecting session, and the function that encrypts its client's plaintext.
+func (loop fuzzLoop) startSession(t testing.TB) (s *session, encrypt func(plaintext []byte) []byte) {
+	serverEnd, clientEnd := net.Pipe()
+	serverTransport, clientTransport := &Transport{Conn: serverEnd}, &Transport{Conn: clientEnd}
+	server, client := tls.Server(serverTransport, loop.serverTLS), tls.Client(clientTransport, loop.clientTLS)
+	clientResult := make(chan error)
+	go func() { clientResult <- client.Handshake() }()
+	requireSuccess(t, errors.Join(server.Handshake(), <-clientResult))
+	serverTransport.Conn, clientTransport.Conn = nil, nil
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	requireSuccess(t, err)
+
+	*loop.peer = fuzzPeer{}
+	location := model.Location{VM: fuzzHeader.VM, Epoch: 1, State: model.StateRunning, Host: model.Host{Endpoint: loop.config.Socket.Endpoint()}}
+	s = &session{loop: loop.Loop, request: Request{Port: fuzzGuest.Port(), Targets: []Target{{VNI: fuzzHeader.VNI, Address: fuzzGuest.Addr(), Location: location}}}}
+	s.client = clientLeg{session: s, descriptor: descriptors[0], tls: server, transport: serverTransport}
+	s.start()
+	leg := s.guest
+	t.Cleanup(func() {
+		s.handleClientLoss(io.ErrUnexpectedEOF)
+		s.end(reasonClosed)
+		leg.release()
+		unix.Close(descriptors[1])
+		if loop.peer.endCount != 1 || len(loop.sessions)+len(loop.routes) != 0 {
+			t.Errorf("the session ended %d times, and left %d sessions and %d routes", loop.peer.endCount, len(loop.sessions), len(loop.routes))
+		}
+		loop.now += time.Minute
+		loop.timers.Advance(loop.now)
+		loop.finishIteration()
+	})
+	return s, func(plaintext []byte) (ciphertext []byte) {
+		clientTransport.output = &ciphertext
+		_, err := client.Write(plaintext)
+		requireSuccess(t, err)
+		return ciphertext
+	}
+}
+
+// listDataBytes returns the payload of the Data frames in input, without the frame decoder.
+func listDataBytes(input []byte) (data []byte) {
+	for len(input) >= frame.HeaderSize {
+		end := min(len(input), frame.HeaderSize+int(binary.BigEndian.Uint32(input)&0xFFFFFF))
+		if frame.Type(input[0]) == frame.TypeData {
+			data = append(data, input[frame.HeaderSize:end]...)
+		}
+		input = input[end:]
+	}
+	return data
+}
+
+// FuzzClientFrames sends plaintext inside TLS and then raw bytes. The guest may get only a prefix
+// of the Data frames, within the credit, and all of them if the session stays open.
+func FuzzClientFrames(f *testing.F) {
+	data := append(frame.AppendHeader(nil, frame.TypeData, 5), "hello"...)
+	valid := slices.Concat(data, frame.AppendCredit(nil, 100), frame.AppendHeader(nil, frame.TypeHeartbeat, 0), data, frame.AppendHeader(nil, frame.TypeFin, 0))
+	f.Add(valid, []byte{}, uint8(7), true)
+	f.Add(slices.Concat(valid, data), []byte("\x15\x03\x03\x00\x02\x01\x00"), uint8(200), true)
+	f.Add(data, []byte{}, uint8(0), false)
+	loop := newFuzzLoop(f)
+	f.Fuzz(func(t *testing.T, plaintext, raw []byte, partSize uint8, isOpen bool) {
+		s, encrypt := loop.startSession(t)
+		if isOpen {
+			s.guest.OnConnected()
+		}
+		var ciphertext []byte
+		for record := range slices.Chunk(plaintext, 3*int(partSize)+2) {
+			ciphertext = append(ciphertext, encrypt(record)...)
+		}
+		for part := range slices.Chunk(append(ciphertext, raw...), int(partSize)+1) {
+			if s.client.descriptor >= 0 {
+				s.decryptInput(part)
+			}
+		}
+		written, expected := loop.peer.written, listDataBytes(plaintext)
+		if !bytes.HasPrefix(expected, written) || len(written) > frame.InitialCredit || !isOpen && len(written) > 0 || s.state == stateOpen && len(written) != len(expected) {
+			t.Errorf("the guest got %q in state %d, and the Data frames hold %q", written, s.state, expected)
+		}
+	})
+}
+
+// FuzzTunnelInput checks that TCP sees a datagram only if its whole identity is the connection's.
+func FuzzTunnelInput(f *testing.F) {
+	loop := newFuzzLoop(f)
+	// Every process of the fuzzer must use the same port.
+	const port = 40000
+	loop.ports.available = []uint16{port}
+	s, _ := loop.startSession(f)
+	s.guest.OnConnected()
+	segment := packet.EmptySegment{
+		Source: fuzzGuest.Addr().As4(), SourcePort: fuzzGuest.Port(), Destination: fuzzIngress.As4(), DestinationPort: port, Flags: header.TCPFlagAck,
+	}.Encode()
+	valid := make([]byte, tunnel.HeaderSize)
+	fuzzHeader.Encode(valid)
+	valid = append(valid, segment[:]...)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		loop.peer.inputCount = 0
+		loop.handleDatagram(loop.config.Socket.Endpoint(), datagram)
+		if loop.peer.inputCount == 0 {
+			if bytes.Equal(datagram, valid) {
+				t.Fatal("the valid datagram was dropped")
+			}
+			return
+		}
+		inner := header.IPv4(datagram[8+4*int(datagram[0]):])
+		if !bytes.Equal(datagram[4:7], valid[4:7]) || !bytes.Contains(datagram, fuzzHeader.VM[:]) || !bytes.Contains(datagram, valid[36:44]) ||
+			!bytes.Equal(inner[12:20], segment[12:20]) || header.TCP(inner.Payload()).SourcePort() != fuzzGuest.Port() || inner.More() || inner.FragmentOffset() != 0 {
+			t.Errorf("TCP got the datagram %x", datagram)
+		}
+	})
+}
