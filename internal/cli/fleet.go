@@ -96,6 +96,10 @@ func (app *application) waitUntilDrained(ctx context.Context, name string) error
 			if gateway.State == "ready" {
 				return newFailure("aborted", "drain it again", "gateway %s was undrained during the wait", name)
 			}
+			if gateway.State == "unavailable" {
+				progress = fmt.Sprintf("gateway %s is unavailable, so its session count is unknown", name)
+				break
+			}
 			sessionCount += gateway.SessionCount
 			progress = fmt.Sprintf("gateway %s is %s; open sessions: %d", name, gateway.State, sessionCount)
 		}
