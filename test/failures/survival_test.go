@@ -140,8 +140,9 @@ func TestPartitionsCauseNoVerdict(t *testing.T) {
 		"gateways_to_controls_one_way":          {"gateways controls --one-way"},
 		"controls_from_hosts":                   {"controls hosts"},
 		"controls_from_each_other":              {"control-0 controls", "control-1 control-2"},
-		// The host that confirms the silence is the only one that control-0 reaches.
-		"one_control_and_one_host_from_all": {"control-0,host-2 control-1,control-2,host-0,host-1,gateways"},
+		// In these two, one host confirms the silence to control-0.
+		"one_control_and_one_host_from_gateways": {"control-0,host-2 gateways"},
+		"one_control_and_one_host_from_all":      {"control-0,host-2 control-1,control-2,host-0,host-1,gateways"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
