@@ -146,8 +146,9 @@ func (stream *Stream) OnGuestData(data []byte, now time.Duration) error {
 	if err := stream.ToClient.window.Receive(len(data)); err != nil {
 		return err
 	}
-	if stream.IsFlushed() {
-		data = data[stream.sendToClient(data, now):]
+	// Nothing else flushes a backlog until the client returns credit, which it may have no reason to do.
+	for count := 1; count > 0 && stream.IsFlushed(); data = data[count:] {
+		count = stream.sendToClient(data, now)
 	}
 	stream.backlog.Append(data)
 	return nil

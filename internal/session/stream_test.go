@@ -91,3 +91,18 @@ func TestStreamRefusesDataBeyondCredit(t *testing.T) {
 		t.Errorf("error %v, and the guest received %d bytes", err, len(guest.received))
 	}
 }
+
+// The segment that fills a gap makes TCP deliver up to a whole window at once.
+func TestStreamHoldsNothingThatTheClientCanTake(t *testing.T) {
+	var stream Stream
+	client, guest := &testEnd{}, &testEnd{credit: engine.InitialWindow}
+	stream.Open(client, guest, NewBudget(engine.MaxWindow), 0)
+	stream.OnClientCredit(frame.MaxWindow, 0)
+	for range 8 {
+		size := guest.credit
+		guest.credit = 0
+		if err := stream.OnGuestData(make([]byte, size), 0); err != nil || !stream.IsFlushed() {
+			t.Fatalf("%d of %d bytes are held with error %v, expected none", stream.ToClient.Queued(), size, err)
+		}
+	}
+}

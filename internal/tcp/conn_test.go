@@ -187,7 +187,21 @@ func TestZeroWindows(t *testing.T) {
 	s.expect("acked 1, A 1+0 ack 65536")
 	s.GrantWindow(20000)
 	s.expect("A 1+0 ack 65536")
-	s.expectTimer(20*time.Millisecond, "A 1+0 ack 65536")
+	for _, delay := range []time.Duration{20, 40, 80, 160, 320, 500, 500, 500, 500} {
+		s.expectTimer(delay*time.Millisecond, "A 1+0 ack 65536")
+	}
+}
+
+func TestAckStaysInsideAShrunkWindow(t *testing.T) {
+	s := connect(t)
+	s.Write(make([]byte, 100))
+	s.expect("A 0+100 ack 0")
+	s.window = 0
+	s.inject(ack, 0, 60, nil, nil)
+	s.expect("acked 60")
+	s.inject(ack, 0, 60, []byte("ab"), nil)
+	s.inject(ack, 2, 60, []byte("cd"), nil)
+	s.expect("A 60+0 ack 4")
 }
 
 func TestBlindSegmentsAreChallenged(t *testing.T) {

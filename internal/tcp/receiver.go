@@ -15,7 +15,7 @@ const (
 	// ackDelay is the wait for data on which an ACK can travel, in a request-response exchange.
 	ackDelay = 40 * time.Millisecond
 	// An ACK whose loss would leave the guest waiting for its own backed-off timer is repeated, at
-	// intervals that double from repeatInterval, until the guest sends new data.
+	// intervals that double from repeatInterval to engine.MaxRetransmissionTimeout, until the guest sends new data.
 	repeatInterval   = 20 * time.Millisecond
 	shortRepeatCount = 2
 	longRepeatCount  = 6
@@ -78,7 +78,9 @@ func (c *Conn) GrantWindow(increment int) {
 		return
 	}
 	r.isAckDue = true
-	if remaining < smallWindow {
+	if remaining < c.send.mss {
+		r.repeatAck(engine.WindowUpdateRepeatCount)
+	} else if remaining < smallWindow {
 		r.repeatAck(longRepeatCount)
 	}
 }
@@ -95,7 +97,7 @@ func (r *receiver) advertise() (seqnum.Value, uint16) {
 	return r.next, uint16(window >> r.windowScale)
 }
 
-func (r *receiver) repeatAck(count uint8) { r.repeatsLeft, r.repeatShift = count, 0 }
+func (r *receiver) repeatAck(count uint8) { r.repeatsLeft, r.repeatShift = max(r.repeatsLeft, count), 0 }
 
 func (r *receiver) handleTimer() {
 	r.isAckDue, r.timerAt = true, 0
@@ -103,7 +105,7 @@ func (r *receiver) handleTimer() {
 		r.isInteractive = false
 	} else if r.repeatsLeft > 0 {
 		r.repeatsLeft--
-		r.repeatShift++
+		r.repeatShift = min(r.repeatShift+1, longRepeatCount)
 	}
 }
 
@@ -111,11 +113,11 @@ func (c *Conn) flushAck(now time.Duration) {
 	r := &c.receive
 	if r.isAckDue || r.isSACKDue {
 		var options [4 + 8*maxSACKBlockCount]byte
-		c.emit(segment{sequence: c.send.next, flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
+		c.emit(segment{sequence: c.send.getAcceptableSequence(), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
 	}
 	if r.timerAt == 0 && r.repeatsLeft > 0 {
-		r.timerAt = now + repeatInterval<<r.repeatShift
+		r.timerAt = now + min(repeatInterval<<r.repeatShift, engine.MaxRetransmissionTimeout)
 	}
 }
 

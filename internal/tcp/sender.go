@@ -67,6 +67,12 @@ func (s *sender) restart() {
 
 func (s *sender) getOutstanding() int32 { return int32(s.next - s.unacknowledged) }
 
+// getAcceptableSequence returns the sequence number for a bare ACK. Window scaling can shrink the
+// guest's window to below SND.NXT (RFC 7323, section 2.4), where the guest would discard every ACK.
+func (s *sender) getAcceptableSequence() seqnum.Value {
+	return s.unacknowledged.Add(seqnum.Size(min(uint32(s.getOutstanding()), s.window)))
+}
+
 // getPipe estimates the bytes in the network (RFC 6675).
 func (s *sender) getPipe() int32 { return s.getOutstanding() - s.sackedBytes - s.lostBytes }
 

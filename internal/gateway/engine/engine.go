@@ -22,6 +22,11 @@ const MaxWindow = 1 << 20
 // MaxRetransmissionTimeout bounds the wait after a path recovers without notice.
 const MaxRetransmissionTimeout = 500 * time.Millisecond
 
+// WindowUpdateRepeatCount is how often an engine repeats the ACK that opens a zero window, at most
+// MaxRetransmissionTimeout apart, until the guest sends data. Without the repeats, a lost update
+// costs the guest's probe interval, which grows to 2 minutes in Linux.
+const WindowUpdateRepeatCount = 240
+
 // The causes of Owner.OnClosed.
 var (
 	ErrRefused = errors.New("the guest refused the connection")

@@ -52,6 +52,9 @@ type conn struct {
 	// highestAck is the guest's. reportedAck is its value at the last OnAcknowledged.
 	highestAck, reportedAck seqnum.Value
 	hasSentSyn              bool
+	// isGuestWindowZero describes the guest's last packet that acknowledged highestAck.
+	isGuestWindowZero bool
+	update            windowUpdate
 }
 
 func getSegment(data []byte) header.TCP { return header.TCP(header.IPv4(data).Payload()) }
@@ -66,6 +69,12 @@ func (c *conn) Input(packet []byte) {
 			c.unacknowledged = c.unacknowledged[1:]
 		}
 	}
+	if seqnum.Value(segment.AckNumber()) == c.highestAck {
+		c.isGuestWindowZero = segment.WindowSize() == 0
+	}
+	if len(segment.Payload()) > 1 || segment.Flags().Contains(header.TCPFlagFin) { // A window probe has at most one byte.
+		c.update.repeatsLeft = 0
+	}
 	buffered := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
 	c.engine.link.InjectInbound(ipv4.ProtocolNumber, buffered)
 	buffered.DecRef()
@@ -77,8 +86,10 @@ func (c *conn) emitPacket(view *buffer.View) {
 		view.Release()
 		return
 	}
-	c.transmit(view.AsSlice())
 	segment := getSegment(view.AsSlice())
+	c.makeAckAcceptable(segment)
+	c.transmit(view.AsSlice())
+	c.trackWindow(segment.WindowSize())
 	size, flags := len(segment.Payload()), segment.Flags()
 	if flags.Intersects(header.TCPFlagSyn | header.TCPFlagFin) {
 		size++
@@ -141,6 +152,7 @@ func (c *conn) processEvents() {
 		}
 		c.transmit(c.lastAck)
 	}
+	c.repeatWindowUpdate()
 	state := c.endpoint.EndpointState()
 	if !c.isActive() || state == tcp.StateSynSent || state == tcp.StateSynRecv || state == tcp.StateConnecting {
 		return
