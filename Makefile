@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
 LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
 
-.PHONY: build demo bench test lint generate
+.PHONY: build demo bench test fuzz lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -17,6 +17,13 @@ bench: $(if $(BENCH_BIN),,build)
 
 test: lint
 	go test -race -timeout 60m ./...
+
+# Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.
+FUZZ_TIME ?= 15s
+fuzz:
+	grep -ro --include='*_test.go' '^func Fuzz[A-Za-z]*' client internal | sed 's|/[^/]*:func | |' | while read -r package target; do \
+		go test "./$$package" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x $(FUZZ_FLAGS) || exit; \
+	done
 
 lint: $(TOOLS)/golangci-lint
 	go build ./...

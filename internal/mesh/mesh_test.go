@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -165,6 +167,32 @@ func FuzzHandle(f *testing.F) {
 		host.Handle(gateway.socket.Endpoint(), payload)
 		if peers := host.ListPeers(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST); host.messageCount > 1 || host.verdictCount > 0 || len(peers) != 1 {
 			t.Errorf("payload %x changed the host's state", payload)
+		}
+	})
+}
+
+// FuzzAuthenticatedBody seals each input, since FuzzHandle cannot produce a valid MAC.
+func FuzzAuthenticatedBody(f *testing.F) {
+	network, gateway, host := startPair(f)
+	sender, err := gateway.GetPeerByEndpoint(host.socket.Endpoint()).getChannel()
+	if err != nil {
+		f.Fatal(err)
+	}
+	foreign := newTestNetwork(f).issue(ovgatev1.Role_ROLE_CONTROL, "control")
+	verdict, _ := foreign.Sign(&ovgatev1.Verdict{Incarnation: gateway.registration.Incarnation})
+	for _, message := range []*ovgatev1.MeshMessage{
+		newHeartbeat(true), newVerdictMessage(verdict),
+		{Body: &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: &ovgatev1.SilenceQuery{Incarnation: 1, AskedAtNs: 2}}},
+		{Body: &ovgatev1.MeshMessage_SilenceConfirmation{SilenceConfirmation: &ovgatev1.SilenceConfirmation{Incarnation: 1, AskedAtNs: 2}}},
+	} {
+		body, _ := proto.Marshal(message)
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		network.queue, host.drops = nil, nil
+		host.Handle(gateway.socket.Endpoint(), sender.seal(gateway.identity.Incarnation, body)[tunnel.ControlHeaderSize:])
+		if host.verdictCount > 0 || len(network.queue) > 1 || slices.Contains(host.drops, "control_bad_mac") {
+			t.Errorf("body %x caused %d verdicts, %d answers and the drops %v", body, host.verdictCount, len(network.queue), host.drops)
 		}
 	})
 }
