@@ -48,6 +48,8 @@ func main() {
 		newFaultCommand(directory),
 		newDemoCommand(directory),
 		newRunCommand(directory),
+		newCredentialsCommand(),
+		newCheckCommand(),
 	)
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

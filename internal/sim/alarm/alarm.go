@@ -106,7 +106,7 @@ func (shared *scheduler) armTimer() {
 		return
 	}
 	shared.timerDeadline = deadline
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(deadline)}
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(monotime.ToSystemTime(deadline))}
 	if err := unix.TimerfdSettime(shared.descriptor, unix.TFD_TIMER_ABSTIME, &setting, nil); err != nil {
 		panic(fmt.Errorf("set timerfd to %d: %w", deadline, err))
 	}

@@ -38,11 +38,13 @@ type checker struct {
 	// By gateway name.
 	freezes  map[string]intervalSet
 	failures map[string]intervalSet // Freezes, kills and machine losses.
+	// clockErrors holds the error bound of each sample that spans two machines.
+	clockErrors []int64
 }
 
 // Check reads the record files and returns the report. The processes that run the clients must have ended.
 func Check(input Input) (*Report, error) {
-	log, err := loadSessionLog(input.RecordDirectory, input.Timeline)
+	log, err := loadSessionLog(input.Machines, input.Timeline)
 	if err != nil {
 		return nil, fmt.Errorf("check the run: %w", err)
 	}
@@ -66,6 +68,7 @@ func Check(input Input) (*Report, error) {
 	checker.measurePauses()
 	checker.measureStalls()
 	checker.measureFrames()
+	checker.summarizeClocks()
 	checker.addRunnerFigures()
 	checker.report.applyLimits(input.Workload.Expected)
 	return checker.report, nil

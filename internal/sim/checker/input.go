@@ -1,7 +1,7 @@
 // Package checker computes the result of a workload run from the records of its sessions and
 // from the runner's log of pauses and faults. docs/workloads.md defines each figure.
 //
-// All times are CLOCK_MONOTONIC nanoseconds of the one machine on which the run took place.
+// All times are nanoseconds of package monotime, whose clock the machines of a run share.
 package checker
 
 import (
@@ -9,18 +9,19 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/clocksync"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
 // Input is everything that the runner has observed.
 type Input struct {
-	Workload        *workload.Workload
-	RecordDirectory string
-	Timeline        traffic.Timeline
-	VMs             []VM    // Every VM that has existed.
-	Pauses          []Pause // Every pause that resumed.
-	Faults          []Fault
+	Workload *workload.Workload
+	Machines []Machine
+	Timeline traffic.Timeline
+	VMs      []VM    // Every VM that has existed.
+	Pauses   []Pause // Every pause that resumed.
+	Faults   []Fault
 	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
 	AddressLeases []AddressLease
 
@@ -34,6 +35,13 @@ type Input struct {
 	Resources map[string]float64
 	// Violations are the runner's own, each starting with "promise: " or "goal: ".
 	Violations []string
+}
+
+// Machine is one machine of a run.
+type Machine struct {
+	Name            string // Empty in a run on one machine.
+	RecordDirectory string
+	Clock           []clocksync.Estimate // In order. Empty for the machine that holds the run's clock.
 }
 
 // VM is one VM ID's history.
@@ -51,6 +59,7 @@ type Pause struct {
 	VM          model.VMID
 	Source      string
 	Destination string
+	Machine     string // On which the VM resumed.
 	Aborted     bool
 	Mode        workload.ProbeMode
 

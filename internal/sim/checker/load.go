@@ -42,7 +42,8 @@ type session struct {
 	id            record.SessionID
 	attempt       *record.Attempt
 	attemptDetail string
-	openTime      int64 // When the dial returned.
+	machine       *Machine // The client's.
+	openTime      int64    // When the dial returned.
 	accept        *record.Accept
 	acceptTime    int64
 	sides         [2]sessionSide
@@ -69,28 +70,34 @@ type sessionShard struct {
 type fileLoader struct {
 	shards       []sessionShard
 	timeline     traffic.Timeline
-	machine      string
+	path         string
+	machine      *Machine
+	hostName     string // From the file's header.
 	orphanEvents []record.Event
 	lags         [2][]int64
 }
 
-func loadSessionLog(directory string, timeline traffic.Timeline) (*sessionLog, error) {
-	paths, err := record.ListFiles(directory)
-	if err != nil {
-		return nil, err
-	}
+func loadSessionLog(machines []Machine, timeline traffic.Timeline) (*sessionLog, error) {
 	shards := make([]sessionShard, 4096)
 	for index := range shards {
 		shards[index].sessions = map[record.SessionID]*session{}
 	}
-	loaders := make([]fileLoader, len(paths))
+	var loaders []fileLoader
+	for index := range machines {
+		paths, err := record.ListFiles(machines[index].RecordDirectory)
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range paths {
+			loaders = append(loaders, fileLoader{path: path, shards: shards, timeline: timeline, machine: &machines[index]})
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, path := range paths {
+	for index := range loaders {
 		loader := &loaders[index]
-		loader.shards, loader.timeline = shards, timeline
 		group.Go(func() (err error) {
-			loader.machine, err = record.ReadFile(path, loader)
+			loader.hostName, err = record.ReadFile(loader.path, loader)
 			return err
 		})
 	}
@@ -98,10 +105,11 @@ func loadSessionLog(directory string, timeline traffic.Timeline) (*sessionLog, e
 		return nil, err
 	}
 
-	log, machine := &sessionLog{}, ""
-	for index, loader := range loaders {
-		if machine = cmp.Or(machine, loader.machine); loader.machine != "" && loader.machine != machine {
-			return nil, fmt.Errorf("record file %s is from machine %q, whose clock is unrelated to that of machine %q", paths[index], loader.machine, machine)
+	log, hostNames := &sessionLog{}, map[*Machine]string{}
+	for _, loader := range loaders {
+		expected := cmp.Or(hostNames[loader.machine], loader.hostName)
+		if hostNames[loader.machine] = expected; loader.hostName != "" && loader.hostName != expected {
+			return nil, fmt.Errorf("record file %s is from machine %q, whose clock is unrelated to that of machine %q", loader.path, loader.hostName, expected)
 		}
 		log.orphanEvents = append(log.orphanEvents, loader.orphanEvents...)
 		for side, lags := range loader.lags {
@@ -111,7 +119,7 @@ func loadSessionLog(directory string, timeline traffic.Timeline) (*sessionLog, e
 	for index := range shards {
 		for id, session := range shards[index].sessions {
 			if session.attempt == nil {
-				return nil, fmt.Errorf("session %s has records, but none of its attempt: a client's record file is missing from %s", id, directory)
+				return nil, fmt.Errorf("session %s has records, but none of its attempt: a client's record file is missing", id)
 			}
 			log.sessions = append(log.sessions, session)
 		}
@@ -180,6 +188,7 @@ func (loader *fileLoader) VisitEvent(event record.Event) error {
 	switch event.Type {
 	case record.EventAttempt:
 		session.attempt, session.attemptDetail, session.openTime = event.Attempt, event.Detail, event.Time
+		session.machine = loader.machine
 	case record.EventAccept:
 		session.accept, session.acceptTime = event.Accept, event.Time
 	case record.EventFINSent:

@@ -91,6 +91,8 @@ func (report *Report) writeDetails(table io.Writer) {
 	writeDistribution(table, "resume delay", report.ResumeDelay)
 	writeDistribution(table, "generator lag, clients", report.ClientGeneratorLag)
 	writeDistribution(table, "generator lag, guests", report.GuestGeneratorLag)
+	writeDistribution(table, "network round trip", report.NetworkRoundTrip)
+	writeDistribution(table, fmt.Sprintf("clock error bound (%d replaced by round trips)", report.RoundTripSampleCount), report.ClockErrorBound)
 
 	totals := report.Traffic
 	fmt.Fprintf(table, "\n%d sessions from %d attempts, %d open after ramp-up; %d messages, %.1f MB\n",

@@ -69,6 +69,13 @@ type Report struct {
 	FailedAttempts     map[string]int     `json:"failed_attempts"` // By error code.
 	Resources          map[string]float64 `json:"resources"`
 
+	// NetworkRoundTrip holds each second's shortest round trip from each machine to the first one.
+	NetworkRoundTrip Distribution `json:"network_round_trip,omitzero"`
+	// ClockErrorBound has been added to the samples, except to RoundTripSampleCount of them, which
+	// are the client's round-trip time instead.
+	ClockErrorBound      Distribution `json:"clock_error_bound,omitzero"`
+	RoundTripSampleCount int          `json:"round_trip_sample_count,omitempty"`
+
 	Phases []PhaseReport `json:"phases"`
 	Faults []FaultReport `json:"faults"`
 	// Examples holds the first cases of each count and error code, and the worst of each maximum.

@@ -44,9 +44,9 @@ func newScenario(t *testing.T) *scenario {
 		t.Fatal(err)
 	}
 	return &scenario{t: t, records: records, input: Input{
-		RecordDirectory: directory,
-		Timeline:        traffic.Timeline{RampStart: toTime(-1000), Start: toTime(0), Stop: toTime(verificationMs), End: toTime(verificationMs + 10000)},
-		VMs:             []VM{{VM: traffic.VM{Name: "vm", Tenant: "tenant", Overlay: "overlay"}, ID: model.VMID{1}}},
+		Machines: []Machine{{RecordDirectory: directory}},
+		Timeline: traffic.Timeline{RampStart: toTime(-1000), Start: toTime(0), Stop: toTime(verificationMs), End: toTime(verificationMs + 10000)},
+		VMs:      []VM{{VM: traffic.VM{Name: "vm", Tenant: "tenant", Overlay: "overlay"}, ID: model.VMID{1}}},
 		Workload: &workload.Workload{
 			Timeline: workload.Timeline{Phases: []workload.Phase{{Name: "first", DurationS: 50}, {Name: "second", DurationS: 50}}},
 			Sessions: workload.Sessions{
@@ -110,7 +110,7 @@ func useOtherGateway(attempt *record.Attempt) {
 func (session *testSession) addTaggedFrame(sender record.Side, scheduledMs, deliveredMs int64, pauseTag uint32) *testSession {
 	index := session.frameCounts[sender]
 	session.frameCounts[sender]++
-	session.records.WriteSent(record.Sent{Session: session.id, Sender: sender, Index: index, ByteCount: 100, ScheduledTime: toTime(scheduledMs), PauseTag: pauseTag})
+	session.records.WriteSent(record.Sent{Session: session.id, Sender: sender, Index: index, ByteCount: 100, EndsMessage: true, ScheduledTime: toTime(scheduledMs), PauseTag: pauseTag})
 	if deliveredMs != notDelivered {
 		session.records.WriteDelivered(record.Delivered{Session: session.id, Sender: sender, Index: index, Time: toTime(deliveredMs)})
 	}

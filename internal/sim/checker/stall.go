@@ -82,6 +82,7 @@ func (checker *checker) appendSamples(samples []sample, session *session, isBulk
 			frames := session.sides[sender].frames
 			next := sample{session: session, pause: pause, sender: sender}
 			next.stall, next.frameIndex = measureWindow(frames, window, excluded, isBulk)
+			checker.addClockError(&next, window, excluded)
 			next.phase = checker.findSamplePhase(frames, window)
 			endsInWindow := session.endTime < window.end
 			switch {

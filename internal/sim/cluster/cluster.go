@@ -16,7 +16,6 @@ import (
 
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/control"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 )
@@ -135,11 +134,7 @@ func newCluster(directory string, state state) *Cluster {
 }
 
 func (c *Cluster) writeInitialState() (err error) {
-	c.state.OperatorToken, err = control.Initialize(control.InitConfig{
-		Directory: c.getPath(credentialsDirectory),
-		Controls:  c.Names(RoleControl), Gateways: c.Names(RoleGateway), Hosts: c.Names(RoleHost),
-	})
-	if err != nil {
+	if c.state.OperatorToken, err = c.installCredentials(); err != nil {
 		return err
 	}
 	clientConfig, err := c.createClient()
@@ -206,6 +201,17 @@ func (c *Cluster) Names(roles ...Role) []string {
 		names = append(names, node.Name)
 	}
 	return names
+}
+
+// IsLocal reports whether the named node runs on this machine.
+func (c *Cluster) IsLocal(name string) bool {
+	address := c.state.Config.MachineAddress
+	return !address.IsValid() || c.nodesByName[name].Address == address
+}
+
+// LocalNames returns those of Names(roles...) that run on this machine.
+func (c *Cluster) LocalNames(roles ...Role) []string {
+	return slices.DeleteFunc(c.Names(roles...), func(name string) bool { return !c.IsLocal(name) })
 }
 
 // GetNode returns the named node.

@@ -28,6 +28,11 @@ type Config struct {
 	// Addresses maps node names to IPv4 addresses, which several nodes may share. Every other node
 	// gets a loopback address of its own.
 	Addresses map[string]netip.Addr
+	// MachineAddress is set in a cluster that spans machines. The cluster's directory then has the
+	// processes of the nodes with this address, and operations skip the other nodes.
+	MachineAddress netip.Addr `json:",omitzero"`
+	// CredentialsDirectory is a result of CreateCredentials. If it is empty, the cluster creates its own.
+	CredentialsDirectory string
 	// StandaloneAgent is the path of ovgated. If it is set, each host runs `ovgated host` beside
 	// its hypervisor, and accepts only linux VMs.
 	StandaloneAgent string
@@ -50,6 +55,17 @@ type Options struct {
 }
 
 func (config *Config) getGatewayProcessCount() int { return cmp.Or(config.GatewayProcessCount, 1) }
+
+// ListNames returns the names of the nodes of each role, in the order of their indexes.
+func (config *Config) ListNames() map[Role][]string {
+	names := map[Role][]string{}
+	for role, count := range map[Role]int{RoleControl: config.ControlCount, RoleGateway: config.GatewayCount, RoleHost: config.HostCount} {
+		for index := range count {
+			names[role] = append(names[role], formatName(role, index))
+		}
+	}
+	return names
+}
 
 func (config *Config) validate() error {
 	switch nodeCount := config.ControlCount + config.GatewayCount + config.HostCount; {

@@ -21,7 +21,7 @@ const (
 	maxNodeCount    = blockSize - clientCount - 1
 	reservationPort = 17399
 	// firstPort is below the ephemeral range, so no outgoing connection takes a dead node's port.
-	firstPort = 17400
+	firstPort = 10400
 )
 
 // The offsets of a process's ports from its first one.

@@ -100,6 +100,9 @@ func (c *Cluster) getProcess(name string, index int) (Process, error) {
 	if err != nil {
 		return Process{}, err
 	}
+	if !c.IsLocal(name) {
+		return Process{}, fmt.Errorf("%s runs on the machine with the address %s", name, node.Address)
+	}
 	if limit := c.getProcessLimit(node.Role); index < 0 || index >= limit {
 		return Process{}, fmt.Errorf("process index of %s is %d, expected 0 to %d", name, index, limit-1)
 	}
@@ -120,6 +123,9 @@ func (c *Cluster) listProcesses(names []string) ([]Process, error) {
 		node, err := c.GetNode(name)
 		if err != nil {
 			return nil, err
+		}
+		if !c.IsLocal(name) {
+			continue
 		}
 		for index := range c.getProcessLimit(node.Role) {
 			process, err := c.describeProcess(node, index)

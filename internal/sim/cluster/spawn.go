@@ -113,7 +113,7 @@ func (c *Cluster) getCoreCount(role Role) int {
 		}
 		return cmp.Or(config.HostCoreCount, defaultHostCoreCount)
 	case RoleGateway:
-		share := machineCoreCount / (config.GatewayCount * config.getGatewayProcessCount())
+		share := machineCoreCount / (len(c.LocalNames(RoleGateway)) * config.getGatewayProcessCount())
 		return cmp.Or(config.GatewayCoreCount, max(share, 2))
 	}
 	return machineCoreCount

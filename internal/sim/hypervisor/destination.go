@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/ovgate/ovgate/internal/host"
 	"github.com/ovgate/ovgate/internal/model"
@@ -20,7 +19,6 @@ type CommitRequest struct {
 	Handoff []byte
 	// Result is complete except for RunningTime.
 	Result         MigrateResult
-	ClockOffset    time.Duration
 	ResumeArgument []byte
 }
 
@@ -108,7 +106,7 @@ func (in *incomingMigration) Commit(request CommitRequest, response *CommitRespo
 	m := h.addMachine(in.spec, in.endMigration(), true)
 	defer m.operation.Unlock()
 
-	waitUntil(h.ctx, request.Result.ResumeTime+int64(request.ClockOffset))
+	waitUntil(h.ctx, request.Result.ResumeTime)
 	if err := h.ctx.Err(); err != nil {
 		return err
 	}
@@ -119,7 +117,7 @@ func (in *incomingMigration) Commit(request CommitRequest, response *CommitRespo
 		return errors.Join(m.instance.release(), retryAgentCall(h.ctx, func() error { return h.config.Agent.Cancel(h.ctx, m.spec.ID) }))
 	}
 	if err == nil {
-		err = m.resumeGuest(&request.Result, request.ClockOffset, request.ResumeArgument)
+		err = m.resumeGuest(&request.Result, request.ResumeArgument)
 	}
 	response.RunningTime = request.Result.RunningTime
 	return err

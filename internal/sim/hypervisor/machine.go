@@ -49,11 +49,10 @@ func (m *machine) pauseGuest() (int64, error) {
 	return pauseTime, err
 }
 
-// resumeGuest runs the guest, and completes and records result. clockOffset is this machine's
-// clock minus that of result.
-func (m *machine) resumeGuest(result *MigrateResult, clockOffset time.Duration, argument []byte) error {
-	result.RunningTime = monotime.Now() - int64(clockOffset)
-	err := m.instance.resume(guest.ResumeEvent{PauseTime: result.PauseTime, ResumeTime: result.ResumeTime + int64(clockOffset), Argument: argument})
+// resumeGuest runs the guest, and completes and records result.
+func (m *machine) resumeGuest(result *MigrateResult, argument []byte) error {
+	result.RunningTime = monotime.Now()
+	err := m.instance.resume(guest.ResumeEvent{PauseTime: result.PauseTime, ResumeTime: result.ResumeTime, Argument: argument})
 	m.status.Lock()
 	defer m.status.Unlock()
 	m.paused, m.lastMigration = err != nil, *result

@@ -154,7 +154,7 @@ func (out *outgoingMigration) transferState() error {
 		out.result.RestoredTime = monotime.Now()
 		return fmt.Errorf("transfer state to %s: %w", out.request.Destination, err)
 	}
-	out.result.RestoredTime = restoredTime - int64(out.request.DestinationClockOffset)
+	out.result.RestoredTime = restoredTime
 	return nil
 }
 
@@ -180,7 +180,7 @@ func (out *outgoingMigration) commit() error {
 	h, m := out.hypervisor, out.machine
 	out.result.Outcome = OutcomeCompleted
 	response, err := callRPC[CommitResponse](h.ctx, out.connection, migrationServiceName+".Commit", CommitRequest{
-		Handoff: out.handoff, Result: out.result, ClockOffset: out.request.DestinationClockOffset, ResumeArgument: out.request.ResumeArgument,
+		Handoff: out.handoff, Result: out.result, ResumeArgument: out.request.ResumeArgument,
 	})
 	if err == nil && response.Refusal != "" {
 		return out.resumeOnSource(errors.New("the destination refused the VM: " + response.Refusal))
@@ -211,7 +211,7 @@ func (out *outgoingMigration) resumeOnSource(cause error) error {
 		// The agent may have announced the pause at the next epoch before its answer was lost.
 		return h.config.Agent.Attach(h.ctx, m.getAgentVM(), m.epoch+2, port)
 	})
-	if err := errors.Join(err, m.resumeGuest(&out.result, 0, out.request.ResumeArgument)); err != nil {
+	if err := errors.Join(err, m.resumeGuest(&out.result, out.request.ResumeArgument)); err != nil {
 		return fmt.Errorf("resume %s on the source: %w", m.spec.Name, err)
 	}
 	return nil

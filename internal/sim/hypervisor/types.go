@@ -70,8 +70,6 @@ type MigrateRequest struct {
 	Abort     Abort
 	// ResumeArgument reaches the guest's applications in their ResumeEvent.
 	ResumeArgument []byte
-	// DestinationClockOffset is the destination's CLOCK_MONOTONIC minus the source's.
-	DestinationClockOffset time.Duration
 }
 
 // Outcome states how a migration ended.

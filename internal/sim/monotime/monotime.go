@@ -1,4 +1,5 @@
-// Package monotime reads CLOCK_MONOTONIC, which all processes of one machine share.
+// Package monotime reads CLOCK_MONOTONIC, which all processes of one machine share. In a run on
+// several machines, it adds the offset to the run's clock.
 package monotime
 
 import (
@@ -30,7 +31,7 @@ func measureBase() (base time.Time, nanoseconds int64) {
 }
 
 // Now returns CLOCK_MONOTONIC in nanoseconds.
-func Now() int64 { return baseNanoseconds + int64(time.Since(baseTime)) }
+func Now() int64 { return baseNanoseconds + int64(time.Since(baseTime)) + getOffset() }
 
 // Until returns the duration until deadline, a CLOCK_MONOTONIC value in nanoseconds.
 func Until(deadline int64) time.Duration { return time.Duration(deadline - Now()) }

@@ -71,7 +71,11 @@ func (r *run) createOverlay(ctx context.Context, overlay workload.Overlay) (stri
 	}); err != nil {
 		return "", err
 	}
-	response, err := callAdmin(ctx, adminTimeout, admin.CreateToken, &ovgatev1.CreateTokenRequest{Tenant: overlay.Tenant, User: "workload", Role: "member"})
+	return r.createToken(ctx, overlay.Tenant)
+}
+
+func (r *run) createToken(ctx context.Context, tenant string) (string, error) {
+	response, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateToken, &ovgatev1.CreateTokenRequest{Tenant: tenant, User: "workload", Role: "member"})
 	return response.GetSecret(), err
 }
 
@@ -93,12 +97,16 @@ func (r *run) registerVMs(ctx context.Context, overlay workload.Overlay, vms []w
 	}
 	specs := make([]hypervisor.Spec, len(vms))
 	for index, vm := range vms {
-		specs[index] = hypervisor.Spec{
-			ID: vm.ID, Name: vm.Name, Tenant: overlay.Tenant, Overlay: overlay.Name, VNI: model.VNI(response.Vms[index].Vni),
-			Address: netip.PrefixFrom(vm.Address, overlay.Prefix.Bits()), Kind: hypervisor.KindNetstack,
-		}
+		specs[index] = newSpec(overlay, vm, response.Vms[index].Vni)
 	}
 	return specs, nil
+}
+
+func newSpec(overlay workload.Overlay, vm workload.VM, vni uint32) hypervisor.Spec {
+	return hypervisor.Spec{
+		ID: vm.ID, Name: vm.Name, Tenant: overlay.Tenant, Overlay: overlay.Name, VNI: model.VNI(vni),
+		Address: netip.PrefixFrom(vm.Address, overlay.Prefix.Bits()), Kind: hypervisor.KindNetstack,
+	}
 }
 
 func (r *run) createService(ctx context.Context, overlay workload.Overlay, name string, backends []string) error {

@@ -3,10 +3,12 @@ package runner
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"sort"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/sim/topology"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
@@ -20,6 +22,10 @@ func (r *run) startClients(tokens map[string]string) error {
 		Setup: r.setup, Client: clientConfig, Tokens: tokens, Slots: planSlots(r.workload, r.plan),
 		SourcePrefix: r.cluster.ClientPrefix(), DescriptorLimit: r.layout.descriptorLimit,
 	}
+	if r.share != nil {
+		config.SourcePrefix = netip.Prefix{}
+		config.MachineIndex, config.MachineCount = r.share.getClientShare()
+	}
 	for index := range r.plan.VMs {
 		config.VMs = append(config.VMs, r.history.getVM(index).describeForTraffic())
 	}
@@ -28,6 +34,10 @@ func (r *run) startClients(tokens map[string]string) error {
 	}
 	r.clients, err = traffic.StartClients(config)
 	return err
+}
+
+func (r *run) hasClients() bool {
+	return r.share == nil || slices.Contains(r.share.Machine.Roles, topology.RoleClient)
 }
 
 // planSlots gives each of the concurrent sessions its kind and its first VM.

@@ -57,6 +57,7 @@ func (d *driver) startAction(ctx context.Context, action schedule.Action) {
 	switch action := action.(type) {
 	case schedule.Migrate:
 		d.startTask(ctx, fmt.Sprintf("migration %d from %s", action.Index, cluster.HostName(action.Source)), func() error {
+			d.notifyPause(action)
 			position, endTime, err := d.migrateVM(ctx, action)
 			d.postEvent(ctx, func() { d.scheduler.FinishMigration(d.getOffset(endTime), action.VM, position) })
 			return err
@@ -74,13 +75,9 @@ func (d *driver) startAction(ctx context.Context, action schedule.Action) {
 			d.lossTimes[action.Host] = stopTime
 		}
 		d.startTask(ctx, "stop of "+cluster.HostName(action.Host), func() error {
-			if err := d.stopHost(ctx, action, stopTime); err != nil || !action.Restarts {
+			if err := d.rebootHost(ctx, action, stopTime); err != nil || !action.Restarts {
 				return err
 			}
-			if err := d.restartNodes(ctx, stopTime+int64(action.Downtime), cluster.HostName(action.Host)); err != nil {
-				return err
-			}
-			d.history.setHostStopped(action.Host, false)
 			d.postEvent(ctx, func() { d.scheduler.FinishHostStart(d.getCurrentOffset(), action.Host) })
 			return nil
 		})
@@ -92,11 +89,15 @@ func (d *driver) startAction(ctx context.Context, action schedule.Action) {
 		}
 		d.startTask(ctx, "report of a VM lost with "+cluster.HostName(action.Host), func() error { return d.reportLostVM(ctx, action.VM, lossTime) })
 	case schedule.Skip:
-		if action.Excused {
-			d.printf("%s is skipped: %s", action.Field, action.Reason)
-			d.history.incrementCount("skipped_scripted_migration_count")
-		} else {
-			d.addViolation("goal: %s did not take place: %s", action.Field, action.Reason)
-		}
+		d.recordSkip(action)
+	}
+}
+
+func (r *run) recordSkip(action schedule.Skip) {
+	if action.Excused {
+		r.printf("%s is skipped: %s", action.Field, action.Reason)
+		r.history.incrementCount("skipped_scripted_migration_count")
+	} else {
+		r.addViolation("goal: %s did not take place: %s", action.Field, action.Reason)
 	}
 }

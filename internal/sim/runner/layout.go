@@ -42,7 +42,7 @@ type layout struct {
 }
 
 // prepareLayout checks that this machine can run definition, and applies its descriptor limit.
-func prepareLayout(definition *workload.Workload) (result layout, err error) {
+func prepareLayout(definition *workload.Workload, machineCount int) (result layout, err error) {
 	if err := checkFaultSupport(definition.Faults); err != nil {
 		return result, err
 	}
@@ -51,7 +51,7 @@ func prepareLayout(definition *workload.Workload) (result layout, err error) {
 	}
 	fleet := definition.Fleet
 	requiredBytes := int64(fleet.HostCount)*minHostBytes + int64(fleet.VMCount)*minVMBytes + int64(definition.Sessions.ConcurrentCount)*minSessionBytes
-	if requiredBytes > result.memoryBytes {
+	if requiredBytes /= int64(machineCount); requiredBytes > result.memoryBytes {
 		return result, &unsupportedError{"resources.memory_gib_per_machine", fmt.Sprintf(
 			"the fleet and its sessions need more than %.1f GiB, and this machine has %.1f GiB", float64(requiredBytes)/(1<<30), float64(result.memoryBytes)/(1<<30))}
 	}
@@ -160,6 +160,9 @@ func (r *run) startCluster(ctx context.Context) error {
 		ControlCount: controlCount, GatewayCount: r.workload.Fleet.GatewayCount, HostCount: r.workload.Fleet.HostCount,
 		Seed: uint64(r.workload.Seed), Traffic: setup,
 		Faults: cluster.Faults{Network: convertNetwork(r.workload.Network), LocationUpdates: convertLocationUpdates(r.workload.LocationUpdates)},
+	}
+	if r.share != nil {
+		r.share.placeNodes(&config)
 	}
 	if r.options.ConfigureCluster != nil {
 		r.options.ConfigureCluster(&config)

@@ -27,12 +27,16 @@ var aborts = map[workload.Outcome]hypervisor.Abort{
 	workload.OutcomeAbortAfterPause:  hypervisor.AbortAfterPause,
 }
 
+// notifyPause schedules the clients' probes in the blackout of a migration.
+func (r *run) notifyPause(action schedule.Migrate) {
+	if action.Outcome != workload.OutcomeAbortBeforePause {
+		r.clients.NotifyPause(r.history.getVM(action.VM).ID, r.getInstant(action.PauseTime), action.Blackout, action.ProbeMode)
+	}
+}
+
 // migrateVM executes a migration. It returns where the VM runs, and since when.
 func (r *run) migrateVM(ctx context.Context, action schedule.Migrate) (schedule.Position, int64, error) {
 	id, pauseTime, mode := r.history.getVM(action.VM).ID, r.getInstant(action.PauseTime), action.ProbeMode
-	if action.Outcome != workload.OutcomeAbortBeforePause {
-		r.clients.NotifyPause(id, pauseTime, action.Blackout, mode)
-	}
 	result, err := r.getHypervisor(action.Source).Migrate(ctx, hypervisor.MigrateRequest{
 		VM: id, Destination: r.cluster.HypervisorAddress(cluster.HostName(action.Destination)),
 		PauseTime: pauseTime, Blackout: action.Blackout, Abort: aborts[action.Outcome], ResumeArgument: []byte(mode),
@@ -56,16 +60,16 @@ func (r *run) migrateVM(ctx context.Context, action schedule.Migrate) (schedule.
 		return schedule.OnSource, monotime.Now(), nil
 	}
 	r.clients.NotifyResume(id, action.Index, result.ResumeTime, mode)
-	isAborted := result.Outcome != hypervisor.OutcomeCompleted
+	isAborted, position, host := result.Outcome != hypervisor.OutcomeCompleted, schedule.OnDestination, action.Destination
+	if isAborted {
+		position, host = schedule.OnSource, action.Source
+	}
 	r.history.addPause(checker.Pause{
 		Index: action.Index, VM: id, Source: cluster.HostName(action.Source), Destination: cluster.HostName(action.Destination),
-		Aborted: isAborted, Mode: mode, Blackout: action.Blackout,
+		Machine: r.getHostMachine(host), Aborted: isAborted, Mode: mode, Blackout: action.Blackout,
 		ScheduledTime: pauseTime, PauseTime: result.PauseTime, ResumeTime: result.ResumeTime, RunningTime: result.RunningTime,
 	})
-	if isAborted {
-		return schedule.OnSource, result.RunningTime, nil
-	}
-	return schedule.OnDestination, result.RunningTime, nil
+	return position, result.RunningTime, nil
 }
 
 // waitForArrival finds out whether a migration whose source died had been committed. If so, it

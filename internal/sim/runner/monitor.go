@@ -69,7 +69,7 @@ func newMonitor(c *cluster.Cluster, clientPIDs []int) *monitor {
 		metricsClient: http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
 	}
 	for _, node := range c.Nodes(cluster.RoleGateway) {
-		m.gatewayAddresses[node.Address] = true
+		m.gatewayAddresses[node.Address] = c.IsLocal(node.Name)
 	}
 	return m
 }
@@ -88,7 +88,7 @@ func (m *monitor) recordBaseline() (err error) {
 }
 
 // run samples until ctx ends.
-func (m *monitor) run(ctx context.Context) {
+func (m *monitor) run(ctx context.Context, samplesLeases bool) {
 	var samplers sync.WaitGroup
 	repeat := func(interval time.Duration, sample func()) {
 		samplers.Go(func() {
@@ -98,8 +98,12 @@ func (m *monitor) run(ctx context.Context) {
 		})
 	}
 	repeat(residentSampleInterval, m.sampleResidentMemory)
-	repeat(socketSampleInterval, m.sampleSocketMemory)
-	repeat(leaseSampleInterval, func() { m.sampleLeases(ctx) })
+	if len(m.cluster.LocalNames(cluster.RoleGateway)) > 0 {
+		repeat(socketSampleInterval, m.sampleSocketMemory)
+	}
+	if samplesLeases {
+		repeat(leaseSampleInterval, func() { m.sampleLeases(ctx) })
+	}
 	samplers.Wait()
 }
 
@@ -156,7 +160,7 @@ func (m *monitor) sampleLeases(ctx context.Context) {
 // sampleHostBuffers reads the high-water mark of a host's migration buffers, if the host answers in time.
 func (m *monitor) sampleHostBuffers(ctx context.Context, name string) {
 	processes, err := m.cluster.Processes(name)
-	if err != nil {
+	if err != nil || len(processes) == 0 {
 		return
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, processes[0].MetricsURL, nil)

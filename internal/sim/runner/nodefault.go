@@ -16,6 +16,11 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
+// singleGatewayFaultTypes need no action on any machine but the gateway's.
+var singleGatewayFaultTypes = []workload.FaultType{
+	workload.FaultGatewayKill, workload.FaultGatewayMachineLoss, workload.FaultGatewayFreeze, workload.FaultGatewayDrain,
+}
+
 // startNodeFaults starts a task for each fault that needs no decision by the scheduler.
 func (r *run) startNodeFaults(ctx context.Context) {
 	injectors := map[workload.FaultType]func(context.Context, workload.Fault) error{
@@ -30,7 +35,7 @@ func (r *run) startNodeFaults(ctx context.Context) {
 	}
 	for index, fault := range r.workload.Faults {
 		inject, found := injectors[fault.Type]
-		if !found {
+		if !found || slices.Contains(singleGatewayFaultTypes, fault.Type) && !r.cluster.IsLocal(cluster.GatewayName(fault.Gateway)) {
 			continue
 		}
 		startTime := r.getInstant(workload.Seconds(fault.AtS))
@@ -52,7 +57,11 @@ func (r *run) startNodeFaults(ctx context.Context) {
 // It also returns the time at which the fault's duration_s elapses.
 func (r *run) beginFault(fault workload.Fault, gateway string) (deadline int64, end func()) {
 	startTime := monotime.Now()
-	setEnd := r.history.addFault(checker.Fault{Type: fault.Type, Gateway: gateway, Start: startTime, End: max(r.timeline.End, startTime)})
+	setEnd := func(int64) {}
+	// Of the machines that take part in a fault, only one records it.
+	if r.cluster.IsLocal(cmp.Or(gateway, cluster.ControlName(0))) {
+		setEnd = r.history.addFault(checker.Fault{Type: fault.Type, Gateway: gateway, Start: startTime, End: max(r.timeline.End, startTime)})
+	}
 	return startTime + int64(workload.Seconds(fault.DurationS)), func() { setEnd(monotime.Now()) }
 }
 
@@ -68,9 +77,10 @@ func (r *run) restartNodes(ctx context.Context, startTime int64, names ...string
 	return r.cluster.StartNodes(ctx, names...)
 }
 
+// isNodeRunning assumes that a node on another machine runs.
 func (r *run) isNodeRunning(name string) bool {
 	processes, _ := r.cluster.Processes(name)
-	return slices.ContainsFunc(processes, func(process cluster.Process) bool { return process.PID != 0 })
+	return !r.cluster.IsLocal(name) || slices.ContainsFunc(processes, func(process cluster.Process) bool { return process.PID != 0 })
 }
 
 func (r *run) stopGateway(ctx context.Context, fault workload.Fault) (err error) {
@@ -142,7 +152,10 @@ func (r *run) stopControlPlane(ctx context.Context, fault workload.Fault) error 
 	if fault.Mode == workload.OutagePartition {
 		return r.holdPartition(ctx, append(r.cluster.Names(cluster.RoleGateway, cluster.RoleHost), cluster.Clients), deadline, end)
 	}
-	names := r.cluster.Names(cluster.RoleControl)
+	names := r.cluster.LocalNames(cluster.RoleControl)
+	if len(names) == 0 {
+		return nil
+	}
 	if err := r.killNodes(names...); err != nil {
 		return err
 	}

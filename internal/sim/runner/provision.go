@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/workload"
@@ -22,13 +23,39 @@ const (
 	maxVMsPerRequest = 500
 	// settleTime lets every broker receive a report from every gateway after the last overlay.
 	settleTime = time.Second
+	// markerTenant is the last write of the fleet's registration in a run on several machines.
+	markerTenant             = "fleet-registered"
+	registrationPollInterval = 500 * time.Millisecond
 )
 
-// provisionFleet creates the plan's tenants, overlays, VMs and services. It returns each tenant's token.
+// provisionFleet registers the fleet and starts this machine's VMs. It returns each tenant's token.
 func (r *run) provisionFleet(ctx context.Context) (map[string]string, error) {
+	secrets, specs := make([]string, len(r.plan.Overlays)), make([]hypervisor.Spec, len(r.plan.VMs))
+	getFleet := r.registerFleet
+	if !r.isFirstMachine() {
+		getFleet = r.fetchFleet
+	}
+	if err := getFleet(ctx, secrets, specs); err != nil {
+		return nil, err
+	}
+	if err := r.startVMs(ctx, specs); err != nil {
+		return nil, err
+	}
+	tokens := map[string]string{}
+	for index, overlay := range r.plan.Overlays {
+		tokens[overlay.Tenant] = secrets[index]
+	}
+	if err := r.cluster.WaitUntilConnectable(ctx, specs[len(specs)-1]); err != nil {
+		return nil, fmt.Errorf("wait for coverage of %s: %w", specs[len(specs)-1].Name, err)
+	}
+	return tokens, sleep(ctx, settleTime)
+}
+
+// registerFleet creates the plan's tenants, overlays, VMs and services. It fills in a token for
+// each overlay and a spec for each VM.
+func (r *run) registerFleet(ctx context.Context, secrets []string, specs []hypervisor.Spec) error {
 	plan := r.plan
 	r.printf("registering %d overlays, %d VMs and %d services", len(plan.Overlays), len(plan.VMs), len(plan.Pools))
-	secrets, specs := make([]string, len(plan.Overlays)), make([]hypervisor.Spec, len(plan.VMs))
 	if err := runConcurrently(ctx, len(plan.Overlays), maxConcurrentWrites, func(ctx context.Context, index int) (err error) {
 		overlay := plan.Overlays[index]
 		if secrets[index], err = r.createOverlay(ctx, overlay); err != nil {
@@ -44,7 +71,7 @@ func (r *run) provisionFleet(ctx context.Context) (map[string]string, error) {
 		}
 		return nil
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	if err := runConcurrently(ctx, len(plan.Pools), maxConcurrentWrites, func(ctx context.Context, index int) error {
 		pool := plan.Pools[index]
@@ -53,20 +80,46 @@ func (r *run) provisionFleet(ctx context.Context) (map[string]string, error) {
 			backends = append(backends, plan.VMs[vm].Name)
 		}
 		return r.createService(ctx, plan.Overlays[pool.Overlay], pool.Name, backends)
-	}); err != nil {
-		return nil, err
+	}); err != nil || r.share == nil {
+		return err
 	}
-	if err := r.startVMs(ctx, specs); err != nil {
-		return nil, err
+	_, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateTenant, &ovgatev1.CreateTenantRequest{Name: markerTenant})
+	return err
+}
+
+// fetchFleet waits until the first machine has finished registerFleet, and fills in the same results.
+func (r *run) fetchFleet(ctx context.Context, secrets []string, specs []hypervisor.Spec) error {
+	r.printf("waiting for the fleet's registration")
+	admin := r.cluster.Admin()
+	for isRegistered := false; !isRegistered; {
+		if err := sleep(ctx, registrationPollInterval); err != nil {
+			return err
+		}
+		response, err := callAdmin(ctx, adminTimeout, admin.ListTenants, &ovgatev1.ListTenantsRequest{})
+		if err != nil {
+			return err
+		}
+		isRegistered = slices.ContainsFunc(response.Tenants, func(tenant *ovgatev1.Tenant) bool { return tenant.Name == markerTenant })
 	}
-	tokens := map[string]string{}
-	for index, overlay := range plan.Overlays {
-		tokens[overlay.Tenant] = secrets[index]
+	response, err := callAdmin(ctx, adminTimeout, admin.ListOverlays, &ovgatev1.ListOverlaysRequest{})
+	if err != nil {
+		return err
 	}
-	if err := r.cluster.WaitUntilConnectable(ctx, specs[len(specs)-1]); err != nil {
-		return nil, fmt.Errorf("wait for coverage of %s: %w", specs[len(specs)-1].Name, err)
+	vnis := map[string]uint32{}
+	for _, overlay := range response.Overlays {
+		vnis[overlay.Tenant] = overlay.Vni
 	}
-	return tokens, sleep(ctx, settleTime)
+	for index, vm := range r.plan.VMs {
+		overlay := r.plan.Overlays[vm.Overlay]
+		specs[index] = newSpec(overlay, vm, vnis[overlay.Tenant])
+	}
+	if !r.hasClients() {
+		return nil
+	}
+	return runConcurrently(ctx, len(secrets), maxConcurrentWrites, func(ctx context.Context, index int) (err error) {
+		secrets[index], err = r.createToken(ctx, r.plan.Overlays[index].Tenant)
+		return err
+	})
 }
 
 func (r *run) startVMs(ctx context.Context, specs []hypervisor.Spec) error {
@@ -77,6 +130,9 @@ func (r *run) startVMs(ctx context.Context, specs []hypervisor.Spec) error {
 		r.history.addVM(index, r.newVMRecord(vm, r.plan.Overlays[vm.Overlay]))
 	}
 	return runConcurrently(ctx, len(specsByHost), maxConcurrentHostCalls, func(ctx context.Context, host int) error {
+		if !r.isLocalHost(host) {
+			return nil
+		}
 		if err := r.getHypervisor(host).Create(ctx, specsByHost[host]); err != nil {
 			return fmt.Errorf("start the VMs of %s: %w", cluster.HostName(host), err)
 		}

@@ -49,7 +49,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	input := checker.Input{
-		Workload: r.workload, RecordDirectory: r.setup.RecordDirectory, Timeline: r.timeline,
+		Workload: r.workload, Machines: []checker.Machine{{RecordDirectory: r.setup.RecordDirectory}}, Timeline: r.timeline,
 		Pauses: history.pauses, Faults: history.faults, AddressLeases: r.monitor.leases, Violations: history.violations,
 		LeakedSessions: final.gatewaySessionCount + final.guestConnectionCount, LeakedAddresses: final.leakedAddressCount,
 		Resources: figures,
@@ -72,7 +72,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		"memory_gib_per_machine":             float64(r.layout.memoryBytes) / (1 << 30),
 		"file_descriptors_per_process":       float64(r.layout.descriptorLimit),
 		"gateway_processes_per_node":         float64(r.layout.gatewayProcessCount),
-		"startup_s":                          time.Duration(r.timeline.RampStart - r.startTime).Seconds(),
+		"startup_s":                          r.startupTime.Seconds(),
 		"guest_retransmission_timeout_count": float64(timeoutCount),
 		"leaked_gateway_session_count":       float64(final.gatewaySessionCount),
 		"leaked_guest_connection_count":      float64(final.guestConnectionCount),
@@ -80,12 +80,9 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 	return input, nil
 }
 
-// check runs the checker after the shutdown, and adds the figures that depend on its totals.
-func (r *run) check(input checker.Input) (*checker.Report, error) {
-	r.printf("checking the records")
-	wallTimeS := r.getWallTime().Seconds()
-	input.Resources["wall_time_s"] = wallTimeS
-	if limit := r.workload.Resources.WallTimeLimitS; limit > 0 && wallTimeS > limit {
+// checkInput runs the checker after the shutdown, and adds the figures that depend on its totals.
+func checkInput(input checker.Input) (*checker.Report, error) {
+	if wallTimeS, limit := input.Resources["wall_time_s"], input.Workload.Resources.WallTimeLimitS; limit > 0 && wallTimeS > limit {
 		input.Violations = append(input.Violations, fmt.Sprintf("goal: wall time is %.1f s, above resources.wall_time_limit_s %v", wallTimeS, limit))
 	}
 	report, err := checker.Check(input)

@@ -1,4 +1,4 @@
-// Package runner runs a workload on a local cluster and checks the result.
+// Package runner runs a workload on one machine or several, and checks the result.
 //
 // Package schedule makes the decisions. This package provisions the fleet, executes those decisions
 // and the node faults, records what happened and when, and gives that history to package checker.
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -36,16 +37,18 @@ type Options struct {
 
 // run is the state of one call to Run. The fields above history do not change once the timeline begins.
 type run struct {
-	workload  *workload.Workload
-	plan      *workload.Plan
-	options   Options
-	startTime int64
-	layout    layout
-	setup     traffic.Setup
-	cluster   *cluster.Cluster
-	clients   *traffic.Clients
-	timeline  traffic.Timeline
-	monitor   *monitor
+	workload    *workload.Workload
+	plan        *workload.Plan
+	options     Options
+	share       *Share // nil in a run on one machine
+	startTime   int64
+	startupTime time.Duration
+	layout      layout
+	setup       traffic.Setup
+	cluster     *cluster.Cluster
+	clients     *traffic.Clients
+	timeline    traffic.Timeline
+	monitor     *monitor
 
 	history *history
 	// tasks are the goroutines of the timeline: the scheduler's loop, its actions, and the faults.
@@ -60,15 +63,34 @@ type run struct {
 // If resources.file_descriptors_per_process is below the hard limit of the calling process, Run
 // lowers that limit, so that every process of the run inherits it.
 func Run(ctx context.Context, definition *workload.Workload, options Options) (*checker.Report, error) {
-	r := &run{workload: definition, options: options, startTime: monotime.Now(), history: newHistory()}
-	var err error
-	if r.layout, err = prepareLayout(definition); err != nil {
-		if unsupported, ok := errors.AsType[*unsupportedError](err); ok {
-			return checker.NewUnsupportedReport(definition.Name, unsupported.Error()), nil
-		}
+	r, err := newRun(definition, options, nil)
+	if unsupported, ok := errors.AsType[*unsupportedError](err); ok {
+		return checker.NewUnsupportedReport(definition.Name, unsupported.Error()), nil
+	} else if err != nil {
+		return nil, err
+	}
+	input, err := r.execute(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.printf("checking the records")
+	return checkInput(input)
+}
+
+func newRun(definition *workload.Workload, options Options, share *Share) (r *run, err error) {
+	r = &run{workload: definition, options: options, share: share, startTime: monotime.Now(), history: newHistory()}
+	machineCount := 1
+	if share != nil {
+		machineCount = len(share.Topology.Machines)
+	}
+	if r.layout, err = prepareLayout(definition, machineCount); err != nil {
 		return nil, err
 	}
 	if r.plan, err = workload.NewPlan(definition); err != nil {
+		return nil, err
+	}
+	// The nodes have other working directories.
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
@@ -79,21 +101,28 @@ func Run(ctx context.Context, definition *workload.Workload, options Options) (*
 	if r.setup.RecordDirectory, err = os.MkdirTemp(options.Directory, "records-"); err != nil {
 		return nil, err
 	}
-	input, err := r.execute(ctx)
-	if err != nil {
-		return nil, err
+	return r, nil
+}
+
+func (r *run) getStartupTimeout() time.Duration {
+	if r.share != nil {
+		return max(time.Until(r.share.StartTime), 0) + maxStartupLateness
 	}
-	return r.check(input)
+	return cmp.Or(workload.Seconds(r.workload.Resources.WallTimeLimitS), defaultStartupTimeout)
 }
 
 // execute starts the processes, runs the timeline and ends the processes.
 func (r *run) execute(ctx context.Context) (input checker.Input, err error) {
-	startup, cancel := context.WithTimeout(ctx, cmp.Or(workload.Seconds(r.workload.Resources.WallTimeLimitS), defaultStartupTimeout))
+	startup, cancel := context.WithTimeout(ctx, r.getStartupTimeout())
 	defer cancel()
 	if err := r.startCluster(startup); err != nil {
 		return input, fmt.Errorf("start the cluster: %w", err)
 	}
-	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	defer func() {
+		if err = errors.Join(err, r.cluster.Close()); err == nil {
+			input.Resources["wall_time_s"] = r.getWallTime().Seconds()
+		}
+	}()
 	tokens, err := r.provisionFleet(startup)
 	if err != nil {
 		return input, fmt.Errorf("provision the fleet: %w", err)
@@ -107,18 +136,23 @@ func (r *run) execute(ctx context.Context) (input checker.Input, err error) {
 
 // runTimeline runs ramp-up, phases and verification, and measures what is left afterwards.
 func (r *run) runTimeline(ctx context.Context) (checker.Input, error) {
+	executeSchedule := r.driveSchedule
+	if r.share != nil {
+		steps := r.precomputeSchedule()
+		executeSchedule = func(ctx context.Context) { r.replaySchedule(ctx, steps) }
+	}
 	r.monitor = newMonitor(r.cluster, r.clients.PIDs())
 	if err := r.monitor.recordBaseline(); err != nil {
 		return checker.Input{}, err
 	}
-	r.timeline = newTimeline(r.workload.Timeline)
+	r.timeline = newTimeline(r.workload.Timeline, r.selectRampStart())
 	r.clients.Begin(r.timeline)
 
 	taskContext, cancelTasks := context.WithCancel(ctx)
 	defer r.tasks.Wait()
 	defer cancelTasks()
-	r.tasks.Go(func() { r.driveSchedule(taskContext) })
-	r.tasks.Go(func() { r.monitor.run(taskContext) })
+	r.tasks.Go(func() { executeSchedule(taskContext) })
+	r.tasks.Go(func() { r.monitor.run(taskContext, r.isFirstMachine()) })
 	r.tasks.Go(func() { r.showProgress(taskContext) })
 	r.startNodeFaults(taskContext)
 
@@ -134,12 +168,26 @@ func (r *run) runTimeline(ctx context.Context) (checker.Input, error) {
 	return r.buildCheckerInput(final)
 }
 
-func newTimeline(definition workload.Timeline) traffic.Timeline {
+// selectRampStart is called at the end of the startup.
+func (r *run) selectRampStart() int64 {
+	r.startupTime = r.getWallTime()
 	// The first scripted announcement can precede the first phase by a second.
 	const minLeadTime = 100 * time.Millisecond
-	rampUp := workload.Seconds(definition.RampUpS)
-	timeline := traffic.Timeline{RampStart: monotime.Now() + int64(minLeadTime+max(time.Second-rampUp, 0))}
-	timeline.Start = timeline.RampStart + int64(rampUp)
+	earliest := monotime.Now() + int64(minLeadTime+max(time.Second-workload.Seconds(r.workload.Timeline.RampUpS), 0))
+	if r.share == nil {
+		return earliest
+	}
+	rampStart := r.share.StartTime.UnixNano()
+	if margin := time.Duration(rampStart - earliest).Seconds(); margin < 0 {
+		r.addViolation("goal: machine %s was ready %.1f s after the start time", r.share.Machine.Name, -margin)
+	} else {
+		r.printf("ready, %.1f s before the start time", margin)
+	}
+	return rampStart
+}
+
+func newTimeline(definition workload.Timeline, rampStart int64) traffic.Timeline {
+	timeline := traffic.Timeline{RampStart: rampStart, Start: rampStart + int64(workload.Seconds(definition.RampUpS))}
 	timeline.Stop = timeline.Start + int64(definition.GetPhasesEnd())
 	timeline.End = timeline.Stop + int64(workload.Seconds(definition.VerificationS))
 	return timeline

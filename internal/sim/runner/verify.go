@@ -28,6 +28,11 @@ type finalState struct {
 
 // measureFinalState waits until nothing remains or verification has ended.
 func (r *run) measureFinalState(ctx context.Context) finalState {
+	if r.share != nil {
+		// A machine cannot tell when the others have finished, and they still need its nodes.
+		_ = sleepUntil(ctx, r.timeline.End)
+		defer func() { _ = sleepUntil(ctx, r.timeline.End+int64(shutdownDelay)) }()
+	}
 	for {
 		isLast := monotime.Until(r.timeline.End+int64(gatewayReportAge)) <= 0
 		state, err := r.countLeaks(ctx)
@@ -44,7 +49,7 @@ func (r *run) measureFinalState(ctx context.Context) finalState {
 func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
-	if state.guestConnectionCount, err = r.countGuestConnections(ctx); err != nil {
+	if state.guestConnectionCount, err = r.countGuestConnections(ctx); err != nil || !r.isFirstMachine() {
 		return state, err
 	}
 	// The leases come first, so that each one's owner is in the later list of gateways.
@@ -75,6 +80,9 @@ func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
 func (r *run) countGuestConnections(ctx context.Context) (int, error) {
 	var connectionCount atomic.Int64
 	err := runConcurrently(ctx, r.workload.Fleet.HostCount, maxConcurrentHostCalls, func(ctx context.Context, host int) error {
+		if !r.isLocalHost(host) {
+			return nil
+		}
 		statuses, err := r.getHypervisor(host).List(ctx)
 		if err != nil && !r.history.isHostStopped(host) {
 			return fmt.Errorf("list the VMs of %s: %w", cluster.HostName(host), err)

@@ -20,6 +20,18 @@ const (
 	lastReadingTimeout = 20 * time.Millisecond
 )
 
+// rebootHost stops a host, and returns when it runs again if the action restarts it.
+func (r *run) rebootHost(ctx context.Context, action schedule.StopHost, stopTime int64) error {
+	if err := r.stopHost(ctx, action, stopTime); err != nil || !action.Restarts {
+		return err
+	}
+	if err := r.restartNodes(ctx, stopTime+int64(action.Downtime), cluster.HostName(action.Host)); err != nil {
+		return err
+	}
+	r.history.setHostStopped(action.Host, false)
+	return nil
+}
+
 // stopHost kills a host after reading the counters that die with it.
 func (r *run) stopHost(ctx context.Context, action schedule.StopHost, stopTime int64) error {
 	name := cluster.HostName(action.Host)

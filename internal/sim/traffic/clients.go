@@ -42,6 +42,9 @@ type ClientsConfig struct {
 	SourcePrefix      netip.Prefix // The kernel chooses the source address if it is not set.
 	DescriptorLimit   int          // Of one process; 0 selects 20,000.
 	BurstSessionCount int          // The sum over all bursts.
+	// MachineCount machines run equal shares of the workers, and this is the one with MachineIndex.
+	// A count of 0 means 1. With an index of -1 there is no worker.
+	MachineIndex, MachineCount int
 }
 
 // Progress summarizes the clients' state.
@@ -87,9 +90,14 @@ func StartClients(config ClientsConfig) (*Clients, error) {
 	state.getRandom().Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
 	sessionsPerWorker := max(cmp.Or(config.DescriptorLimit, defaultDescriptorLimit)/descriptorsPerSession, 1)
 	workerCount := max((len(slots)+config.BurstSessionCount+sessionsPerWorker-1)/sessionsPerWorker, 1)
+	machineCount := max(config.MachineCount, 1)
+	workerCount = (workerCount + machineCount - 1) / machineCount * machineCount
 
 	clients := &Clients{closing: make(chan struct{}), changed: make(chan struct{}, 1), nextBurstSlot: len(slots)}
 	for workerIndex := range workerCount {
+		if workerIndex%machineCount != config.MachineIndex {
+			continue
+		}
 		own := workerConfig{ClientsConfig: config, WorkerIndex: workerIndex, WorkerCount: workerCount, TotalSlotCount: len(slots)}
 		own.Slots = nil
 		for index := workerIndex; index < len(slots); index += workerCount {

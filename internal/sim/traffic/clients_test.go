@@ -74,7 +74,7 @@ func TestWorkerProcessesShareTheSlotsAndRecordEachAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 	definition := &workload.Workload{Sessions: config.Setup.Sessions, Timeline: workload.Timeline{Phases: []workload.Phase{{DurationS: 0.1}}}}
-	report, err := checker.Check(checker.Input{Workload: definition, RecordDirectory: config.Setup.RecordDirectory, Timeline: timeline})
+	report, err := checker.Check(checker.Input{Workload: definition, Machines: []checker.Machine{{RecordDirectory: config.Setup.RecordDirectory}}, Timeline: timeline})
 	if err != nil {
 		t.Fatal(err)
 	}

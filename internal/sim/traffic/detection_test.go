@@ -58,7 +58,7 @@ func newTestRun(t *testing.T, sessionCount int, kinds ...workload.Kind) *testRun
 		slots = append(slots, traffic.Slot{Kind: index % len(kinds)})
 	}
 	setup := traffic.Setup{Seed: 7, Sessions: definition.Sessions, Probes: definition.Probes, RecordDirectory: t.TempDir()}
-	run := &testRun{Harness: traffic.NewHarness(t, setup, testVMs, slots), t: t, input: checker.Input{Workload: definition, RecordDirectory: setup.RecordDirectory}}
+	run := &testRun{Harness: traffic.NewHarness(t, setup, testVMs, slots), t: t, input: checker.Input{Workload: definition, Machines: []checker.Machine{{RecordDirectory: setup.RecordDirectory}}}}
 	for index, vm := range testVMs {
 		run.input.VMs = append(run.input.VMs, checker.VM{VM: vm, ID: run.VMIDs[index]})
 	}

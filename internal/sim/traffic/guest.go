@@ -32,6 +32,11 @@ func NewGuestFactory(encodedSetup json.RawMessage, hostName string) (guest.Appli
 }
 
 func newEnvironment(setup Setup, processName string) (*environment, error) {
+	if setup.ClockFile != "" {
+		if _, err := monotime.MapOffset(setup.ClockFile); err != nil {
+			return nil, err
+		}
+	}
 	records, err := record.Create(setup.RecordDirectory, processName)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ type Setup struct {
 	Sessions        workload.Sessions
 	Probes          workload.Probes
 	RecordDirectory string // An existing directory on the process's own machine.
+	ClockFile       string // For monotime.MapOffset; empty in a run on one machine.
 }
 
 // VM is a destination for sessions.

@@ -1,0 +1,67 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/sim/checker"
+	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+// ExternalFaults states what was done to the machines of a run from outside, such as a power cut.
+// The check then expects the outcome of the workload fault with the same type.
+type ExternalFaults struct {
+	Faults []ExternalFault `yaml:"faults"`
+	// LostMachines wrote no result.
+	LostMachines []string `yaml:"lost_machines"`
+}
+
+// ExternalFault is one fault, with times by the first machine's wall clock.
+type ExternalFault struct {
+	Type       workload.FaultType `yaml:"type" required:"true"`
+	Gateway    int                `yaml:"gateway"`
+	StartUnixS float64            `yaml:"start_unix_s" required:"true"`
+	EndUnixS   float64            `yaml:"end_unix_s" required:"true"`
+}
+
+var (
+	gatewayFaultTypes  = append([]workload.FaultType{workload.FaultGatewayControlPartition}, singleGatewayFaultTypes...)
+	externalFaultTypes = append([]workload.FaultType{workload.FaultControlPlaneOutage, workload.FaultNetworkChange}, gatewayFaultTypes...)
+)
+
+// LoadExternalFaults reads and validates a file.
+func LoadExternalFaults(path string) (external ExternalFaults, err error) {
+	data, err := configfile.ReadFile(path)
+	if err != nil {
+		return external, err
+	}
+	document, err := configfile.DecodeDocument(path, data, &external)
+	if err != nil {
+		return external, err
+	}
+	for index, fault := range external.Faults {
+		switch field := fmt.Sprintf("faults[%d]", index); {
+		case !slices.Contains(externalFaultTypes, fault.Type):
+			return external, document.Errorf(field+".type", "value is %q, expected one of %v", fault.Type, externalFaultTypes)
+		case slices.Contains(gatewayFaultTypes, fault.Type) && !document.Has(field+".gateway"):
+			return external, document.Errorf(field, "type %s needs the field gateway", fault.Type)
+		case fault.EndUnixS < fault.StartUnixS:
+			return external, document.Errorf(field+".end_unix_s", "value is %f, expected at least start_unix_s", fault.EndUnixS)
+		}
+	}
+	return external, nil
+}
+
+func (external ExternalFaults) convertFaults() (faults []checker.Fault) {
+	for _, fault := range external.Faults {
+		converted := checker.Fault{Type: fault.Type, Start: int64(fault.StartUnixS * float64(time.Second)), End: int64(fault.EndUnixS * float64(time.Second))}
+		if slices.Contains(gatewayFaultTypes, fault.Type) {
+			converted.Gateway = cluster.GatewayName(fault.Gateway)
+		}
+		faults = append(faults, converted)
+	}
+	return faults
+}
