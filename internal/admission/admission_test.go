@@ -62,27 +62,39 @@ func startServer(t *testing.T, config Config) *testServer {
 	return server
 }
 
-func (server *testServer) checkEcho(tenant string) error {
+func exchangeByte(conn net.Conn) error {
+	if _, err := conn.Write([]byte("x")); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(conn, make([]byte, 1))
+	return err
+}
+
+func (server *testServer) openEcho(tenant string) (*tls.Conn, error) {
 	config := server.clientTLS.Clone()
 	config.ServerName = FormatServerName(TenantHint(tenant), config.ServerName)
 	conn, err := tls.Dial("tcp", server.address, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer conn.Close()
-	if _, err := conn.Write([]byte("x")); err != nil {
-		return err
+	return conn, exchangeByte(conn)
+}
+
+func (server *testServer) checkEcho(tenant string) error {
+	conn, err := server.openEcho(tenant)
+	if conn != nil {
+		conn.Close()
 	}
-	_, err = io.ReadFull(conn, make([]byte, 1))
 	return err
 }
 
-func (server *testServer) openSilentConnection(t *testing.T) {
+func (server *testServer) openSilentConnection(t *testing.T) net.Conn {
 	conn, err := net.Dial("tcp", server.address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
+	return conn
 }
 
 func (server *testServer) expectRefusal(t *testing.T, expected Reason) {
@@ -110,7 +122,7 @@ func TestRefusalCarriesRetryDelay(t *testing.T) {
 	for reason, config := range map[Reason]Config{
 		ReasonFull:         {IsFull: func() bool { return true }},
 		ReasonQueueTimeout: {MaxActive: 1, MaxWait: time.Millisecond},
-		ReasonQueueFull:    {MaxActive: 1, MaxPending: 1},
+		ReasonQueueFull:    {MaxActive: 1, MaxConnections: 1},
 	} {
 		server := startServer(t, config)
 		server.controller.acquireSlot("")
@@ -128,39 +140,46 @@ func TestHandshakeTimeout(t *testing.T) {
 	server.expectRefusal(t, ReasonHandshakeTimeout)
 }
 
-func TestPendingLimitEvictsOnlyOldConnections(t *testing.T) {
-	controller := New(Config{MaxPending: 1}, &tls.Config{})
-	start := time.Now()
-	addAt := func(offset time.Duration) (*handshakeConn, bool) {
-		pipe, _ := net.Pipe()
-		conn := &handshakeConn{Conn: pipe, acceptedAt: start.Add(offset)}
-		return conn, controller.addPending(conn)
+func TestConnectionLimitEvictsFromTheLargestTenant(t *testing.T) {
+	server := startServer(t, Config{MaxConnections: 4, MaxWait: time.Minute})
+	var conns []*tls.Conn
+	for _, tenant := range []string{"b", "a", "a", "a", "c"} {
+		conn, err := server.openEcho(tenant)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conns = append(conns, conn)
 	}
-	first, _ := addAt(0)
-	if _, ok := addAt(minEvictionAge / 2); ok {
-		t.Fatal("a connection evicted one that is younger than minEvictionAge")
-	}
-	if _, ok := addAt(minEvictionAge); !ok || controller.removePending(first) {
-		t.Fatal("the oldest connection was not evicted")
-	}
-	if _, err := first.Read(make([]byte, 1)); err == nil {
-		t.Fatal("the evicted connection is still readable")
+	server.expectRefusal(t, ReasonEvicted)
+	for index, conn := range conns {
+		if err := exchangeByte(conn); (err != nil) != (index == 1) {
+			t.Errorf("connection %d has error %v, expected one only on the oldest of tenant a", index, err)
+		}
 	}
 }
 
+func TestOversizedHandshakeIsRefused(t *testing.T) {
+	server := startServer(t, Config{HandshakeTimeout: time.Hour})
+	// Each record carries one byte of a ClientHello that announces 65,535.
+	records := []byte{22, 3, 1, 0, 4, 1, 0, 255, 255}
+	for len(records) < 2*maxHandshakeSize {
+		records = append(records, 22, 3, 1, 0, 1, 0)
+	}
+	_, _ = server.openSilentConnection(t).Write(records) // The server may reset the connection before the end.
+	server.expectRefusal(t, ReasonHandshakeSize)
+}
+
 func TestQueueSharesTurnsAmongTenants(t *testing.T) {
-	queue := fairQueue{classes: map[string]*class{}}
-	names := map[*waiter]string{}
-	for index, tenant := range []string{"a", "a", "a", "a", "b", "c", "b"} {
-		entry := &waiter{}
-		names[entry] = fmt.Sprint(tenant, index)
-		queue.push(tenant, entry)
+	var queue fairQueue[string]
+	for index, tenant := range []string{"c", "a", "a", "a", "a", "b", "a", "b"} {
+		queue.push(tenant, &entry[string]{value: fmt.Sprint(tenant, index)})
 	}
-	order := []string{names[queue.popExcess()]}
+	order := []string{queue.popNewestOfLargest(), queue.popOldestOfLargest()}
 	for queue.length > 0 {
-		order = append(order, names[queue.popNext()])
+		order = append(order, queue.popNext())
 	}
-	if expected := []string{"a3", "a0", "b4", "c5", "a1", "b6", "a2"}; !slices.Equal(order, expected) || len(queue.classes) != 0 {
+	if expected := []string{"a6", "a1", "c0", "a2", "b5", "a3", "b7", "a4"}; !slices.Equal(order, expected) || len(queue.classes)+len(queue.bySize) != 0 {
 		t.Fatalf("order is %v with %d classes left, expected %v and none", order, len(queue.classes), expected)
 	}
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -10,65 +11,58 @@ import (
 )
 
 // acceptRetryDelay follows a failed accept, which usually means that no descriptor is free.
-const acceptRetryDelay = 50 * time.Millisecond
+const acceptRetryDelay = 10 * time.Millisecond
 
-type listener struct {
-	net.Listener
-	controller *Controller
-	ctx        context.Context
-	cancel     context.CancelFunc
-	ready      chan net.Conn // never closed
-	goroutines sync.WaitGroup
-}
-
-// Listen accepts connections from inner and runs their handshakes. The returned listener's Accept
-// returns each *tls.Conn whose handshake succeeded. Its Close closes inner and every connection
-// that Accept has not returned.
-func (controller *Controller) Listen(inner net.Listener) net.Listener {
-	outer := &listener{Listener: inner, controller: controller, ready: make(chan net.Conn)}
-	outer.ctx, outer.cancel = context.WithCancel(context.Background())
-	outer.goroutines.Go(outer.acceptConnections)
-	return outer
-}
-
-func (outer *listener) acceptConnections() {
-	defer outer.cancel()
-	// The margin above MaxPending lets a new connection evict an old one or receive a refusal.
-	permits := make(chan struct{}, outer.controller.config.MaxPending+64)
+// Serve accepts connections, and calls handle on a goroutine of its own for each whose handshake
+// succeeds. When listener is closed, it closes the connections that were not released and waits for handle.
+func (controller *Controller) Serve(listener net.Listener, handle func(*tls.Conn)) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer controller.evictConnections(0)
 	for {
-		select {
-		case permits <- struct{}{}:
-		case <-outer.ctx.Done():
-			return
-		}
-		conn, err := outer.Listener.Accept()
+		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			<-permits
-			slog.Warn("accept failed", "address", outer.Addr(), "error", err)
+			slog.Warn("accept failed", "address", listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		outer.goroutines.Go(func() {
-			outer.admit(conn)
-			<-permits
+		conn := &admittedConn{Conn: socket, controller: controller}
+		conn.entry.value = conn
+		controller.addConnection(conn)
+		handlers.Go(func() {
+			if server := conn.runHandshake(); server != nil {
+				handle(server)
+			}
 		})
 	}
 }
 
-func (outer *listener) admit(conn net.Conn) {
-	stop := context.AfterFunc(outer.ctx, func() { conn.Close() })
-	server, err := outer.controller.Handshake(conn)
-	if !stop() || err != nil {
-		return
-	}
-	select {
-	case outer.ready <- server:
-	case <-outer.ctx.Done():
-		conn.Close()
-	}
+type listener struct {
+	net.Listener
+	ctx     context.Context
+	cancel  context.CancelFunc
+	ready   chan net.Conn // never closed
+	serving sync.WaitGroup
+}
+
+// Listen runs Serve for a server that needs a net.Listener. The returned listener's Accept returns
+// each *tls.Conn whose handshake succeeded. Its Close closes inner and the connections.
+func (controller *Controller) Listen(inner net.Listener) net.Listener {
+	outer := &listener{Listener: inner, ready: make(chan net.Conn)}
+	outer.ctx, outer.cancel = context.WithCancel(context.Background())
+	outer.serving.Go(func() {
+		defer outer.cancel()
+		controller.Serve(inner, func(conn *tls.Conn) {
+			select {
+			case outer.ready <- conn:
+			case <-outer.ctx.Done():
+			}
+		})
+	})
+	return outer
 }
 
 func (outer *listener) Accept() (net.Conn, error) {
@@ -83,6 +77,6 @@ func (outer *listener) Accept() (net.Conn, error) {
 func (outer *listener) Close() error {
 	err := outer.Listener.Close()
 	outer.cancel()
-	outer.goroutines.Wait()
+	outer.serving.Wait()
 	return err
 }

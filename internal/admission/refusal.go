@@ -8,17 +8,17 @@ import (
 	"time"
 )
 
-// Reason names why a connection did not complete its handshake.
+// Reason names why a Controller closed a connection.
 type Reason string
 
-// The reasons. The client receives a retry delay for the first four.
+// The reasons. The client receives a retry delay for the first three.
 const (
 	ReasonFull             Reason = "full"
-	ReasonPendingLimit     Reason = "pending_limit"
 	ReasonQueueFull        Reason = "queue_full"
 	ReasonQueueTimeout     Reason = "queue_timeout"
 	ReasonEvicted          Reason = "evicted"
 	ReasonHandshakeTimeout Reason = "handshake_timeout"
+	ReasonHandshakeSize    Reason = "handshake_too_large"
 	ReasonHandshakeFailed  Reason = "handshake_failed"
 )
 

@@ -84,10 +84,12 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
 	}
 	mux := http.NewServeMux()
-	mux.Handle(ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes)))
+	// Connect's own limit would read and discard the whole of an oversized body.
+	brokerPath, brokerHandler := ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes))
+	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
 	mux.Handle(adminServer.NewHandler(withoutCompression))
 
-	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that did not complete the TLS handshake.")
+	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
 		Classify:  ticketBroker.ClassifyHint,
 		OnRefusal: func(reason admission.Reason) { countRefusal(string(reason)) },

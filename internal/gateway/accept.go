@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,77 +26,68 @@ import (
 const (
 	// openTimeout bounds the wait for the Open frame, and for a refused client to close.
 	openTimeout = 5 * time.Second
-	// maxPendingCount bounds the connections that are neither sessions nor closed.
-	maxPendingCount = 4096
 	// maxFeedLag is the age of a gap or backlog in the feed at which the gateway stops covering VMs.
 	maxFeedLag = 20 * time.Second
-	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
-	acceptRetryDelay = 10 * time.Millisecond
 )
 
-// acceptClients runs until listener is closed.
-func (inc *incarnation) acceptClients(ctx context.Context, listener *net.TCPListener) {
-	controller := admission.New(admission.Config{
-		Classify:  inc.gate.classifyHint,
-		IsFull:    func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
-		OnRefusal: func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
-	}, inc.credentials.NewServerTLS(frame.ALPN))
-	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
-	var pendingCount atomic.Int32
-	for {
-		conn, err := listener.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			slog.Warn("client not accepted", "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		if pending := int(pendingCount.Load()); pending >= maxPendingCount || pending+inc.gate.getStatus().sessionCount >= descriptorBudget {
-			inc.metrics.refusals.WithLabelValues("descriptor_limit").Inc()
-			conn.Close()
-			continue
-		}
-		pendingCount.Add(1)
-		go func() {
-			defer pendingCount.Add(-1)
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			inc.serveClient(controller, conn)
-		}()
+// transportListener returns connections that an event loop can take over.
+type transportListener struct{ *net.TCPListener }
+
+func (listener transportListener) Accept() (net.Conn, error) {
+	conn, err := listener.AcceptTCP()
+	if err != nil {
+		return nil, err
 	}
+	return relay.NewTransport(conn), nil
+}
+
+// acceptClients runs until listener is closed.
+func (inc *incarnation) acceptClients(listener *net.TCPListener) {
+	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
+	admission.New(admission.Config{
+		Classify:            inc.gate.classifyHint,
+		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
+		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
+		OnRefusal:           func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
+	}, inc.credentials.NewServerTLS(frame.ALPN)).Serve(transportListener{listener}, inc.serveClient)
 }
 
 // serveClient hands conn to an event loop, or closes it.
-func (inc *incarnation) serveClient(controller *admission.Controller, conn *net.TCPConn) {
+func (inc *incarnation) serveClient(conn *tls.Conn) {
 	client := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-	transport := relay.NewTransport(conn)
-	secure, err := controller.Handshake(transport)
-	if err != nil {
-		slog.Debug("handshake failed", "error", err)
+	request, ok := inc.readRequest(conn, client)
+	if !ok {
+		conn.NetConn().Close()
 		return
 	}
-	defer conn.Close()
-	open, err := readOpen(secure)
+	request.Client = client
+	err := net.ErrClosed
+	if admission.Release(conn) {
+		loop := slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
+		err = loop.Start(request, conn, admission.Unwrap(conn).(*relay.Transport))
+	}
+	if err != nil {
+		inc.gate.release()
+		slog.Warn("session not started", "error", err)
+	}
+}
+
+// readRequest reports whether the gate has admitted a session. Otherwise it has refused the client.
+func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (relay.Request, bool) {
+	open, err := readOpen(conn)
 	if err != nil {
 		inc.metrics.refusals.WithLabelValues("invalid_open").Inc()
 		slog.Debug("no Open frame", "client", client, "error", err)
-		return
+		return relay.Request{}, false
 	}
 	ticket := &ovgatev1.Ticket{}
 	request, failure := inc.admitSession(open, ticket)
 	inc.audit.recordAttempt(ticket, client, failure)
 	if failure != nil {
 		inc.metrics.refusals.WithLabelValues(wire.FormatErrorCode(failure.Code)).Inc()
-		sendRefusal(secure, failure)
-		return
+		sendRefusal(conn, failure)
 	}
-	request.Client = client
-	loop := slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
-	if err := loop.Start(request, secure, transport); err != nil {
-		inc.gate.release()
-		slog.Warn("session not started", "error", err)
-	}
+	return request, failure == nil
 }
 
 func readOpen(conn *tls.Conn) (*ovgatev1.Open, error) {

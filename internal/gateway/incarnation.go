@@ -88,7 +88,7 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	}
 	server := inc.newClusterServer()
 	workers.Go(func() { _ = server.ServeTLS(listeners.cluster, "", "") })
-	workers.Go(func() { inc.acceptClients(ctx, listeners.clients) })
+	workers.Go(func() { inc.acceptClients(listeners.clients) })
 	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries) })
 	workers.Go(inc.mesh.Serve)
 	for _, run := range []func(context.Context){inc.mesh.Run, inc.subscription.Run, inc.reporter.Run, inc.runLookups, inc.runMaintenance} {

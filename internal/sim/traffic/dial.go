@@ -32,6 +32,7 @@ type productDialer struct {
 	brokers         []string
 	sourceAddresses []netip.Addr // Used in turn, so that ephemeral ports do not run out.
 	dialCount       atomic.Uint64
+	pacer           *dialPacer
 }
 
 // dialTrace collects the gateways that one attempt connects to. It is a context value and its own key.
@@ -41,7 +42,7 @@ type dialTrace struct {
 }
 
 func newProductDialer(config client.Config, sourcePrefix netip.Prefix) (*productDialer, error) {
-	dialer := &productDialer{brokers: config.Brokers}
+	dialer := &productDialer{brokers: config.Brokers, pacer: newDialPacer()}
 	for address := sourcePrefix.Masked().Addr().Next(); sourcePrefix.Contains(address) && len(dialer.sourceAddresses) < maxSourceAddressCount; address = address.Next() {
 		dialer.sourceAddresses = append(dialer.sourceAddresses, address)
 	}
@@ -87,6 +88,7 @@ func (dialer *productDialer) dialSession(ctx context.Context, destination target
 	if destination.token != "" {
 		user, productTarget.Tenant = user.WithToken(destination.token), ""
 	}
+	dialer.pacer.waitForTurn()
 	trace := &dialTrace{}
 	connection, err := user.DialOnce(context.WithValue(ctx, (*dialTrace)(nil), trace), productTarget)
 	trace.mutex.Lock()
