@@ -38,7 +38,8 @@ type Options struct {
 	Proxy func(*http.Request) (*url.URL, error)
 	// FreshBrokerConnection makes every broker request run its own TLS handshake, as separate
 	// client processes would. It is off because reuse saves two round trips and a handshake per
-	// session. Turn it on in load tests (journal/client-failover.md).
+	// session. Turn it on for a single session, where it is cheaper than a pooled connection, and
+	// in load tests (journal/session-setup.md).
 	FreshBrokerConnection bool
 	// ConnectTimeout limits the time for which Dial looks for a gateway.
 	ConnectTimeout time.Duration

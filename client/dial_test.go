@@ -123,6 +123,45 @@ func TestOnlyTheContextLimitsTheWaitForTheGuest(t *testing.T) {
 	}
 }
 
+func TestAttemptEndsUnlessTheVMIsPaused(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	client := cluster.newClient(Options{FreshBrokerConnection: true})
+	startAttempt := func() (<-chan dialResult, *gatewayLeg) {
+		results := make(chan dialResult, 1)
+		go func() {
+			conn, err := client.DialOnce(t.Context(), testTarget)
+			results <- dialResult{conn, err}
+		}()
+		return results, cluster.acceptTicket()
+	}
+	pausedResults, pausedLeg := startAttempt()
+	stalledResults, stalledLeg := startAttempt()
+	for start := time.Now(); time.Since(start) < resultTimeout+time.Second; time.Sleep(250 * time.Millisecond) {
+		pausedLeg.send(encodeFrame(frame.TypePaused, nil))
+		_, _ = stalledLeg.Write(encodeFrame(frame.TypeHeartbeat, nil)) // The client resets this leg.
+	}
+	expectCode(t, receive(t, stalledResults).err, CodeIngressUnavailable)
+	pausedLeg.sendMessage(frame.TypeOpened, &ovgatev1.Opened{})
+	result := receive(t, pausedResults)
+	check(t, result.err)
+	result.conn.Abort()
+}
+
+func TestHedgeDelayFollowsTheLatency(t *testing.T) {
+	var estimate latencyEstimate
+	for _, step := range []struct{ latency, expected time.Duration }{
+		{time.Millisecond, minHedgeDelay}, {250 * time.Millisecond, time.Second}, {3 * time.Second, maxHedgeDelay}, {time.Millisecond, minHedgeDelay},
+	} {
+		for range 100 {
+			estimate.recordSample(step.latency)
+		}
+		if delay := estimate.getHedgeDelay().Round(time.Millisecond); delay != step.expected {
+			t.Errorf("the hedge delay at latency %v is %v, expected %v", step.latency, delay, step.expected)
+		}
+	}
+}
+
 func TestClientTrustsOnlyItsCA(t *testing.T) {
 	cluster, other := newFakeCluster(t), newFakeCluster(t)
 	_, err := cluster.newClient(Options{}, other.broker.address).DialOnce(t.Context(), testTarget)

@@ -66,13 +66,12 @@ func isTerminal(stream io.Reader) bool {
 }
 
 func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration) error {
+	app.opensOneSession = true
 	dialer, err := app.newClient()
 	if err != nil {
 		return err
 	}
 	conn, err := dialer.Dial(ctx, target)
-	// The session does not need the broker's connection.
-	dialer.Close()
 	if err != nil {
 		return err
 	}

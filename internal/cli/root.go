@@ -48,6 +48,8 @@ type application struct {
 	logLevel       choice
 	connectTimeout time.Duration
 	clientTimeout  time.Duration
+	// opensOneSession is set by a command that has no use for a pooled broker connection.
+	opensOneSession bool
 
 	// hasStarted separates the errors of a command from those of its command line.
 	hasStarted bool
@@ -176,7 +178,7 @@ func (app *application) getClientOptions() client.Options {
 	var level slog.Level
 	mustSucceed(level.UnmarshalText([]byte(app.logLevel.value)))
 	logger := slog.New(slog.NewTextHandler(app.Err, &slog.HandlerOptions{Level: level}))
-	return client.Options{ConnectTimeout: app.connectTimeout, ClientTimeout: app.clientTimeout, Logger: logger}
+	return client.Options{ConnectTimeout: app.connectTimeout, ClientTimeout: app.clientTimeout, Logger: logger, FreshBrokerConnection: app.opensOneSession}
 }
 
 // newClient also makes the file's tenant the default of --tenant.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -18,7 +19,11 @@ import (
 // workerStatus to stdout at each statusInterval. It ends at the end of stdin.
 const workerVariable = "OVGATE_SIM_CLIENT_WORKER"
 
-const statusInterval = 100 * time.Millisecond
+const (
+	statusInterval = 100 * time.Millisecond
+	// workerGCPercent makes collections rare, since each scans two goroutines for every session.
+	workerGCPercent = 300
+)
 
 type workerConfig struct {
 	ClientsConfig  // Slots holds only the worker's own slots.
@@ -102,6 +107,7 @@ func RunWorkerIfRequested() {
 }
 
 func runWorker(input io.Reader, output io.Writer) error {
+	debug.SetGCPercent(workerGCPercent)
 	decoder := gob.NewDecoder(input)
 	var config workerConfig
 	if err := decoder.Decode(&config); err != nil {
