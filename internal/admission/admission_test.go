@@ -1,7 +1,11 @@
+//go:build unix
+
 package admission
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -125,7 +129,9 @@ func TestRefusalCarriesRetryDelay(t *testing.T) {
 		ReasonQueueFull:    {MaxActive: 1, MaxConnections: 1},
 	} {
 		server := startServer(t, config)
-		server.controller.acquireSlot("")
+		server.controller.mutex.Lock()
+		server.controller.activeCount++
+		server.controller.mutex.Unlock()
 		err := server.checkEcho("a")
 		if delay, ok := ParseRefusal(err); !ok || delay != minRetryDelay {
 			t.Fatalf("%s: error %v has retry delay %v, expected %v", reason, err, delay, minRetryDelay)
@@ -196,6 +202,44 @@ func TestRetriesAreSpacedAtTheHandshakeRate(t *testing.T) {
 		t.Fatalf("delays in milliseconds are %d, expected %d", delays, expected)
 	}
 }
+
+// recordHello returns the first flight of a client.
+func recordHello(serverName string) []byte {
+	local, remote := net.Pipe()
+	defer remote.Close()
+	go func() { _ = tls.Client(local, &tls.Config{ServerName: serverName}).Handshake() }()
+	buffer := make([]byte, maxHandshakeSize)
+	count, _ := remote.Read(buffer)
+	return buffer[:count]
+}
+
+// FuzzParseServerName compares the parser with crypto/tls, for a ClientHello in one record.
+func FuzzParseServerName(f *testing.F) {
+	f.Add(recordHello(FormatServerName(TenantHint("a"), "gateway.ovgate")))
+	f.Add(recordHello("127.0.0.1"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		name := parseServerName(input)
+		if !hasFirstRecord(input) || input[0] != recordTypeHandshake {
+			return
+		}
+		record := input[:recordHeaderSize+int(binary.BigEndian.Uint16(input[3:]))]
+		local, _ := net.Pipe()
+		local.Close()
+		_ = tls.Server(replayConn{local, bytes.NewReader(record)}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if hello.ServerName != "" && hello.ServerName != name {
+				t.Errorf("server name is %q, expected %q", name, hello.ServerName)
+			}
+			return nil, io.EOF
+		}}).Handshake()
+	})
+}
+
+type replayConn struct {
+	net.Conn
+	input io.Reader
+}
+
+func (conn replayConn) Read(buffer []byte) (int, error) { return conn.input.Read(buffer) }
 
 func FuzzParseRefusal(f *testing.F) {
 	f.Add(encodeRefusal(time.Minute))

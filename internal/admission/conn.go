@@ -1,3 +1,5 @@
+//go:build unix
+
 package admission
 
 import (
@@ -7,25 +9,33 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"syscall"
 	"time"
 )
 
-// maxHandshakeSize limits what a client may send during its handshake. crypto/tls alone would
-// buffer 64 KiB for each connection, and a post-quantum ClientHello has less than 2 KiB.
-const maxHandshakeSize = 16 << 10
+const (
+	// maxHandshakeSize limits what a client may send during its handshake. crypto/tls alone would
+	// buffer 64 KiB for each connection.
+	maxHandshakeSize = 16 << 10
+	// helloBufferSize holds a ClientHello with a post-quantum key share.
+	helloBufferSize = 2 << 10
+)
 
-var errRefused = errors.New("refused by admission control")
+var errHandshakeSize = errors.New("the handshake exceeds its size limit")
 
-// admittedConn lies below a client's tls.Conn. It releases the handshake's slot at the server's first write.
+// admittedConn lies below a client's tls.Conn. It releases the handshake's slot when the server
+// has computed its first flight, or needs more input for that.
 type admittedConn struct {
 	net.Conn
 	controller *Controller
-	entry      entry[*admittedConn] // guarded by the controller's mutex
+	// Guarded by the controller's mutex.
+	counted, waiting entry[*admittedConn]
+	waitTimer        *time.Timer
 
-	// Only the handshake's goroutine writes these, and only until the handshake ends.
-	slotStart     time.Time
-	refusal       Reason
+	// One goroutine at a time writes these, and only until the handshake ends.
+	hello         []byte // received, and not yet read by crypto/tls
 	receivedSize  int
+	slotStart     time.Time
 	isEstablished bool
 }
 
@@ -39,25 +49,57 @@ func Release(conn *tls.Conn) bool {
 	return admitted.controller.removeConnection(admitted)
 }
 
-func (conn *admittedConn) Read(buffer []byte) (int, error) {
-	if conn.isEstablished {
-		return conn.Conn.Read(buffer)
+// receiveWithoutBlocking takes what the socket holds. It leaves any error to the next read.
+func (conn *admittedConn) receiveWithoutBlocking(buffer []byte) {
+	raw, err := conn.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
 	}
+	_ = raw.Read(func(descriptor uintptr) bool {
+		count, _ := syscall.Read(int(descriptor), buffer)
+		conn.hello = append(conn.hello, buffer[:max(count, 0)]...)
+		conn.receivedSize = len(conn.hello)
+		return true
+	})
+}
+
+// receiveFirstRecord blocks until hello holds the first record.
+func (conn *admittedConn) receiveFirstRecord() error {
+	err := conn.SetDeadline(time.Now().Add(conn.controller.config.HandshakeTimeout))
+	for buffer := make([]byte, helloBufferSize); err == nil && !hasFirstRecord(conn.hello); {
+		var count int
+		count, err = conn.receiveHandshake(buffer)
+		conn.hello = append(conn.hello, buffer[:count]...)
+	}
+	return err
+}
+
+func (conn *admittedConn) receiveHandshake(buffer []byte) (int, error) {
 	if conn.receivedSize >= maxHandshakeSize {
-		conn.refusal = ReasonHandshakeSize
-		return 0, errRefused
+		return 0, errHandshakeSize
 	}
 	count, err := conn.Conn.Read(buffer)
 	conn.receivedSize += count
 	return count, err
 }
 
+func (conn *admittedConn) Read(buffer []byte) (int, error) {
+	if len(conn.hello) > 0 {
+		count := copy(buffer, conn.hello)
+		if conn.hello = conn.hello[count:]; len(conn.hello) == 0 {
+			conn.hello = nil
+		}
+		return count, nil
+	}
+	if conn.isEstablished {
+		return conn.Conn.Read(buffer)
+	}
+	conn.releaseSlot()
+	return conn.receiveHandshake(buffer)
+}
+
 func (conn *admittedConn) Write(data []byte) (int, error) {
 	conn.releaseSlot()
-	if conn.refusal != "" {
-		// crypto/tls follows a refusal with an alert, which would only cost a packet.
-		return 0, net.ErrClosed
-	}
 	return conn.Conn.Write(data)
 }
 
@@ -73,34 +115,43 @@ func (conn *admittedConn) releaseSlot() {
 	}
 }
 
-func (conn *admittedConn) refuse(reason Reason) error {
-	conn.refusal = reason
-	_, err := conn.Conn.Write(encodeRefusal(conn.controller.scheduleRetry(time.Now())))
-	return cmp.Or(err, errRefused)
+// refuse does not block, since the socket's send buffer is empty.
+func (conn *admittedConn) refuse(reason Reason) {
+	_, _ = conn.Conn.Write(encodeRefusal(conn.controller.scheduleRetry(time.Now()))) // A client that has gone needs no answer.
+	conn.closeFor(reason)
 }
 
-// runHandshake returns a connection without a deadline. After a failure it closes conn and returns nil.
-func (conn *admittedConn) runHandshake() *tls.Conn {
-	controller := conn.controller
-	server := tls.Server(conn, controller.tlsConfig)
-	err := conn.SetDeadline(time.Now().Add(controller.config.HandshakeTimeout))
-	if err == nil {
-		err = server.Handshake()
-		conn.releaseSlot()
-	}
-	if err == nil {
-		err = conn.SetDeadline(time.Time{})
-	}
-	if conn.isEstablished = err == nil; conn.isEstablished {
-		return server
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		conn.refusal = ReasonHandshakeTimeout
-	}
-	if isEvicted := !controller.removeConnection(conn); !isEvicted {
-		controller.config.OnRefusal(cmp.Or(conn.refusal, ReasonHandshakeFailed))
-		slog.Debug("TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
+func (conn *admittedConn) closeFor(reason Reason) {
+	if isEvicted := !conn.controller.removeConnection(conn); !isEvicted {
+		conn.controller.config.OnRefusal(reason)
 		conn.Conn.Close()
 	}
-	return nil
+}
+
+func (conn *admittedConn) failHandshake(err error) {
+	slog.Debug("TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		conn.closeFor(ReasonHandshakeTimeout)
+	case errors.Is(err, errHandshakeSize):
+		conn.closeFor(ReasonHandshakeSize)
+	default:
+		conn.closeFor(ReasonHandshakeFailed)
+	}
+}
+
+// runHandshake requires a slot. The handler gets a connection without a deadline.
+func (conn *admittedConn) runHandshake() {
+	server := tls.Server(conn, conn.controller.tlsConfig)
+	err := conn.SetDeadline(time.Now().Add(conn.controller.config.HandshakeTimeout))
+	if err == nil {
+		err = server.Handshake()
+	}
+	conn.releaseSlot()
+	if err = cmp.Or(err, conn.SetDeadline(time.Time{})); err != nil {
+		conn.failHandshake(err)
+		return
+	}
+	conn.isEstablished = true
+	conn.controller.handle(server)
 }

@@ -1,10 +1,12 @@
+//go:build unix
+
 // Package admission bounds the CPU time, memory and descriptors that a server spends on client
 // connections, and shares them fairly among tenants.
 //
-// The decision falls after crypto/tls has parsed the ClientHello and before any key exchange or
-// signature. A handshake holds a slot only from then until the server writes its first flight, so
-// a slow client holds none. The first label of the server name identifies the tenant. It is a
-// hint for scheduling and authenticates nothing.
+// The decision falls in the accept loop, on the server name of the ClientHello, so a refusal costs
+// only its system calls. A handshake holds a slot from then until the server writes its first
+// flight, so a slow client holds none. The first label of the server name identifies the tenant.
+// It is a hint for scheduling and authenticates nothing.
 //
 // A connection counts against the connection limit until it is closed or released. Beyond the
 // limit, a new connection evicts the oldest one of the tenant that has the most.
@@ -14,7 +16,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"math"
-	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ import (
 
 const (
 	minRetryDelay = 100 * time.Millisecond
+	// minQueueLimit keeps one slow handshake from refusing a small burst.
+	minQueueLimit = 128
 	// classWithoutHello holds the connections whose ClientHello has not arrived. No tenant has this name.
 	classWithoutHello = "\x00"
 )
@@ -38,7 +41,7 @@ type Config struct {
 	// MaxWait limits the wait for a slot. The default of 200 ms is below the delay after which a
 	// client also tries another server.
 	MaxWait time.Duration
-	// HandshakeTimeout limits the whole handshake. The default is 5 s.
+	// HandshakeTimeout limits the wait for the ClientHello, and the rest of the handshake. The default is 5 s.
 	HandshakeTimeout time.Duration
 	// Classify maps a hint to its tenant. It should return "" for an unknown hint, so that
 	// invented hints share one turn. If it is nil, each hint is a tenant.
@@ -49,22 +52,22 @@ type Config struct {
 	OnRefusal func(Reason)
 }
 
-// Controller runs server handshakes. It is safe for concurrent use.
+// Controller runs the server handshakes of one listener.
 type Controller struct {
-	config          Config
-	tlsConfig       *tls.Config
-	hasOneProcessor bool
+	config     Config
+	tlsConfig  *tls.Config
+	handle     func(*tls.Conn)
+	goroutines sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections fairQueue[*admittedConn]
-	// waiters holds the handshakes that need a slot. Each receives "" for a slot, or the reason for a refusal.
-	waiters     fairQueue[chan Reason]
+	waiters     fairQueue[*admittedConn] // those that need a slot
 	activeCount int
 	slotTime    time.Duration // moving average of the time for which a slot is held
 	lastRetry   time.Time     // the latest time for which a retry was scheduled
 }
 
-// New returns a Controller whose handshakes use tlsConfig, which must not set GetConfigForClient.
+// New returns a Controller whose handshakes use tlsConfig.
 func New(config Config, tlsConfig *tls.Config) *Controller {
 	config.MaxActive = cmp.Or(config.MaxActive, max(1, runtime.GOMAXPROCS(0)/2))
 	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
@@ -76,9 +79,7 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	if config.OnRefusal == nil {
 		config.OnRefusal = func(Reason) {}
 	}
-	controller := &Controller{config: config, tlsConfig: tlsConfig.Clone(), hasOneProcessor: runtime.GOMAXPROCS(0) == 1}
-	controller.tlsConfig.GetConfigForClient = controller.admitHello
-	return controller
+	return &Controller{config: config, tlsConfig: tlsConfig}
 }
 
 func (controller *Controller) getConnectionLimit() int {
@@ -92,7 +93,7 @@ func (controller *Controller) addConnection(conn *admittedConn) {
 	}
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	controller.connections.push(classWithoutHello, &conn.entry)
+	controller.connections.push(classWithoutHello, &conn.counted)
 }
 
 // evictConnections closes all but remainingCount connections, and returns the number that it closed.
@@ -113,81 +114,86 @@ func (controller *Controller) evictConnections(remainingCount int) int {
 func (controller *Controller) removeConnection(conn *admittedConn) bool {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	return controller.connections.remove(&conn.entry)
+	return controller.connections.remove(&conn.counted)
 }
 
-// assignTenant reports whether conn is still counted.
-func (controller *Controller) assignTenant(conn *admittedConn, tenant string) bool {
-	controller.mutex.Lock()
-	defer controller.mutex.Unlock()
-	isCounted := controller.connections.remove(&conn.entry)
-	if isCounted {
-		controller.connections.push(tenant, &conn.entry)
-	}
-	return isCounted
-}
-
-func (controller *Controller) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	conn := hello.Conn.(*admittedConn)
+// admitConnection starts the handshake of a connection whose first record has arrived, queues it
+// or refuses it. It does not block.
+func (controller *Controller) admitConnection(conn *admittedConn) {
 	if controller.config.IsFull != nil && controller.config.IsFull() {
-		return nil, conn.refuse(ReasonFull)
+		conn.refuse(ReasonFull)
+		return
 	}
-	tenant := parseHint(hello.ServerName)
+	tenant := parseHint(parseServerName(conn.hello))
 	if controller.config.Classify != nil {
 		tenant = controller.config.Classify(tenant)
 	}
-	if !controller.assignTenant(conn, tenant) {
-		return nil, net.ErrClosed
+	if excess := controller.requestSlot(conn, tenant, controller.getConnectionLimit()); excess != nil {
+		excess.refuse(ReasonQueueFull)
 	}
-	if reason := controller.acquireSlot(tenant); reason != "" {
-		return nil, conn.refuse(reason)
-	}
-	conn.slotStart = time.Now()
-	if controller.hasOneProcessor {
-		// Runnable goroutines go first. Otherwise the backlog would form in the scheduler's run
-		// queue, which has no bound and no fairness among tenants.
-		runtime.Gosched()
-	}
-	return nil, nil
 }
 
-// acquireSlot returns "" once the caller holds a slot, or the reason for a refusal.
-func (controller *Controller) acquireSlot(tenant string) Reason {
-	// The other connections remain for handshakes in progress, and for reading the hints of other tenants.
-	maxWaiterCount := controller.getConnectionLimit() / 2
+// requestSlot returns the connection, if any, for which the queue has no room.
+func (controller *Controller) requestSlot(conn *admittedConn, tenant string, connectionLimit int) (excess *admittedConn) {
 	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	if isEvicted := !controller.connections.remove(&conn.counted); isEvicted {
+		return nil
+	}
+	controller.connections.push(tenant, &conn.counted)
 	if controller.activeCount < controller.config.MaxActive {
 		controller.activeCount++
-		controller.mutex.Unlock()
-		return ""
+		controller.startHandshake(conn)
+		return nil
 	}
-	waiter := &entry[chan Reason]{value: make(chan Reason, 1)}
-	controller.waiters.push(tenant, waiter)
-	if controller.waiters.length > maxWaiterCount {
-		controller.waiters.popNewestOfLargest() <- ReasonQueueFull
+	controller.waiters.push(tenant, &conn.waiting)
+	// A waiter that would time out is better refused at once. Half of the connections remain for
+	// handshakes in progress, and for reading the hints of other tenants.
+	servedInTime := int(controller.config.MaxWait * 3 / 4 / max(controller.getHandshakeInterval(), 1))
+	if controller.waiters.length > min(max(servedInTime, minQueueLimit), connectionLimit/2) {
+		if excess = controller.waiters.popNewestOfLargest(); excess == conn {
+			return excess
+		}
+		excess.stopWaiting()
 	}
-	controller.mutex.Unlock()
-
-	timer := time.AfterFunc(controller.config.MaxWait, func() {
+	conn.waitTimer = time.AfterFunc(controller.config.MaxWait, func() {
 		controller.mutex.Lock()
-		defer controller.mutex.Unlock()
-		if controller.waiters.remove(waiter) {
-			waiter.value <- ReasonQueueTimeout
+		isWaiting := controller.waiters.remove(&conn.waiting)
+		controller.mutex.Unlock()
+		if isWaiting {
+			conn.refuse(ReasonQueueTimeout)
 		}
 	})
-	defer timer.Stop()
-	return <-waiter.value
+	return excess
+}
+
+// stopWaiting requires the controller's mutex.
+func (conn *admittedConn) stopWaiting() {
+	conn.waitTimer.Stop()
+	conn.waitTimer = nil
+}
+
+func (controller *Controller) startHandshake(conn *admittedConn) {
+	conn.slotStart = time.Now()
+	controller.goroutines.Go(conn.runHandshake)
 }
 
 func (controller *Controller) releaseSlot(heldFor time.Duration) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	controller.slotTime += (heldFor - controller.slotTime) / 16
+	controller.slotTime += (heldFor - controller.slotTime) / 64
 	if controller.waiters.length == 0 {
 		controller.activeCount--
 		return
 	}
-	controller.waiters.popNext() <- ""
+	next := controller.waiters.popNext()
+	next.stopWaiting()
+	controller.startHandshake(next)
+}
+
+// getHandshakeInterval returns the time between two handshakes at full load. It requires the mutex.
+func (controller *Controller) getHandshakeInterval() time.Duration {
+	return controller.slotTime / time.Duration(controller.config.MaxActive)
 }
 
 // scheduleRetry returns the retry delay for a refusal at now. Successive refusals are spaced by
@@ -195,8 +201,7 @@ func (controller *Controller) releaseSlot(heldFor time.Duration) {
 func (controller *Controller) scheduleRetry(now time.Time) time.Duration {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	spacing := controller.slotTime / time.Duration(controller.config.MaxActive)
-	delay := min(max(controller.lastRetry.Sub(now)+spacing, minRetryDelay), maxRetryDelay)
+	delay := min(max(controller.lastRetry.Sub(now)+controller.getHandshakeInterval(), minRetryDelay), maxRetryDelay)
 	controller.lastRetry = now.Add(delay)
 	return delay
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package admission
 
 import (
@@ -15,11 +17,13 @@ const acceptRetryDelay = 10 * time.Millisecond
 
 // Serve accepts connections, and calls handle on a goroutine of its own for each whose handshake
 // succeeds. When listener is closed, it closes the connections that were not released and waits for handle.
+// The connections must implement syscall.Conn. With TCP_DEFER_ACCEPT on listener, nearly all have
+// their ClientHello when they are accepted, and need no goroutine unless they are admitted.
 func (controller *Controller) Serve(listener net.Listener, handle func(*tls.Conn)) {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
+	controller.handle = handle
+	defer controller.goroutines.Wait()
 	defer controller.evictConnections(0)
-	for {
+	for buffer := make([]byte, helloBufferSize); ; {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -30,12 +34,18 @@ func (controller *Controller) Serve(listener net.Listener, handle func(*tls.Conn
 			continue
 		}
 		conn := &admittedConn{Conn: socket, controller: controller}
-		conn.entry.value = conn
+		conn.counted.value, conn.waiting.value = conn, conn
 		controller.addConnection(conn)
-		handlers.Go(func() {
-			if server := conn.runHandshake(); server != nil {
-				handle(server)
+		if conn.receiveWithoutBlocking(buffer); hasFirstRecord(conn.hello) {
+			controller.admitConnection(conn)
+			continue
+		}
+		controller.goroutines.Go(func() {
+			if err := conn.receiveFirstRecord(); err != nil {
+				conn.failHandshake(err)
+				return
 			}
+			controller.admitConnection(conn)
 		})
 	}
 }

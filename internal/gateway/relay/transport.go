@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,6 +42,11 @@ type Transport struct {
 
 // NewTransport wraps an accepted connection.
 func NewTransport(conn *net.TCPConn) *Transport { return &Transport{Conn: conn} }
+
+// SyscallConn implements syscall.Conn, until a Loop owns the descriptor.
+func (transport *Transport) SyscallConn() (syscall.RawConn, error) {
+	return transport.Conn.(*net.TCPConn).SyscallConn()
+}
 
 func (transport *Transport) Read(buffer []byte) (int, error) {
 	if len(transport.input) == 0 {

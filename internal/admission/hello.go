@@ -1,0 +1,47 @@
+//go:build unix
+
+package admission
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const (
+	recordHeaderSize    = 5
+	recordTypeHandshake = 22
+	extensionServerName = 0
+)
+
+// hasFirstRecord reports whether input holds a whole TLS record, or cannot be the start of a handshake.
+func hasFirstRecord(input []byte) bool {
+	return len(input) > 0 && input[0] != recordTypeHandshake ||
+		len(input) >= recordHeaderSize && len(input) >= recordHeaderSize+int(binary.BigEndian.Uint16(input[3:]))
+}
+
+// parseServerName returns the server name of the ClientHello that starts input, or "" if the first
+// record does not hold one. It validates nothing else, since crypto/tls parses the message again.
+// Letting crypto/tls find the name would take a goroutine for every connection that is refused.
+func parseServerName(input []byte) string {
+	// The message's type and length, its legacy version and its random bytes.
+	const fixedSize = 1 + 3 + 2 + 32
+	var record, skipped, extensions cryptobyte.String
+	rest := cryptobyte.String(input)
+	if !rest.Skip(3) || !rest.ReadUint16LengthPrefixed(&record) || !record.Skip(fixedSize) ||
+		!record.ReadUint8LengthPrefixed(&skipped) || // session ID
+		!record.ReadUint16LengthPrefixed(&skipped) || // cipher suites
+		!record.ReadUint8LengthPrefixed(&skipped) || // compression methods
+		!record.ReadUint16LengthPrefixed(&extensions) {
+		return ""
+	}
+	var extensionType uint16
+	var extension, name cryptobyte.String
+	for extensions.ReadUint16(&extensionType) && extensions.ReadUint16LengthPrefixed(&extension) {
+		// The list's length and the type of its first name precede that name.
+		if extensionType == extensionServerName && extension.Skip(2+1) && extension.ReadUint16LengthPrefixed(&name) {
+			return string(name)
+		}
+	}
+	return ""
+}
