@@ -19,12 +19,16 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	minRetryDelay = 100 * time.Millisecond
 	// minQueueLimit keeps one slow handshake from refusing a small burst.
 	minQueueLimit = 128
+	// burstsPerSecond makes a burst at MaxRate last 10 ms, well above the resolution of timers.
+	burstsPerSecond = 100
 	// classWithoutHello holds the connections whose ClientHello has not arrived. No tenant has this name.
 	classWithoutHello = "\x00"
 )
@@ -34,6 +38,10 @@ type Config struct {
 	// MaxActive limits concurrent key exchanges. The default, half of GOMAXPROCS, leaves the
 	// other half to established sessions.
 	MaxActive int
+	// MaxRate limits the handshakes per second. Most of a connection's cost follows its key
+	// exchange. The default, 1,000 for each processor, keeps the whole cost near half of the CPU
+	// time, so that the server can still refuse a flood of ten times that rate.
+	MaxRate int
 	// MaxConnections limits the connections that are neither closed nor released. The default is 4096.
 	MaxConnections int
 	// GetDescriptorBudget, if set, returns a further limit on those connections.
@@ -56,6 +64,7 @@ type Config struct {
 type Controller struct {
 	config     Config
 	tlsConfig  *tls.Config
+	limiter    *rate.Limiter
 	handle     func(*tls.Conn)
 	goroutines sync.WaitGroup
 
@@ -70,6 +79,7 @@ type Controller struct {
 // New returns a Controller whose handshakes use tlsConfig.
 func New(config Config, tlsConfig *tls.Config) *Controller {
 	config.MaxActive = cmp.Or(config.MaxActive, max(1, runtime.GOMAXPROCS(0)/2))
+	config.MaxRate = cmp.Or(config.MaxRate, 1000*runtime.GOMAXPROCS(0))
 	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
 	config.MaxWait = cmp.Or(config.MaxWait, 200*time.Millisecond)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
@@ -79,7 +89,7 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	if config.OnRefusal == nil {
 		config.OnRefusal = func(Reason) {}
 	}
-	return &Controller{config: config, tlsConfig: tlsConfig}
+	return &Controller{config: config, tlsConfig: tlsConfig, limiter: rate.NewLimiter(rate.Limit(config.MaxRate), max(1, config.MaxRate/burstsPerSecond))}
 }
 
 func (controller *Controller) getConnectionLimit() int {
@@ -173,9 +183,19 @@ func (conn *admittedConn) stopWaiting() {
 	conn.waitTimer = nil
 }
 
+// startHandshake passes a slot to conn. It requires the mutex.
 func (controller *Controller) startHandshake(conn *admittedConn) {
 	conn.slotStart = time.Now()
-	controller.goroutines.Go(conn.runHandshake)
+	delay, hasBacklog := controller.limiter.ReserveN(conn.slotStart, 1).DelayFrom(conn.slotStart), controller.waiters.length > 0
+	controller.goroutines.Go(func() {
+		time.Sleep(delay)
+		if hasBacklog {
+			// Runnable goroutines go first. Otherwise the backlog would move to the scheduler's run
+			// queue, which has no bound and no fairness among tenants.
+			runtime.Gosched()
+		}
+		conn.runHandshake()
+	})
 }
 
 func (controller *Controller) releaseSlot(heldFor time.Duration) {

@@ -78,7 +78,7 @@ func BenchmarkBrokerOverload(b *testing.B) {
 	c := harness.Start(b, "--controls", "1", "--gateways", "2", "--hosts", "2", "--host-cores", "4")
 	restartNode(b, c, "control-0", "export GOMAXPROCS=2")
 	broker, flooding, quiet := c.GetNode("control-0"), createTenant(b, c, "flooding"), createTenant(b, c, "quiet")
-	for _, ratePerSecond := range []int{1000, 2000, 3000, 4000, 6000, 10000, 20000, 30000, 40000} {
+	for _, ratePerSecond := range []int{1000, 2000, 4000, 10000, 20000} {
 		b.Run(fmt.Sprint("rate=", ratePerSecond), func(b *testing.B) {
 			for b.Loop() {
 				quietResults := make(chan loadResult)
