@@ -1,10 +1,7 @@
 // Package bytequeue provides a FIFO of bytes that holds memory only while it holds data.
 package bytequeue
 
-import (
-	"math/bits"
-	"sync"
-)
+import "math/bits"
 
 const (
 	minSizeClass = 9
@@ -13,9 +10,6 @@ const (
 )
 
 type ring struct{ data []byte }
-
-// pools[n] holds rings of 1<<n bytes.
-var pools [32]sync.Pool
 
 // Queue is a ring buffer from a pool. The zero value is empty. It is not safe for concurrent use.
 type Queue struct {
@@ -48,10 +42,7 @@ func (queue *Queue) grow(needed int) {
 	if needed >= bulkSize && queue.sizeClass > 0 {
 		sizeClass = max(sizeClass, queue.sizeClass-1)
 	}
-	grown, _ := pools[sizeClass].Get().(*ring)
-	if grown == nil {
-		grown = &ring{data: make([]byte, 1<<sizeClass)}
-	}
+	grown := acquireRing(sizeClass)
 	length := queue.CopyTo(grown.data, 0)
 	queue.Clear()
 	*queue = Queue{ring: grown, length: int32(length), sizeClass: sizeClass}
@@ -87,7 +78,7 @@ func (queue *Queue) Discard(count int) {
 // Clear empties the queue and returns its memory to the pool.
 func (queue *Queue) Clear() {
 	if queue.ring != nil {
-		pools[queue.sizeClass].Put(queue.ring)
+		releaseRing(queue.ring, queue.sizeClass)
 	}
 	*queue = Queue{sizeClass: queue.sizeClass}
 }

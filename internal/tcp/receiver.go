@@ -97,7 +97,9 @@ func (r *receiver) advertise() (seqnum.Value, uint16) {
 	return r.next, uint16(window >> r.windowScale)
 }
 
-func (r *receiver) repeatAck(count uint8) { r.repeatsLeft, r.repeatShift = max(r.repeatsLeft, count), 0 }
+func (r *receiver) repeatAck(count uint8) {
+	r.repeatsLeft, r.repeatShift = max(r.repeatsLeft, count), 0
+}
 
 func (r *receiver) handleTimer() {
 	r.isAckDue, r.timerAt = true, 0
