@@ -58,6 +58,13 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	return c
 }
 
+// WithTest returns the same cluster for a subtest: failures go to t, and commands end with it.
+func (c *Cluster) WithTest(t testing.TB) *Cluster {
+	view := *c
+	view.t = t
+	return &view
+}
+
 // GetEngineFlags returns the flags of `ovgate-sim up`, `demo` or `run` for the gateway engine that
 // OVGATE_TEST_ENGINE names. Without that variable, gateways run the default engine.
 func GetEngineFlags() []string {

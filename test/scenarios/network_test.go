@@ -1,0 +1,126 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+const (
+	// tunnelOverhead is the underlay's MTU minus the size of the largest inner packet.
+	tunnelOverhead = 76
+	jumboMTU       = 9000
+)
+
+func startClusterWithMTU(t *testing.T, mtu int) *harness.Cluster {
+	return startCluster(t, fmt.Sprint("--gateway-flag=--mtu=", mtu), fmt.Sprint("--host-flag=--mtu=", mtu))
+}
+
+func setJumboMTU(t *testing.T, c *harness.Cluster, g guest) {
+	c.RunSim("vm", "exec", g.name, "--", testenv.RequireProgram(t, "ip"), "link", "set", "eth0", "mtu", strconv.Itoa(jumboMTU))
+}
+
+func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	for _, mtu := range []int{1280, 1500} {
+		t.Run(strconv.Itoa(mtu), func(t *testing.T) {
+			t.Parallel()
+			const size = 8 * mebibyte
+			c := startClusterWithMTU(t, mtu)
+			g := createGuest(t, c, "box")
+			setJumboMTU(t, c, g)
+			c.RunSim("fault", "network", "--mtu", strconv.Itoa(mtu))
+			user := openWithConnect(t, c, g.name)
+			upload, download := newTransfers(user, g.accept(t))
+			for _, x := range []*transfer{upload, download} {
+				waitForSender := runAsync(func() error { return x.send(size) })
+				require(t, errors.Join(x.receive(size), waitForSender()))
+			}
+
+			// The gateway learns of the pause only from the redirect, so the old host forwards the next window.
+			c.RunSim("fault", "disable-paths", "announcement", "feed")
+			c.RunSim("fault", "network", "--mtu", strconv.Itoa(mtu), "--delay", "5ms")
+			waitForMigration := runAsync(func() error {
+				_, err := c.Migrate(g.name, 3*time.Second, "--to", "host-1")
+				return err
+			})
+			source, destination := c.GetNode("host-0"), c.GetNode("host-1")
+			harness.WaitUntil(t, harness.IOTimeout, func() error {
+				if harness.SumMetric(t, source, "ovgate_host_running_vms") > 0 {
+					return errors.New("the VM has not paused")
+				}
+				return nil
+			})
+			require(t, errors.Join(upload.run(size), download.run(size), user.wait(), waitForMigration()))
+			byteCount := harness.SumMetric(t, source, "ovgate_host_bytes_total", `direction="forwarded"`)
+			packetCount := harness.SumMetric(t, source, "ovgate_host_packets_total", `direction="forwarded"`)
+			arrivedCount := harness.SumMetric(t, destination, "ovgate_host_buffered_bytes_peak")
+			if packetCount == 0 || byteCount/packetCount < float64(mtu-tunnelOverhead)/2 || arrivedCount < byteCount {
+				t.Errorf("the old host forwarded %g bytes in %g packets and the new one buffered %g, expected all to arrive and most to be full-size", byteCount, packetCount, arrivedCount)
+			}
+		})
+	}
+}
+
+// forEachDirection runs test in parallel for an upload and a download, each in its own cluster.
+// It uses jumbo frames, because 1% loss limits TCP to about 20 MB/s at an MTU of 1500.
+func forEachDirection(t *testing.T, test func(t *testing.T, c *harness.Cluster, x *transfer)) {
+	for name, isUpload := range map[string]bool{"upload": true, "download": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithMTU(t, jumboMTU)
+			g := createGuest(t, c, "box")
+			setJumboMTU(t, c, g)
+			user := openWithConnect(t, c, g.name)
+			x, reverse := newTransfers(user, g.accept(t))
+			if !isUpload {
+				x, reverse = reverse, x
+			}
+			test(t, c, x)
+			require(t, errors.Join(reverse.run(0), user.wait()))
+		})
+	}
+}
+
+func TestSequenceNumbersWrapUnderLossAndReordering(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	forEachDirection(t, func(t *testing.T, c *harness.Cluster, x *transfer) {
+		c.RunSim("fault", "network", "--loss", "0.01", "--reorder", "0.01", "--reorder-delay", "1ms")
+		start := time.Now()
+		require(t, x.run(4*gibibyte+64*mebibyte))
+		checkStall(t, x, start)
+	})
+}
+
+// TestLostWindowUpdate opens a zero window during an outage. The outages are shorter and longer
+// than a sender's repeats of the update, and than the silence after which a gateway suspects a host.
+func TestLostWindowUpdate(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	for _, outage := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			forEachDirection(t, func(t *testing.T, c *harness.Cluster, x *transfer) {
+				const size = 64 * mebibyte
+				waitForSender := runAsync(func() error { return x.sendAndClose(size) })
+				x.waitUntilBlocked(t)
+				// Linux's window probes follow at about 6.5 s, 13 s and 26 s.
+				time.Sleep(13500 * time.Millisecond)
+				c.RunSim("fault", "partition", "host-0", "gateways")
+				waitForReceiver := runAsync(func() error { return x.receiveRest(size) })
+				time.Sleep(outage)
+				c.RunSim("fault", "heal")
+				start := time.Now()
+				require(t, errors.Join(waitForReceiver(), waitForSender()))
+				checkStall(t, x, start)
+			})
+		})
+	}
+}
