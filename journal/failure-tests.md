@@ -18,7 +18,7 @@ The simulator's partitions do not filter at clients, so the client's rows run `o
 | With UDP blocked, a changed client address gave no reset in 20 s | Only the gateway's UDP answer told the address. | The client also compares the local address of a new socket: 10.4 to 10.7 s, against 5.4 to 5.7 s with UDP. |
 | With one gateway node of two processes and no control plane, a frozen process's clients hung | The list of witnesses left out the own node. | It has one process of every node. |
 
-The tickle bug was found by reading, with the wrong stack in mind. The guess was that Linux drops an in-window segment that acknowledges unsent data. Linux 7.3 answered 40 of 40, and older kernels were not tried. gVisor fails every time when the initial sequence number is 2^32 - 1000, which is now a test. The run with the hang left no record of its sequence numbers, so the link to it is an inference.
+The tickle bug was found by reading, with the wrong stack in mind. The guess was that Linux drops an in-window segment that acknowledges unsent data. Linux 7.3 answered 40 of 40, and older kernels were not tried. gVisor fails every time when the initial sequence number is 2^32 - 1000, which is now a test. The run with the hang left no record of its sequence numbers, so the link to it is an inference. After the fix, 21 runs of that workload had no hang, and in 6 of them the slowest reset took 3.5 to 3.6 s, as it does when a second round of tickles is needed. One more run gave no report within 60 to 100 s on an overloaded machine. Its output was not kept, and its seed passed afterwards.
 
 A `vm_loss_reset_max_ms` of 6 to 8 s in `smoke.yaml` is no bug. Each time it was the gateway whose directory records the workload delays by a further 3 s. The loss is reported after 2 s, and the record's own delay is up to 4 s.
 
