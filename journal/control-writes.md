@@ -37,3 +37,9 @@ Quarantine and retention count from each node's own first observation, on its mo
 ## A gap in the first version
 
 A restore from a backup dropped the leases granted after it, while their gateways kept running. Their addresses could have been leased again. A registration is signed and includes the address, so control nodes now adopt every gateway that their mesh hears and the store lacks, before each allocation.
+
+## Importing through the command
+
+`TestImportFleet`, with three control nodes on a loaded machine, one run: 0.51 s for the dry run of 40,000 VMs, 1.5 s to register 39,900, and 0.39 s for a repetition.
+
+Of 51 variants of a small import file, 18 gave the expected result at first, and none was misread silently. Semicolons, tabs, CR line ends, rows of separators or spaces, a trailing separator and "Provider ID" as a header were refused, and are now read (26 of 51). The others are refused with the cause, except that a file with only a header registers nothing. Unknown columns stay an error unless `--ignore-column` names them: skipping a misspelled `address` would allocate addresses that the running VMs do not have. Bytes that are not UTF-8 used to become U+FFFD in a provider ID, which we saw in the code. They are now refused.

@@ -146,21 +146,30 @@ func FuzzReplaceBlock(f *testing.F) {
 }
 
 func TestParseVMFile(t *testing.T) {
-	vms, err := parseVMFile(strings.NewReader(byteOrderMark+"# export\r\nName, provider_id,overlay,tenant\r\nweb,\"i,1\",prod,\r\n\r\ndb,i-2 ,prod,acme\r\n"), "demo")
-	expected := []*ovgatev1.VM{{Name: "web", ProviderId: "i,1", Overlay: "prod", Tenant: "demo"}, {Name: "db", ProviderId: "i-2", Overlay: "prod", Tenant: "acme"}}
-	if err != nil || !slices.EqualFunc(vms, expected, func(a, b *ovgatev1.VM) bool { return proto.Equal(a, b) }) {
-		t.Fatalf("got %v and error %v, expected %v", vms, err, expected)
+	expected := []*ovgatev1.VM{{Name: "web", ProviderId: "i,1", Overlay: "prod", Tenant: "demo"}, {Name: "db", ProviderId: "002", Overlay: "prod", Tenant: "acme"}}
+	for _, content := range []string{
+		byteOrderMark + "# export; all\r\nName, provider_id,overlay,tenant\r\nweb,\"i,1\",prod,\r\n\r\ndb,002 ,prod,acme\r\n",
+		"Name;Provider ID;Overlay;Tenant;\rweb;i,1;prod;;\r;;;;\r  \rdb;002;prod;acme\r",
+		"# a, b\ntenant\tname\tRemarks\tprovider-id\toverlay\n\tweb\t\ti,1\tprod\nacme\tdb\tcaf\xe9\t002\tprod\t",
+	} {
+		vms, err := parseVMFile(strings.NewReader(content), vmFileOptions{defaultTenant: "demo", ignoredColumns: []string{"remarks"}})
+		if err != nil || !slices.EqualFunc(vms, expected, func(a, b *ovgatev1.VM) bool { return proto.Equal(a, b) }) {
+			t.Errorf("%q: got %v and error %v, expected %v", content, vms, err, expected)
+		}
 	}
 	const header = "provider_id,name,overlay\n"
 	for content, expected := range map[string]string{
-		"":                      "no header",
-		"name,overlay":          "line 1: column provider_id is missing",
-		"name,ip":               `line 1: column "ip"`,
-		header + "1,a":          "line 2",
-		header + "1,,o":         "line 2: name is empty",
-		header + "1,a,o\n1,b,o": `line 3: provider_id "1" is also on line 2`,
+		"":                        "no header",
+		"name,overlay":            "line 1: column provider_id is missing",
+		"name,ip":                 `line 1: column "ip"`,
+		header + "1,a":            "line 2",
+		"name,Name":               "line 1: column name is repeated",
+		header + "1,a,o,10.0.0.1": "line 2: field 4",
+		header + "caf\xe9,a,o":    "line 2: provider_id is",
+		header + "1,,o":           "line 2: name is empty",
+		header + "1,a,o\n1,b,o":   `line 3: provider_id "1" is also on line 2`,
 	} {
-		if _, err := parseVMFile(strings.NewReader(content), ""); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := parseVMFile(strings.NewReader(content), vmFileOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: got error %v, expected %q in it", content, err, expected)
 		}
 	}
@@ -169,7 +178,7 @@ func TestParseVMFile(t *testing.T) {
 func FuzzParseVMFile(f *testing.F) {
 	f.Add("provider_id,name,overlay,id\n1,a,o,\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		vms, _ := parseVMFile(strings.NewReader(content), "")
+		vms, _ := parseVMFile(strings.NewReader(content), vmFileOptions{})
 		for _, vm := range vms {
 			if _, err := proto.Marshal(vm); err != nil || vm.ProviderId == "" {
 				t.Fatalf("accepted %v, which encodes with error %v", vm, err)

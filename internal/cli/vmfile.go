@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,6 +20,8 @@ import (
 var (
 	requiredVMColumns = []string{"provider_id", "name", "overlay"}
 	vmColumns         = slices.Concat(requiredVMColumns, []string{"tenant", "address", "host", "id"})
+	// separatorPattern captures the first separator outside a comment, which is in the header row.
+	separatorPattern = regexp.MustCompile(`(?m)^(?:[^#,;\t\n][^,;\t\n]*)?([,;\t])`)
 )
 
 // decodeText converts input to UTF-8 according to its byte order mark, which it removes.
@@ -25,69 +29,124 @@ func decodeText(input io.Reader) io.Reader {
 	return transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 }
 
-// parseVMFile reads the CSV file of 'vm import'. Rows without a tenant get defaultTenant.
-func parseVMFile(input io.Reader, defaultTenant string) ([]*ovgatev1.VM, error) {
-	reader := csv.NewReader(decodeText(input))
-	reader.Comment, reader.TrimLeadingSpace = '#', true
-	columnIndexes, err := readVMHeader(reader)
+// vmFileOptions are the flags that affect how the file of 'vm import' is read.
+type vmFileOptions struct {
+	// defaultTenant applies to rows without a tenant.
+	defaultTenant  string
+	ignoredColumns []string
+}
+
+// parseVMFile reads the CSV file of 'vm import'.
+func parseVMFile(input io.Reader, options vmFileOptions) ([]*ovgatev1.VM, error) {
+	content, err := io.ReadAll(decodeText(input))
+	if err != nil {
+		return nil, err
+	}
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
+	reader := csv.NewReader(strings.NewReader(text))
+	if match := separatorPattern.FindStringSubmatch(text); match != nil {
+		reader.Comma = rune(match[1][0])
+	}
+	// Trimming would skip the empty fields of a file with tabs.
+	reader.Comment, reader.FieldsPerRecord, reader.TrimLeadingSpace = '#', -1, reader.Comma != '\t'
+	columns, err := readVMHeader(reader, options.ignoredColumns)
 	if err != nil {
 		return nil, err
 	}
 	var vms []*ovgatev1.VM
 	linesByProviderID := map[string]int{}
 	for {
-		record, err := reader.Read()
+		row, line, err := readRow(reader)
 		if errors.Is(err, io.EOF) {
 			return vms, nil
 		}
 		if err != nil {
 			return nil, err
 		}
-		getField := func(column string) string {
-			if index, ok := columnIndexes[column]; ok {
-				return strings.TrimSpace(record[index])
-			}
-			return ""
-		}
-		line, _ := reader.FieldPos(0)
-		for _, column := range requiredVMColumns {
-			if getField(column) == "" {
-				return nil, fmt.Errorf("line %d: %s is empty", line, column)
-			}
-		}
-		vm := &ovgatev1.VM{
-			ProviderId: getField("provider_id"), Name: getField("name"), Overlay: getField("overlay"), Tenant: cmp.Or(getField("tenant"), defaultTenant),
-			Address: getField("address"), Host: getField("host"), Id: getField("id"),
+		vm, err := decodeVMRow(columns, row)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 		if first := linesByProviderID[vm.ProviderId]; first != 0 {
 			return nil, fmt.Errorf("line %d: provider_id %q is also on line %d", line, vm.ProviderId, first)
 		}
-		linesByProviderID[vm.ProviderId] = line
+		linesByProviderID[vm.ProviderId], vm.Tenant = line, cmp.Or(vm.Tenant, options.defaultTenant)
 		vms = append(vms, vm)
 	}
 }
 
-func readVMHeader(reader *csv.Reader) (map[string]int, error) {
-	header, err := reader.Read()
+// readRow returns the next row that has a value, with its fields trimmed.
+func readRow(reader *csv.Reader) (row []string, line int, err error) {
+	for strings.Join(row, "") == "" {
+		if row, err = reader.Read(); err != nil {
+			return nil, 0, err
+		}
+		for index := range row {
+			row[index] = strings.TrimSpace(row[index])
+		}
+	}
+	line, _ = reader.FieldPos(0)
+	return row, line, nil
+}
+
+func normalizeColumn(name string) string {
+	return strings.NewReplacer(" ", "_", "-", "_").Replace(strings.ToLower(name))
+}
+
+// readVMHeader returns the names of the columns. An unknown one is an error, because a misspelled
+// "address" would give running VMs addresses that they do not have.
+func readVMHeader(reader *csv.Reader, ignoredColumns []string) ([]string, error) {
+	columns, line, err := readRow(reader)
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has no header row")
 	}
 	if err != nil {
 		return nil, err
 	}
-	line, _ := reader.FieldPos(0)
-	columnIndexes := map[string]int{}
-	for index, column := range header {
-		column = strings.ToLower(strings.TrimSpace(column))
-		if _, isRepeated := columnIndexes[column]; isRepeated || !slices.Contains(vmColumns, column) {
-			return nil, fmt.Errorf("line %d: column %.40q is unknown or repeated, expected each of %s at most once", line, column, strings.Join(vmColumns, ", "))
+	const ignored = "-"
+	for index, name := range columns {
+		column := normalizeColumn(name)
+		switch {
+		case slices.ContainsFunc(ignoredColumns, func(other string) bool { return normalizeColumn(other) == column }):
+			column = ignored
+		case column != "" && !slices.Contains(vmColumns, column):
+			return nil, fmt.Errorf("line %d: column %.40q is unknown, expected a header row with some of %s (--ignore-column skips others)", line, name, strings.Join(vmColumns, ", "))
+		case column != "" && slices.Contains(columns[:index], column):
+			return nil, fmt.Errorf("line %d: column %s is repeated", line, column)
 		}
-		columnIndexes[column] = index
+		columns[index] = column
 	}
 	for _, column := range requiredVMColumns {
-		if _, ok := columnIndexes[column]; !ok {
+		if !slices.Contains(columns, column) {
 			return nil, fmt.Errorf("line %d: column %s is missing", line, column)
 		}
 	}
-	return columnIndexes, nil
+	return columns, nil
+}
+
+func decodeVMRow(columns, row []string) (*ovgatev1.VM, error) {
+	fields := map[string]string{}
+	for index := range max(len(columns), len(row)) {
+		isNamed := index < len(columns) && columns[index] != ""
+		switch {
+		case isNamed && index >= len(row):
+			return nil, fmt.Errorf("the row has %d fields, and the header has %d", len(row), len(columns))
+		case isNamed:
+			fields[columns[index]] = row[index]
+		case index < len(row) && row[index] != "":
+			return nil, fmt.Errorf("field %d is %.40q, and the header has no name for it", index+1, row[index])
+		}
+	}
+	for _, column := range vmColumns {
+		if fields[column] == "" && slices.Contains(requiredVMColumns, column) {
+			return nil, fmt.Errorf("%s is empty", column)
+		}
+		if strings.ContainsRune(fields[column], utf8.RuneError) {
+			return nil, fmt.Errorf("%s is %.80q, expected a file in UTF-8", column, fields[column])
+		}
+	}
+	return &ovgatev1.VM{
+		ProviderId: fields["provider_id"], Name: fields["name"], Overlay: fields["overlay"], Tenant: fields["tenant"],
+		Address: fields["address"], Host: fields["host"], Id: fields["id"],
+	}, nil
 }

@@ -34,11 +34,14 @@ func (app *application) newVMCommand() *cobra.Command {
 
 func (app *application) newVMImportCommand() *cobra.Command {
 	var isDryRun bool
+	var ignoredColumns []string
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Register existing VMs from a CSV file",
 		Long: `Register existing VMs from a CSV file, or from stdin if FILE is "-". The first row names the
-columns: provider_id, name and overlay, and optionally tenant, address, host and id.
+columns: provider_id, name and overlay, and optionally tenant, address, host and id. An empty address
+or id is allocated, so give the address of each running VM. Fields are separated by commas,
+semicolons or tabs. Empty rows and lines that start with # are skipped.
 
 The whole file is checked before anything is written. A VM whose provider_id is registered
 already is left as it is, so the command can be repeated.`,
@@ -51,7 +54,7 @@ already is left as it is, so the command can be repeated.`,
 				return err
 			}
 			defer input.Close()
-			vms, err := parseVMFile(input, app.tenant)
+			vms, err := parseVMFile(input, vmFileOptions{defaultTenant: app.tenant, ignoredColumns: ignoredColumns})
 			if err != nil {
 				return newFailure(codeInvalidArgument, "see 'ovgate vm import --help'", "%s: %v", arguments[0], err)
 			}
@@ -67,6 +70,7 @@ already is left as it is, so the command can be repeated.`,
 		}),
 	}
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the file against the directory and write nothing")
+	command.Flags().StringSliceVar(&ignoredColumns, "ignore-column", nil, "`NAME` of a column to skip (repeatable)")
 	return command
 }
 
