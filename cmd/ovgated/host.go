@@ -15,8 +15,8 @@ func newHostCommand() *cobra.Command {
 		Short: "Run a host agent",
 		Long: `Run a host agent, which connects this machine's VMs to the gateways.
 
-The hypervisor attaches TAP devices and reports migrations through --api-socket.
-Sessions wait while the agent restarts, and continue once the VMs are attached again.`,
+The subcommands give the running agent QEMU processes to follow. Another hypervisor attaches TAP
+devices and reports migrations through --api-socket. Sessions wait while the agent restarts.`,
 		Example: "  ovgated host --credentials /etc/ovgate/credentials --tunnel-listen 192.0.2.31 \\\n" +
 			"    --controls 192.0.2.11:7445,192.0.2.12:7445,192.0.2.13:7445",
 		Args: cobra.NoArgs,
@@ -31,5 +31,6 @@ Sessions wait while the agent restarts, and continue once the VMs are attached a
 	}
 	config.AddFlags(command.Flags())
 	daemon.BindConfig(command, &config, &config.Config)
+	command.AddCommand(newAttachCommand(), newOfferCommand(), newPrepareCommand(), newWithdrawCommand(), newDeleteCommand(), newStatusCommand())
 	return command
 }

@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -114,18 +113,6 @@ func (app *application) waitUntilDrained(ctx context.Context, name string) error
 			return err
 		}
 	}
-}
-
-func listHosts(ctx context.Context, app *application) ([]*ovgatev1.Host, error) {
-	response, err := callAdmin(ctx, app, adminClient.ListHosts, &ovgatev1.ListHostsRequest{})
-	return response.GetHosts(), err
-}
-
-func (app *application) newHostCommand() *cobra.Command {
-	remove := newDeleteCommand(app, "host", "Remove the registration of a host that has no VMs", "host-7", listHosts, func(ctx context.Context, name string) (proto.Message, error) {
-		return callAdmin(ctx, app, adminClient.DeleteHost, &ovgatev1.DeleteHostRequest{Name: name})
-	})
-	return newParentCommand("host", "List and remove hosts", newListCommand(app, "host", listHosts, "name", "endpoint", "vm_count", "gateway_count", "version"), remove)
 }
 
 func listLeases(ctx context.Context, app *application) ([]*ovgatev1.Lease, error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -62,7 +63,7 @@ func DefaultConfig() Config {
 		Config:        daemon.Config{MetricsListen: "127.0.0.1:7440"},
 		DataDirectory: "/var/lib/ovgate/control",
 		Listen:        "0.0.0.0:7443",
-		IngressRanges: []string{"198.19.240.0/20"},
+		IngressRanges: []string{model.DefaultIngressRange},
 		// It exceeds the default client timeout, after which no end of a session can be waiting.
 		IngressQuarantine: 15 * time.Minute,
 		TenantTicketRate:  10000,

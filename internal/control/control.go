@@ -21,6 +21,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/admin"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
 	"github.com/ovgate/ovgate/internal/daemon"
@@ -47,6 +48,8 @@ type node struct {
 	mirror *mirror.Mirror
 	hub    *feed.Hub
 	fleet  *broker.Fleet
+
+	rebootQueries admin.RebootQueries
 
 	// The triggers have capacity one and are never closed.
 	peersChanged, verdictLearned chan struct{}
@@ -154,7 +157,10 @@ func (n *node) createComponents(public, cluster listeners) error {
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Identity: identity, Credentials: n.credentials, Registration: n.self.Signed, Socket: cluster.udp,
-		Callbacks: mesh.Callbacks{Verdict: n.handleVerdict, Dropped: n.newReasonCounter("ovgate_control_dropped_datagrams_total", "Dropped control messages.")},
+		Callbacks: mesh.Callbacks{
+			Verdict: n.handleVerdict, Message: n.rebootQueries.HandleMessage,
+			Dropped: n.newReasonCounter("ovgate_control_dropped_datagrams_total", "Dropped control messages."),
+		},
 	})
 	return err
 }

@@ -241,6 +241,10 @@ func (gateway *testGateway) DeleteSession(_ context.Context, request *ovgatev1.D
 	return &ovgatev1.DeleteSessionResponse{}, nil
 }
 
+func (gateway *testGateway) CountHostRoutes(context.Context, *ovgatev1.CountHostRoutesRequest) (*ovgatev1.CountHostRoutesResponse, error) {
+	return &ovgatev1.CountHostRoutesResponse{}, nil
+}
+
 func (gateway *testGateway) getLocation(id model.VMID) model.Location {
 	gateway.mutex.Lock()
 	defer gateway.mutex.Unlock()

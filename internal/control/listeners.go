@@ -80,6 +80,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
 	}
 	adminServer := &admin.Server{
+		Mesh: n.mesh, RebootQueries: &n.rebootQueries,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
 	}

@@ -12,6 +12,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 )
 
@@ -70,4 +71,13 @@ func (inc *incarnation) DeleteSession(_ context.Context, request *ovgatev1.Delet
 		}
 	}
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("session %q does not exist", request.Id))
+}
+
+// CountHostRoutes implements GatewayService.
+func (inc *incarnation) CountHostRoutes(_ context.Context, request *ovgatev1.CountHostRoutesRequest) (*ovgatev1.CountHostRoutesResponse, error) {
+	response := &ovgatev1.CountHostRoutesResponse{}
+	inc.locations.update(func(table *locator.Table, _ time.Duration) {
+		response.VmCount = uint32(table.CountRoutes(request.Host))
+	})
+	return response, nil
 }

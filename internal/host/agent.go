@@ -7,13 +7,15 @@
 //	inbound.go   tunnel to guest, buffer or next host
 //	outbound.go  guest to tunnel
 //	events.go    the hypervisor's events
+//	follower.go  the same events, derived from a QEMU process
+//	followers.go the commands that name QEMU processes, and their files
 //	location.go  messages to and from gateways
 //	directory.go registration and reports to the control plane
 //	gateways.go  registrations and verdicts
 //	reset.go     tickle ACKs and resets
 //	state.go     the state file
 //
-// Lock order: Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
+// Lock order: followerSet.commandMutex, follower.mutex, Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
 package host
 
 import (
@@ -24,6 +26,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -51,6 +54,7 @@ type Agent struct {
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
 	state        *stateFile
+	followers    *followerSet
 	idleSenders  chan *tunnel.Sender
 	resets       chan pendingReset
 
@@ -152,6 +156,10 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	agent.closers = append(agent.closers, agent.socket.Close)
 	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
 	agent.table = placement.NewTable(agent.self)
+	agent.followers = &followerSet{
+		agent: agent, ctx: ctx, directory: filepath.Join(config.DataDirectory, recordDirectoryName), ingressRanges: config.parseIngressRanges(), byID: map[model.VMID]*follower{},
+	}
+	agent.closers = append(agent.closers, agent.followers.waitForCommand)
 	registry := daemon.NewRegistry()
 	agent.metrics = newMetrics(registry, agent)
 	if err := agent.joinMesh(credentials); err != nil {
@@ -176,6 +184,9 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		return err
 	}
 	agent.closers = append(agent.closers, monitoring.Close)
+	if err := agent.followers.runCommand(agent.followers.restoreFollowers); err != nil {
+		return err
+	}
 	if config.APISocket != "" {
 		if err := agent.serveAPI(config.APISocket); err != nil {
 			return fmt.Errorf("api-socket: %w", err)

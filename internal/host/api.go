@@ -96,7 +96,7 @@ func decodeHost(message *ovgatev1.HostIdentity) model.Host {
 // Status describes a host agent.
 type Status struct {
 	Host model.Host
-	// RebootSafe is set when no VM is running, paused or prepared here, and no gateway is awaited.
+	// RebootSafe is set when no VM is running, paused, prepared or in a QEMU process here, and no gateway is awaited.
 	RebootSafe bool
 	// AwaitedGateways names the live gateways that have not acknowledged the departure of a VM.
 	AwaitedGateways []string
@@ -112,4 +112,6 @@ type VMStatus struct {
 	ConnectionCount int
 	// AwaitedGateways names the live gateways that have not acknowledged Location.
 	AwaitedGateways []string
+	// QEMUState is running, stopped or unknown for a VM in a QEMU process, and empty for any other.
+	QEMUState string
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
+// baseURL has a host name that is never resolved.
+const baseURL = "http://host"
+
 // watchRetryInterval bounds the time between an agent's restart and the hypervisor's reaction.
 const watchRetryInterval = 20 * time.Millisecond
 
@@ -29,8 +32,20 @@ var _ API = (*Client)(nil)
 // NewClient returns a Client for the agent whose api-socket is socketPath.
 func NewClient(socketPath string) *Client { return &Client{socketPath: socketPath} }
 
-// newStub returns a stub that makes one connection for each call, and passes file on it unless that is nil.
+// NewHostStub returns a stub of HostService.
+func (client *Client) NewHostStub() ovgatev1connect.HostServiceClient { return client.newStub(nil) }
+
+// NewQEMUStub returns a stub of QEMUService.
+func (client *Client) NewQEMUStub() ovgatev1connect.QEMUServiceClient {
+	return ovgatev1connect.NewQEMUServiceClient(client.newHTTPClient(nil), baseURL)
+}
+
 func (client *Client) newStub(file *os.File) ovgatev1connect.HostServiceClient {
+	return ovgatev1connect.NewHostServiceClient(client.newHTTPClient(file), baseURL, connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// newHTTPClient returns a client that makes one connection for each call, and passes file on it unless that is nil.
+func (client *Client) newHTTPClient(file *os.File) *http.Client {
 	transport := &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -41,7 +56,7 @@ func (client *Client) newStub(file *os.File) ovgatev1connect.HostServiceClient {
 			return &sendingConnection{UnixConn: connection.(*net.UnixConn), file: file}, nil
 		},
 	}
-	return ovgatev1connect.NewHostServiceClient(&http.Client{Transport: transport}, "http://host", connect.WithAcceptCompression("gzip", nil, nil))
+	return &http.Client{Transport: transport}
 }
 
 // refusalError is an agent's error message that matches one of the refusals of API.
@@ -87,19 +102,19 @@ func (client *Client) Attach(ctx context.Context, vm VM, epoch model.Epoch, port
 
 // Offer implements API.
 func (client *Client) Offer(ctx context.Context, id model.VMID) ([]byte, error) {
-	response, err := client.newStub(nil).Offer(ctx, &ovgatev1.OfferRequest{VmId: id.String()})
+	response, err := client.NewHostStub().Offer(ctx, &ovgatev1.OfferRequest{VmId: id.String()})
 	return response.GetOffer(), convertError(err)
 }
 
 // Prepare implements API.
 func (client *Client) Prepare(ctx context.Context, offer []byte) (model.Host, error) {
-	response, err := client.newStub(nil).Prepare(ctx, &ovgatev1.PrepareRequest{Offer: offer})
+	response, err := client.NewHostStub().Prepare(ctx, &ovgatev1.PrepareRequest{Offer: offer})
 	return decodeHost(response.GetDestination()), convertError(err)
 }
 
 // Pause implements API.
 func (client *Client) Pause(ctx context.Context, id model.VMID, destination model.Host) ([]byte, model.Epoch, error) {
-	response, err := client.newStub(nil).Pause(ctx, &ovgatev1.PauseRequest{VmId: id.String(), Destination: encodeHost(destination)})
+	response, err := client.NewHostStub().Pause(ctx, &ovgatev1.PauseRequest{VmId: id.String(), Destination: encodeHost(destination)})
 	return response.GetHandoff(), model.Epoch(response.GetEpoch()), convertError(err)
 }
 
@@ -119,25 +134,25 @@ func (client *Client) Abort(ctx context.Context, handoff []byte, port Port) (mod
 
 // Cancel implements API.
 func (client *Client) Cancel(ctx context.Context, id model.VMID) error {
-	_, err := client.newStub(nil).Cancel(ctx, &ovgatev1.CancelRequest{VmId: id.String()})
+	_, err := client.NewHostStub().Cancel(ctx, &ovgatev1.CancelRequest{VmId: id.String()})
 	return convertError(err)
 }
 
 // Detach implements API.
 func (client *Client) Detach(ctx context.Context, id model.VMID, epoch model.Epoch) error {
-	_, err := client.newStub(nil).Detach(ctx, &ovgatev1.DetachRequest{VmId: id.String(), Epoch: uint64(epoch)})
+	_, err := client.NewHostStub().Detach(ctx, &ovgatev1.DetachRequest{VmId: id.String(), Epoch: uint64(epoch)})
 	return convertError(err)
 }
 
 // Delete implements API.
 func (client *Client) Delete(ctx context.Context, id model.VMID) error {
-	_, err := client.newStub(nil).Delete(ctx, &ovgatev1.DeleteRequest{VmId: id.String()})
+	_, err := client.NewHostStub().Delete(ctx, &ovgatev1.DeleteRequest{VmId: id.String()})
 	return convertError(err)
 }
 
 // GetStatus implements API.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
-	response, err := client.newStub(nil).GetStatus(ctx, &ovgatev1.GetStatusRequest{})
+	response, err := client.NewHostStub().GetStatus(ctx, &ovgatev1.GetStatusRequest{})
 	if err != nil {
 		return Status{}, convertError(err)
 	}
@@ -149,7 +164,7 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 		}
 		status.VMs = append(status.VMs, VMStatus{
 			Location: model.Location{VM: id, Epoch: model.Epoch(vm.Epoch), State: model.State(vm.State), Host: decodeHost(vm.Host)},
-			Role:     vm.Role, ConnectionCount: int(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways,
+			Role:     vm.Role, ConnectionCount: int(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways, QEMUState: vm.QemuState,
 		})
 	}
 	return status, nil
@@ -159,7 +174,7 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 // ends. The hypervisor attaches its running VMs there.
 func (client *Client) Watch(ctx context.Context, onStart func()) {
 	for isRunning := true; isRunning; isRunning = sleep(ctx, watchRetryInterval) {
-		if stream, err := client.newStub(nil).Watch(ctx, &ovgatev1.WatchRequest{}); err == nil {
+		if stream, err := client.NewHostStub().Watch(ctx, &ovgatev1.WatchRequest{}); err == nil {
 			for stream.Receive() {
 				onStart()
 			}

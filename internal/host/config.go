@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -30,11 +31,12 @@ type Config struct {
 	TunnelListen  string   `yaml:"tunnel-listen"`
 	APISocket     string   `yaml:"api-socket"`
 	MTU           int      `yaml:"mtu"`
+	IngressRanges []string `yaml:"ingress-range"`
 }
 
 // DefaultConfig returns the defaults of an agent that is embedded in its hypervisor, and so has no API socket.
 func DefaultConfig() Config {
-	return Config{DataDirectory: "/var/lib/ovgate/host", MTU: 1500}
+	return Config{DataDirectory: "/var/lib/ovgate/host", MTU: 1500, IngressRanges: []string{model.DefaultIngressRange}}
 }
 
 // AddFlags defines the agent's own flags, with the current values as the defaults.
@@ -44,6 +46,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.TunnelListen, "tunnel-listen", config.TunnelListen, "underlay `IP[:PORT]` for Geneve (default port 6081); it must not change while VMs run")
 	flags.StringVar(&config.APISocket, "api-socket", config.APISocket, "`path` of the unix socket for the hypervisor's events")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
+	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "the control nodes' ingress `prefixes`, whose traffic the agent takes from QEMU's TAP devices")
 }
 
 // validate checks all settings and returns the tunnel endpoint.
@@ -67,7 +70,19 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	}
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
+	for index, prefix := range config.parseIngressRanges() {
+		require(prefix.Addr().Is4(), "an element of ingress-range", config.IngressRanges[index], "an IPv4 prefix such as "+model.DefaultIngressRange)
+	}
 	return endpoint, errors.Join(problems...)
+}
+
+// parseIngressRanges returns the zero Prefix for an invalid element.
+func (config *Config) parseIngressRanges() []netip.Prefix {
+	prefixes := make([]netip.Prefix, len(config.IngressRanges))
+	for index, text := range config.IngressRanges {
+		prefixes[index], _ = netip.ParsePrefix(text)
+	}
+	return prefixes
 }
 
 // Options are the simulator's hooks. The zero value is production.

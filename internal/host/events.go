@@ -155,10 +155,17 @@ func (agent *Agent) Prepare(_ context.Context, offer []byte) (model.Host, error)
 	})
 }
 
+func (agent *Agent) validateDestination(destination model.Host) error {
+	if destination.Name == "" || !destination.Endpoint.Addr().Is4() || destination.Name == agent.self.Name || destination.Endpoint == agent.self.Endpoint {
+		return fmt.Errorf("the destination is %v, expected another host's name and IPv4 endpoint: %w", destination, ErrInvalid)
+	}
+	return nil
+}
+
 // Pause implements API.
 func (agent *Agent) Pause(_ context.Context, id model.VMID, destination model.Host) (handoff []byte, epoch model.Epoch, err error) {
-	if destination.Name == "" || !destination.Endpoint.Addr().Is4() || destination.Name == agent.self.Name || destination.Endpoint == agent.self.Endpoint {
-		return nil, 0, fmt.Errorf("pause VM %s: the destination is %v, expected another host's name and IPv4 endpoint: %w", id, destination, ErrInvalid)
+	if err := agent.validateDestination(destination); err != nil {
+		return nil, 0, fmt.Errorf("pause VM %s: %w", id, err)
 	}
 	err = agent.runEvent("pause", id, func() error {
 		attached, err := agent.removeAttachment(id, func(now time.Time) error { return agent.table.Pause(now, id, destination) })

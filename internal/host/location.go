@@ -55,8 +55,12 @@ func (agent *Agent) runAnnouncer(ctx context.Context) {
 	}
 }
 
-// handleMessage processes an authenticated location message.
+// handleMessage processes an authenticated message.
 func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	if query := message.GetRebootQuery(); query != nil && sender.Role == ovgatev1.Role_ROLE_CONTROL {
+		agent.answerRebootQuery(sender, query)
+		return
+	}
 	if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
 		switch body := message.Body.(type) {
 		case *ovgatev1.MeshMessage_LocationAck:

@@ -31,7 +31,7 @@ var refusalCodes = map[error]connect.Code{
 
 type connectionContextKey struct{}
 
-// serveAPI serves HostService on a unix socket that only the agent's user may open.
+// serveAPI serves HostService and QEMUService on a unix socket that only the agent's user may open.
 func (agent *Agent) serveAPI(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -48,6 +48,7 @@ func (agent *Agent) serveAPI(path string) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewHostServiceHandler(service{agent}, connect.WithReadMaxBytes(maxRequestSize)))
+	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(agent.followers, connect.WithReadMaxBytes(maxRequestSize)))
 	server := &http.Server{
 		Handler:           mux,
 		Protocols:         &http.Protocols{},
@@ -193,7 +194,7 @@ func (s service) Delete(ctx context.Context, request *ovgatev1.DeleteRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return respond(&ovgatev1.DeleteResponse{}, s.agent.Delete(ctx, id))
+	return respond(&ovgatev1.DeleteResponse{}, s.agent.followers.deleteVM(ctx, id))
 }
 
 func (s service) GetStatus(context.Context, *ovgatev1.GetStatusRequest) (*ovgatev1.HostStatus, error) {
@@ -202,7 +203,7 @@ func (s service) GetStatus(context.Context, *ovgatev1.GetStatusRequest) (*ovgate
 	for _, vm := range status.VMs {
 		response.Vms = append(response.Vms, &ovgatev1.HostVMStatus{
 			VmId: vm.Location.VM.String(), Role: vm.Role, Epoch: uint64(vm.Location.Epoch), State: ovgatev1.State(vm.Location.State),
-			Host: encodeHost(vm.Location.Host), ConnectionCount: uint32(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways,
+			Host: encodeHost(vm.Location.Host), ConnectionCount: uint32(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways, QemuState: vm.QEMUState,
 		})
 	}
 	return response, nil

@@ -2,9 +2,12 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -14,29 +17,58 @@ func (agent *Agent) GetStatus(context.Context) (Status, error) {
 }
 
 func (agent *Agent) buildStatus() Status {
+	vmCount, awaited := agent.findRebootBlockers()
+	status := Status{Host: agent.self, RebootSafe: vmCount == 0 && len(awaited) == 0, AwaitedGateways: agent.listGatewayNames(awaited)}
+	qemuStates := map[model.VMID]string{}
+	for _, f := range agent.followers.listFollowers() {
+		qemuStates[f.vm.ID] = f.getQEMUState()
+	}
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
-	status := Status{Host: agent.self, RebootSafe: true}
-	var awaited []model.IncarnationID
-	for _, entry := range agent.table.ListEntries() {
-		vm := VMStatus{Location: entry.Location, Role: entry.Role.String(), AwaitedGateways: agent.listGatewayNames(entry.Awaited)}
+	for _, entry := range agent.table.ListEntries(slices.Collect(maps.Keys(qemuStates))...) {
+		vm := VMStatus{Location: entry.Location, Role: entry.Role.String(), AwaitedGateways: agent.listGatewayNames(entry.Awaited), QEMUState: qemuStates[entry.VM]}
 		vm.Location.VM = entry.VM
 		if entry.Prepared {
 			vm.Role = "prepared"
-		} else if entry.Role == placement.RoleNone {
+		} else if entry.Role == placement.RoleNone && vm.QEMUState == "" {
 			continue
 		}
 		if attached := agent.attachments[entry.VM]; attached != nil {
 			vm.ConnectionCount = attached.getConnectionCount()
 		}
+		status.VMs = append(status.VMs, vm)
+	}
+	return status
+}
+
+// findRebootBlockers returns the number of VMs that are running, paused or prepared here or have a
+// QEMU process here, and the gateways that have not acknowledged a departure.
+func (agent *Agent) findRebootBlockers() (vmCount int, awaited []model.IncarnationID) {
+	present := map[model.VMID]bool{}
+	for _, f := range agent.followers.listFollowers() {
+		present[f.vm.ID] = true
+	}
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	for _, entry := range agent.table.ListEntries() {
+		if entry.IsPresent() {
+			present[entry.VM] = true
+		}
 		if entry.Role == placement.RolePaused || entry.Role == placement.RoleForwarding {
 			awaited = append(awaited, entry.Awaited...)
 		}
-		status.RebootSafe = status.RebootSafe && !entry.BlocksReboot()
-		status.VMs = append(status.VMs, vm)
 	}
-	status.AwaitedGateways = agent.listGatewayNames(awaited)
-	return status
+	slices.Sort(awaited)
+	return len(present), slices.Compact(awaited)
+}
+
+func (agent *Agent) answerRebootQuery(control *mesh.Peer, query *ovgatev1.RebootQuery) {
+	vmCount, awaited := agent.findRebootBlockers()
+	reply := &ovgatev1.RebootReply{Id: query.Id, VmCount: uint32(vmCount)}
+	for _, incarnation := range awaited {
+		reply.AwaitedGateways = append(reply.AwaitedGateways, uint64(incarnation))
+	}
+	agent.mesh.Send(control, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_RebootReply{RebootReply: reply}})
 }
 
 // listGatewayNames returns the sorted names of the nodes that run the given incarnations.

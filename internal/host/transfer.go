@@ -25,7 +25,11 @@ type transfer struct {
 }
 
 func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) ([]byte, error) {
-	return proto.Marshal(&ovgatev1.Transfer{
+	return proto.Marshal(agent.newTransfer(vm, epoch, destination, connections))
+}
+
+func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) *ovgatev1.Transfer {
+	return &ovgatev1.Transfer{
 		Version:            transferVersion,
 		Vm:                 encodeVM(vm),
 		Epoch:              uint64(epoch),
@@ -34,7 +38,7 @@ func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.H
 		Destination:        encodeHost(destination),
 		Gateways:           agent.encodeGateways(),
 		Connections:        connections,
-	})
+	}
 }
 
 func decodeTransfer(data []byte) (*transfer, error) {

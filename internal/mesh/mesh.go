@@ -41,7 +41,7 @@ type Callbacks struct {
 	PeerHeard func(peer *Peer)
 	// Verdict is called once for each dead incarnation, which may be the local one.
 	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
-	// Message receives LocationUpdate, LocationAck, LocationProbe and UnknownVM.
+	// Message receives every message that is not part of the liveness protocol.
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
 	// Dropped names the reason for which a datagram was dropped.
 	Dropped func(reason string)

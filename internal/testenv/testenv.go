@@ -4,6 +4,7 @@ package testenv
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -23,6 +24,16 @@ func RequireProgram(t testing.TB, name string) string {
 		skipOrFail(t, "the test needs the program "+name)
 	}
 	return path
+}
+
+// RequireFile returns the last path that matches pattern, or ends the test.
+func RequireFile(t testing.TB, pattern string) string {
+	t.Helper()
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		skipOrFail(t, "the test needs the file "+pattern)
+	}
+	return paths[len(paths)-1]
 }
 
 func skipOrFail(t testing.TB, reason string) {

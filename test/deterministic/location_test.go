@@ -118,7 +118,7 @@ func (s *simulation) checkForwarding(host *process) {
 	for _, vm := range s.vms {
 		entry := host.placement.GetEntry(vm.id)
 		for _, m := range s.gateways {
-			if entry.Role == placement.RoleForwarding && !entry.BlocksReboot() && m.process != nil && host.peers[m.process.id] {
+			if entry.Role == placement.RoleForwarding && !entry.IsPresent() && len(entry.Awaited) == 0 && m.process != nil && host.peers[m.process.id] {
 				s.require(!isOlder(s.getGatewayLocation(m.process, vm.id), entry.Location), "%s may reboot, but %s depends on it", host.name, m.name)
 			}
 		}

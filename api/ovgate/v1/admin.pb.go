@@ -2697,6 +2697,121 @@ func (x *ListHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type CheckHostRebootRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHostRebootRequest) Reset() {
+	*x = CheckHostRebootRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHostRebootRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHostRebootRequest) ProtoMessage() {}
+
+func (x *CheckHostRebootRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHostRebootRequest.ProtoReflect.Descriptor instead.
+func (*CheckHostRebootRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *CheckHostRebootRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type CheckHostRebootResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the agent answered, and there is neither a VM nor an awaited gateway.
+	RebootSafe    bool `protobuf:"varint,1,opt,name=reboot_safe,json=rebootSafe,proto3" json:"reboot_safe,omitempty"`
+	AgentAnswered bool `protobuf:"varint,2,opt,name=agent_answered,json=agentAnswered,proto3" json:"agent_answered,omitempty"`
+	// The VMs on the host according to the directory or to its agent, whichever has more.
+	VmCount uint32 `protobuf:"varint,3,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	// The live gateways that still route a VM to the host, or did not answer.
+	AwaitedGateways []string `protobuf:"bytes,4,rep,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CheckHostRebootResponse) Reset() {
+	*x = CheckHostRebootResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHostRebootResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHostRebootResponse) ProtoMessage() {}
+
+func (x *CheckHostRebootResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHostRebootResponse.ProtoReflect.Descriptor instead.
+func (*CheckHostRebootResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CheckHostRebootResponse) GetRebootSafe() bool {
+	if x != nil {
+		return x.RebootSafe
+	}
+	return false
+}
+
+func (x *CheckHostRebootResponse) GetAgentAnswered() bool {
+	if x != nil {
+		return x.AgentAnswered
+	}
+	return false
+}
+
+func (x *CheckHostRebootResponse) GetVmCount() uint32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
+func (x *CheckHostRebootResponse) GetAwaitedGateways() []string {
+	if x != nil {
+		return x.AwaitedGateways
+	}
+	return nil
+}
+
 type DeleteHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2706,7 +2821,7 @@ type DeleteHostRequest struct {
 
 func (x *DeleteHostRequest) Reset() {
 	*x = DeleteHostRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2833,7 @@ func (x *DeleteHostRequest) String() string {
 func (*DeleteHostRequest) ProtoMessage() {}
 
 func (x *DeleteHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2846,7 @@ func (x *DeleteHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHostRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHostRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DeleteHostRequest) GetName() string {
@@ -2749,7 +2864,7 @@ type DeleteHostResponse struct {
 
 func (x *DeleteHostResponse) Reset() {
 	*x = DeleteHostResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2876,7 @@ func (x *DeleteHostResponse) String() string {
 func (*DeleteHostResponse) ProtoMessage() {}
 
 func (x *DeleteHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2889,7 @@ func (x *DeleteHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHostResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHostResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type Session struct {
@@ -2805,7 +2920,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2932,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2945,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Session) GetId() string {
@@ -2966,7 +3081,7 @@ type SessionLeg struct {
 
 func (x *SessionLeg) Reset() {
 	*x = SessionLeg{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3093,7 @@ func (x *SessionLeg) String() string {
 func (*SessionLeg) ProtoMessage() {}
 
 func (x *SessionLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3106,7 @@ func (x *SessionLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLeg.ProtoReflect.Descriptor instead.
 func (*SessionLeg) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SessionLeg) GetByteCount() uint64 {
@@ -3044,7 +3159,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3171,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3184,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSessionsRequest) GetTenant() string {
@@ -3125,7 +3240,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3252,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3265,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*Session {
@@ -3178,7 +3293,7 @@ type DeleteSessionRequest struct {
 
 func (x *DeleteSessionRequest) Reset() {
 	*x = DeleteSessionRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3305,7 @@ func (x *DeleteSessionRequest) String() string {
 func (*DeleteSessionRequest) ProtoMessage() {}
 
 func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3318,7 @@ func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSessionRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteSessionRequest) GetId() string {
@@ -3228,7 +3343,7 @@ type DeleteSessionResponse struct {
 
 func (x *DeleteSessionResponse) Reset() {
 	*x = DeleteSessionResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3355,7 @@ func (x *DeleteSessionResponse) String() string {
 func (*DeleteSessionResponse) ProtoMessage() {}
 
 func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3368,7 @@ func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSessionResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type BackupRequest struct {
@@ -3264,7 +3379,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3391,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3404,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type BackupResponse struct {
@@ -3301,7 +3416,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3428,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3441,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -3494,7 +3609,15 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\"\x12\n" +
 	"\x10ListHostsRequest\":\n" +
 	"\x11ListHostsResponse\x12%\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0f.ovgate.v1.HostR\x05hosts\"'\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0f.ovgate.v1.HostR\x05hosts\",\n" +
+	"\x16CheckHostRebootRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa7\x01\n" +
+	"\x17CheckHostRebootResponse\x12\x1f\n" +
+	"\vreboot_safe\x18\x01 \x01(\bR\n" +
+	"rebootSafe\x12%\n" +
+	"\x0eagent_answered\x18\x02 \x01(\bR\ragentAnswered\x12\x19\n" +
+	"\bvm_count\x18\x03 \x01(\rR\avmCount\x12)\n" +
+	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\"'\n" +
 	"\x11DeleteHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
 	"\x12DeleteHostResponse\"\xfa\x03\n" +
@@ -3541,7 +3664,7 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x15DeleteSessionResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xa0\x10\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xfa\x10\n" +
 	"\fAdminService\x12O\n" +
 	"\fCreateTenant\x12\x1e.ovgate.v1.CreateTenantRequest\x1a\x1f.ovgate.v1.CreateTenantResponse\x12L\n" +
 	"\vListTenants\x12\x1d.ovgate.v1.ListTenantsRequest\x1a\x1e.ovgate.v1.ListTenantsResponse\x12O\n" +
@@ -3566,7 +3689,8 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x0eUndrainGateway\x12 .ovgate.v1.UndrainGatewayRequest\x1a!.ovgate.v1.UndrainGatewayResponse\x12I\n" +
 	"\n" +
 	"ListLeases\x12\x1c.ovgate.v1.ListLeasesRequest\x1a\x1d.ovgate.v1.ListLeasesResponse\x12F\n" +
-	"\tListHosts\x12\x1b.ovgate.v1.ListHostsRequest\x1a\x1c.ovgate.v1.ListHostsResponse\x12I\n" +
+	"\tListHosts\x12\x1b.ovgate.v1.ListHostsRequest\x1a\x1c.ovgate.v1.ListHostsResponse\x12X\n" +
+	"\x0fCheckHostReboot\x12!.ovgate.v1.CheckHostRebootRequest\x1a\".ovgate.v1.CheckHostRebootResponse\x12I\n" +
 	"\n" +
 	"DeleteHost\x12\x1c.ovgate.v1.DeleteHostRequest\x1a\x1d.ovgate.v1.DeleteHostResponse\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
@@ -3585,7 +3709,7 @@ func file_ovgate_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_admin_proto_rawDescData
 }
 
-var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Tenant)(nil),                        // 0: ovgate.v1.Tenant
 	(*CreateTenantRequest)(nil),           // 1: ovgate.v1.CreateTenantRequest
@@ -3639,19 +3763,21 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Host)(nil),                          // 49: ovgate.v1.Host
 	(*ListHostsRequest)(nil),              // 50: ovgate.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),             // 51: ovgate.v1.ListHostsResponse
-	(*DeleteHostRequest)(nil),             // 52: ovgate.v1.DeleteHostRequest
-	(*DeleteHostResponse)(nil),            // 53: ovgate.v1.DeleteHostResponse
-	(*Session)(nil),                       // 54: ovgate.v1.Session
-	(*SessionLeg)(nil),                    // 55: ovgate.v1.SessionLeg
-	(*ListSessionsRequest)(nil),           // 56: ovgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),          // 57: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionRequest)(nil),          // 58: ovgate.v1.DeleteSessionRequest
-	(*DeleteSessionResponse)(nil),         // 59: ovgate.v1.DeleteSessionResponse
-	(*BackupRequest)(nil),                 // 60: ovgate.v1.BackupRequest
-	(*BackupResponse)(nil),                // 61: ovgate.v1.BackupResponse
-	(*timestamppb.Timestamp)(nil),         // 62: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 63: google.protobuf.Duration
-	(State)(0),                            // 64: ovgate.v1.State
+	(*CheckHostRebootRequest)(nil),        // 52: ovgate.v1.CheckHostRebootRequest
+	(*CheckHostRebootResponse)(nil),       // 53: ovgate.v1.CheckHostRebootResponse
+	(*DeleteHostRequest)(nil),             // 54: ovgate.v1.DeleteHostRequest
+	(*DeleteHostResponse)(nil),            // 55: ovgate.v1.DeleteHostResponse
+	(*Session)(nil),                       // 56: ovgate.v1.Session
+	(*SessionLeg)(nil),                    // 57: ovgate.v1.SessionLeg
+	(*ListSessionsRequest)(nil),           // 58: ovgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),          // 59: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionRequest)(nil),          // 60: ovgate.v1.DeleteSessionRequest
+	(*DeleteSessionResponse)(nil),         // 61: ovgate.v1.DeleteSessionResponse
+	(*BackupRequest)(nil),                 // 62: ovgate.v1.BackupRequest
+	(*BackupResponse)(nil),                // 63: ovgate.v1.BackupResponse
+	(*timestamppb.Timestamp)(nil),         // 64: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 65: google.protobuf.Duration
+	(State)(0),                            // 66: ovgate.v1.State
 }
 var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.CreateTenantResponse.tenant:type_name -> ovgate.v1.Tenant
@@ -3659,12 +3785,12 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: ovgate.v1.CreateOverlayRequest.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 3: ovgate.v1.CreateOverlayResponse.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 4: ovgate.v1.ListOverlaysResponse.overlays:type_name -> ovgate.v1.Overlay
-	62, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	63, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	64, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	65, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	14, // 7: ovgate.v1.CreateTokenResponse.token:type_name -> ovgate.v1.Token
 	14, // 8: ovgate.v1.ListTokensResponse.tokens:type_name -> ovgate.v1.Token
 	14, // 9: ovgate.v1.GetIdentityResponse.token:type_name -> ovgate.v1.Token
-	64, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
+	66, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
 	23, // 11: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
 	23, // 12: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
 	23, // 13: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
@@ -3673,13 +3799,13 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	30, // 16: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
 	30, // 17: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
 	39, // 18: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
-	63, // 19: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
-	62, // 20: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
+	65, // 19: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
+	64, // 20: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
 	46, // 21: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
 	49, // 22: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
-	55, // 23: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
-	55, // 24: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
-	54, // 25: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
+	57, // 23: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
+	57, // 24: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
+	56, // 25: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
 	1,  // 26: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
 	3,  // 27: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
 	5,  // 28: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
@@ -3702,38 +3828,40 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	44, // 45: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
 	47, // 46: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
 	50, // 47: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
-	52, // 48: ovgate.v1.AdminService.DeleteHost:input_type -> ovgate.v1.DeleteHostRequest
-	56, // 49: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	58, // 50: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	60, // 51: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
-	2,  // 52: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
-	4,  // 53: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
-	6,  // 54: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
-	9,  // 55: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
-	11, // 56: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
-	13, // 57: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
-	16, // 58: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
-	18, // 59: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
-	20, // 60: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
-	22, // 61: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
-	25, // 62: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
-	27, // 63: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
-	29, // 64: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
-	32, // 65: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
-	34, // 66: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
-	36, // 67: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
-	38, // 68: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
-	41, // 69: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
-	43, // 70: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
-	45, // 71: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
-	48, // 72: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
-	51, // 73: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
-	53, // 74: ovgate.v1.AdminService.DeleteHost:output_type -> ovgate.v1.DeleteHostResponse
-	57, // 75: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	59, // 76: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	61, // 77: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
-	52, // [52:78] is the sub-list for method output_type
-	26, // [26:52] is the sub-list for method input_type
+	52, // 48: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
+	54, // 49: ovgate.v1.AdminService.DeleteHost:input_type -> ovgate.v1.DeleteHostRequest
+	58, // 50: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	60, // 51: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	62, // 52: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
+	2,  // 53: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
+	4,  // 54: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
+	6,  // 55: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
+	9,  // 56: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
+	11, // 57: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
+	13, // 58: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
+	16, // 59: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
+	18, // 60: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
+	20, // 61: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
+	22, // 62: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
+	25, // 63: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
+	27, // 64: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
+	29, // 65: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
+	32, // 66: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
+	34, // 67: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
+	36, // 68: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
+	38, // 69: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
+	41, // 70: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
+	43, // 71: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
+	45, // 72: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
+	48, // 73: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
+	51, // 74: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
+	53, // 75: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
+	55, // 76: ovgate.v1.AdminService.DeleteHost:output_type -> ovgate.v1.DeleteHostResponse
+	59, // 77: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	61, // 78: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	63, // 79: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
+	53, // [53:80] is the sub-list for method output_type
+	26, // [26:53] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3751,7 +3879,7 @@ func file_ovgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_admin_proto_rawDesc), len(file_ovgate_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1001,8 +1001,10 @@ type HostVMStatus struct {
 	Host            *HostIdentity          `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
 	ConnectionCount uint32                 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	AwaitedGateways []string               `protobuf:"bytes,7,rep,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for a VM in a QEMU process: running, stopped, or unknown while QMP is not connected.
+	QemuState     string `protobuf:"bytes,8,opt,name=qemu_state,json=qemuState,proto3" json:"qemu_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostVMStatus) Reset() {
@@ -1082,6 +1084,13 @@ func (x *HostVMStatus) GetAwaitedGateways() []string {
 		return x.AwaitedGateways
 	}
 	return nil
+}
+
+func (x *HostVMStatus) GetQemuState() string {
+	if x != nil {
+		return x.QemuState
+	}
+	return ""
 }
 
 type WatchRequest struct {
@@ -1170,8 +1179,11 @@ type Transfer struct {
 	// Absent in an offer. Package conntrack defines the encoding.
 	Connections        []byte  `protobuf:"bytes,7,opt,name=connections,proto3" json:"connections,omitempty"`
 	SourceRegistration *Signed `protobuf:"bytes,8,opt,name=source_registration,json=sourceRegistration,proto3" json:"source_registration,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set in the offer of a QEMU process, which has no handoff. The offer then also has the destination
+	// and the connections, and the VM will run on the destination at this epoch.
+	ReservedEpoch uint64 `protobuf:"varint,9,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -1258,6 +1270,13 @@ func (x *Transfer) GetSourceRegistration() *Signed {
 		return x.SourceRegistration
 	}
 	return nil
+}
+
+func (x *Transfer) GetReservedEpoch() uint64 {
+	if x != nil {
+		return x.ReservedEpoch
+	}
+	return 0
 }
 
 // GatewayDocuments holds what a host knows about gateway incarnations.
@@ -1476,7 +1495,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\vreboot_safe\x18\x02 \x01(\bR\n" +
 	"rebootSafe\x12)\n" +
 	"\x10awaited_gateways\x18\x03 \x03(\tR\x0fawaitedGateways\x12)\n" +
-	"\x03vms\x18\x04 \x03(\v2\x17.ovgate.v1.HostVMStatusR\x03vms\"\xf8\x01\n" +
+	"\x03vms\x18\x04 \x03(\v2\x17.ovgate.v1.HostVMStatusR\x03vms\"\x97\x02\n" +
 	"\fHostVMStatus\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -1484,9 +1503,11 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x10.ovgate.v1.StateR\x05state\x12+\n" +
 	"\x04host\x18\x05 \x01(\v2\x17.ovgate.v1.HostIdentityR\x04host\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12)\n" +
-	"\x10awaited_gateways\x18\a \x03(\tR\x0fawaitedGateways\"\x0e\n" +
+	"\x10awaited_gateways\x18\a \x03(\tR\x0fawaitedGateways\x12\x1d\n" +
+	"\n" +
+	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\xec\x02\n" +
+	"\rWatchResponse\"\x93\x03\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1495,7 +1516,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\vdestination\x18\x05 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x127\n" +
 	"\bgateways\x18\x06 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12 \n" +
 	"\vconnections\x18\a \x01(\fR\vconnections\x12B\n" +
-	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\"z\n" +
+	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\x12%\n" +
+	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\"z\n" +
 	"\x10GatewayDocuments\x127\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x11.ovgate.v1.SignedR\rregistrations\x12-\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +

@@ -91,6 +91,8 @@ type MeshMessage struct {
 	//	*MeshMessage_SilenceConfirmation
 	//	*MeshMessage_VerdictQuery
 	//	*MeshMessage_Verdict
+	//	*MeshMessage_RebootQuery
+	//	*MeshMessage_RebootReply
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +216,24 @@ func (x *MeshMessage) GetVerdict() *Signed {
 	return nil
 }
 
+func (x *MeshMessage) GetRebootQuery() *RebootQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_RebootQuery); ok {
+			return x.RebootQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetRebootReply() *RebootReply {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_RebootReply); ok {
+			return x.RebootReply
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -255,6 +275,14 @@ type MeshMessage_Verdict struct {
 	Verdict *Signed `protobuf:"bytes,9,opt,name=verdict,proto3,oneof"`
 }
 
+type MeshMessage_RebootQuery struct {
+	RebootQuery *RebootQuery `protobuf:"bytes,10,opt,name=reboot_query,json=rebootQuery,proto3,oneof"`
+}
+
+type MeshMessage_RebootReply struct {
+	RebootReply *RebootReply `protobuf:"bytes,11,opt,name=reboot_reply,json=rebootReply,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -272,6 +300,10 @@ func (*MeshMessage_SilenceConfirmation) isMeshMessage_Body() {}
 func (*MeshMessage_VerdictQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_Verdict) isMeshMessage_Body() {}
+
+func (*MeshMessage_RebootQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_RebootReply) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -711,11 +743,120 @@ func (x *VerdictQuery) GetIncarnation() uint64 {
 	return 0
 }
 
+// RebootQuery goes from a control node to a host, which answers with a RebootReply.
+type RebootQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebootQuery) Reset() {
+	*x = RebootQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebootQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebootQuery) ProtoMessage() {}
+
+func (x *RebootQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
+func (*RebootQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RebootQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// RebootReply says what a reboot of the host would interrupt, as far as its agent knows.
+type RebootReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The query's id.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// VMs that are running, paused or prepared on the host.
+	VmCount uint32 `protobuf:"varint,2,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	// Gateway incarnations that have not acknowledged the departure of a VM.
+	AwaitedGateways []uint64 `protobuf:"fixed64,3,rep,packed,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RebootReply) Reset() {
+	*x = RebootReply{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebootReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebootReply) ProtoMessage() {}
+
+func (x *RebootReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
+func (*RebootReply) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RebootReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RebootReply) GetVmCount() uint32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
+func (x *RebootReply) GetAwaitedGateways() []uint64 {
+	if x != nil {
+		return x.AwaitedGateways
+	}
+	return nil
+}
+
 var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xcc\x04\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc6\x05\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -726,7 +867,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rsilence_query\x18\x06 \x01(\v2\x17.ovgate.v1.SilenceQueryH\x00R\fsilenceQuery\x12S\n" +
 	"\x14silence_confirmation\x18\a \x01(\v2\x1e.ovgate.v1.SilenceConfirmationH\x00R\x13silenceConfirmation\x12>\n" +
 	"\rverdict_query\x18\b \x01(\v2\x17.ovgate.v1.VerdictQueryH\x00R\fverdictQuery\x12-\n" +
-	"\averdict\x18\t \x01(\v2\x11.ovgate.v1.SignedH\x00R\averdictB\x06\n" +
+	"\averdict\x18\t \x01(\v2\x11.ovgate.v1.SignedH\x00R\averdict\x12;\n" +
+	"\freboot_query\x18\n" +
+	" \x01(\v2\x16.ovgate.v1.RebootQueryH\x00R\vrebootQuery\x12;\n" +
+	"\freboot_reply\x18\v \x01(\v2\x16.ovgate.v1.RebootReplyH\x00R\vrebootReplyB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -749,7 +893,13 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"0\n" +
 	"\fVerdictQuery\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation*\x8d\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x1d\n" +
+	"\vRebootQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"c\n" +
+	"\vRebootReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bvm_count\x18\x02 \x01(\rR\avmCount\x12)\n" +
+	"\x10awaited_gateways\x18\x03 \x03(\x06R\x0fawaitedGateways*\x8d\x01\n" +
 	"\rLocationCause\x12\x1e\n" +
 	"\x1aLOCATION_CAUSE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bLOCATION_CAUSE_ANNOUNCEMENT\x10\x01\x12\x1b\n" +
@@ -769,7 +919,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -782,8 +932,10 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*SilenceQuery)(nil),        // 8: ovgate.v1.SilenceQuery
 	(*SilenceConfirmation)(nil), // 9: ovgate.v1.SilenceConfirmation
 	(*VerdictQuery)(nil),        // 10: ovgate.v1.VerdictQuery
-	(*Signed)(nil),              // 11: ovgate.v1.Signed
-	(*Location)(nil),            // 12: ovgate.v1.Location
+	(*RebootQuery)(nil),         // 11: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 12: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 13: ovgate.v1.Signed
+	(*Location)(nil),            // 14: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -794,16 +946,18 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	8,  // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
 	9,  // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
 	10, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	11, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	11, // 9: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	12, // 10: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 11: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	12, // 12: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	11, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	12, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	13, // 11: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	14, // 12: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 13: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	14, // 14: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -822,6 +976,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_SilenceConfirmation)(nil),
 		(*MeshMessage_VerdictQuery)(nil),
 		(*MeshMessage_Verdict)(nil),
+		(*MeshMessage_RebootQuery)(nil),
+		(*MeshMessage_RebootReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -829,7 +985,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

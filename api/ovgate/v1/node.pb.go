@@ -759,6 +759,94 @@ func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
+type CountHostRoutesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountHostRoutesRequest) Reset() {
+	*x = CountHostRoutesRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountHostRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountHostRoutesRequest) ProtoMessage() {}
+
+func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
+func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CountHostRoutesRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type CountHostRoutesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmCount       uint32                 `protobuf:"varint,1,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountHostRoutesResponse) Reset() {
+	*x = CountHostRoutesResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountHostRoutesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountHostRoutesResponse) ProtoMessage() {}
+
+func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
+func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CountHostRoutesResponse) GetVmCount() uint32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
 var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
@@ -807,17 +895,22 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"C\n" +
 	"\x14ReportVerdictRequest\x12+\n" +
 	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"\x17\n" +
-	"\x15ReportVerdictResponse2\x94\x04\n" +
+	"\x15ReportVerdictResponse\",\n" +
+	"\x16CountHostRoutesRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
+	"\x17CountHostRoutesResponse\x12\x19\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x94\x04\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
 	"\rReportGateway\x12\x1f.ovgate.v1.ReportGatewayRequest\x1a .ovgate.v1.ReportGatewayResponse\x12X\n" +
 	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
-	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse2\xb5\x01\n" +
+	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse2\x8f\x02\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
-	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
+	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_node_proto_rawDescOnce sync.Once
@@ -831,7 +924,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),  // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
@@ -847,41 +940,45 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*LookupLocationsResponse)(nil), // 11: ovgate.v1.LookupLocationsResponse
 	(*ReportVerdictRequest)(nil),    // 12: ovgate.v1.ReportVerdictRequest
 	(*ReportVerdictResponse)(nil),   // 13: ovgate.v1.ReportVerdictResponse
-	(*Registration)(nil),            // 14: ovgate.v1.Registration
-	(*Signed)(nil),                  // 15: ovgate.v1.Signed
-	(*Location)(nil),                // 16: ovgate.v1.Location
-	(*ListSessionsRequest)(nil),     // 17: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),    // 18: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),    // 19: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),   // 20: ovgate.v1.DeleteSessionResponse
+	(*CountHostRoutesRequest)(nil),  // 14: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil), // 15: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),            // 16: ovgate.v1.Registration
+	(*Signed)(nil),                  // 17: ovgate.v1.Signed
+	(*Location)(nil),                // 18: ovgate.v1.Location
+	(*ListSessionsRequest)(nil),     // 19: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),    // 20: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),    // 21: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),   // 22: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	14, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	15, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	15, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	16, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	17, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	17, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	6,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	16, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	16, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	16, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	15, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	18, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	18, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	18, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	17, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
 	0,  // 8: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
 	2,  // 9: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
 	5,  // 10: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
 	8,  // 11: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
 	10, // 12: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
 	12, // 13: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	17, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	18, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	1,  // 16: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 17: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	7,  // 18: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	9,  // 19: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	11, // 20: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	13, // 21: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	19, // 22: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	20, // 23: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	19, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	20, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	14, // 16: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 17: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 18: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	7,  // 19: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	9,  // 20: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	11, // 21: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	13, // 22: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	21, // 23: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	22, // 24: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	15, // 25: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -900,7 +997,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -56,6 +57,9 @@ type Server struct {
 	GetReleaseTime func(model.IncarnationID) time.Time
 	// GatewayClient reaches GatewayService over mutual TLS.
 	GatewayClient *http.Client
+	// Mesh sends the queries whose replies reach RebootQueries.
+	Mesh          *mesh.Mesh
+	RebootQueries *RebootQueries
 	Logger        *slog.Logger
 }
 

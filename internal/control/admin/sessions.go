@@ -25,7 +25,7 @@ var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
 // callGateways calls every live incarnation of the named gateway, or of all, concurrently. It
 // returns the sorted names of those for which call failed.
-func (server *Server) callGateways(ctx context.Context, name string, call func(context.Context, ovgatev1connect.GatewayServiceClient) error) (failed []string) {
+func (server *Server) callGateways(ctx context.Context, name string, call func(ctx context.Context, name string, client ovgatev1connect.GatewayServiceClient) error) (failed []string) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -38,7 +38,7 @@ func (server *Server) callGateways(ctx context.Context, name string, call func(c
 			}
 			group.Go(func() {
 				client := ovgatev1connect.NewGatewayServiceClient(server.GatewayClient, "https://"+registration.Endpoint, connect.WithAcceptCompression("gzip", nil, nil))
-				if err := call(ctx, client); err != nil {
+				if err := call(ctx, registration.Name, client); err != nil {
 					server.Logger.Warn("gateway did not answer", "gateway", registration.Name, "error", err)
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -60,7 +60,7 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	}
 	response := &ovgatev1.ListSessionsResponse{}
 	var mutex sync.Mutex
-	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, client ovgatev1connect.GatewayServiceClient) error {
+	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
 		part, err := client.ListSessions(ctx, filter)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -85,7 +85,7 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 		return nil, err
 	}
 	var deleted atomic.Bool
-	failed := server.callGateways(ctx, "", func(ctx context.Context, client ovgatev1connect.GatewayServiceClient) error {
+	failed := server.callGateways(ctx, "", func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
 		_, err := client.DeleteSession(ctx, &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
 		if err == nil {
 			deleted.Store(true)

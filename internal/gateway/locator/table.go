@@ -93,6 +93,16 @@ func NewTable(effects Effects, hostTimeout time.Duration) *Table {
 // Len returns the number of known VMs, deleted ones included.
 func (table *Table) Len() int { return len(table.entries) }
 
+// CountRoutes returns the number of VMs that are on the named host, or return to it if their migration is aborted.
+func (table *Table) CountRoutes(host string) (count int) {
+	for _, e := range table.entries {
+		if state := e.location.State; state != model.StateDeleted && e.location.Host.Name == host || state == model.StatePaused && e.previousHost.Name == host {
+			count++
+		}
+	}
+	return count
+}
+
 // Apply merges a location from any path and returns the newest known one.
 func (table *Table) Apply(location model.Location, now time.Duration) model.Location {
 	e := table.entries[location.VM]

@@ -177,5 +177,7 @@ func (table *Table) ConfirmReports(now time.Time, reports, newer []model.Locatio
 
 // sortIDs returns the keys of entries in order, which keeps the Table deterministic.
 func sortIDs[Value *record | model.Location](entries map[model.VMID]Value) []model.VMID {
-	return slices.SortedFunc(maps.Keys(entries), func(left, right model.VMID) int { return bytes.Compare(left[:], right[:]) })
+	return slices.SortedFunc(maps.Keys(entries), compareIDs)
 }
+
+func compareIDs(left, right model.VMID) int { return bytes.Compare(left[:], right[:]) }

@@ -15,6 +15,8 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -212,6 +214,21 @@ func (table *Table) Delete(now time.Time, id model.VMID) error {
 	return nil
 }
 
+// Release ends the VM's stay without a new location, when its process has exited. A paused VM is
+// forwarded, and a running one is forgotten.
+func (table *Table) Release(now time.Time, id model.VMID) {
+	record := table.getRecord(id)
+	record.expectedEpoch, record.expiresAt = 0, now.Add(retentionPeriod)
+	switch record.role {
+	case RolePaused:
+		record.role = RoleForwarding
+	case RoleRunning:
+		record.awaited = nil
+		delete(table.records, id)
+		delete(table.unreported, id)
+	}
+}
+
 func (table *Table) runVM(now time.Time, record *record, epoch model.Epoch) {
 	table.issueLocation(now, record, RoleRunning, model.Location{VM: record.id, Epoch: epoch, State: model.StateRunning, Host: table.self})
 }
@@ -235,25 +252,30 @@ type Entry struct {
 	Role     Role
 	Location model.Location
 	Prepared bool
+	// Unreported is set until the directory has confirmed Location.
+	Unreported bool
 	// Awaited lists the live gateways that have not acknowledged Location. It is valid until the next event.
 	Awaited []model.IncarnationID
 }
 
-// BlocksReboot reports whether stopping the host would lose the VM or a gateway's route to it.
-func (entry Entry) BlocksReboot() bool {
-	return entry.Role == RoleRunning || entry.Role == RolePaused || entry.Prepared || entry.Role == RoleForwarding && len(entry.Awaited) > 0
+// IsPresent reports whether the VM is running, paused or prepared on the host.
+func (entry Entry) IsPresent() bool {
+	return entry.Role == RoleRunning || entry.Role == RolePaused || entry.Prepared
 }
 
 // GetEntry returns the entry of id. An unknown VM has RoleNone.
 func (table *Table) GetEntry(id model.VMID) Entry {
 	record := table.getRecord(id)
-	return Entry{VM: id, Role: record.role, Location: record.location, Prepared: record.expectedEpoch != 0, Awaited: record.awaited}
+	_, isUnreported := table.unreported[id]
+	return Entry{VM: id, Role: record.role, Location: record.location, Prepared: record.expectedEpoch != 0, Unreported: isUnreported, Awaited: record.awaited}
 }
 
-// ListEntries returns the entries of all VMs, ordered by ID.
-func (table *Table) ListEntries() []Entry {
+// ListEntries returns the entries of all VMs and of the additional ones, ordered by ID.
+func (table *Table) ListEntries(additional ...model.VMID) []Entry {
+	ids := append(slices.Collect(maps.Keys(table.records)), additional...)
+	slices.SortFunc(ids, compareIDs)
 	var entries []Entry
-	for _, id := range sortIDs(table.records) {
+	for _, id := range slices.Compact(ids) {
 		entries = append(entries, table.GetEntry(id))
 	}
 	return entries

@@ -70,12 +70,12 @@ func TestForwardingAwaitsEveryLiveGateway(t *testing.T) {
 	table.AddGateway(startTime, 2)
 	table.HandleAck(startTime, 1, running)
 	table.RemoveExpired(startTime.Add(24 * time.Hour))
-	if entry := table.GetEntry(testVM); !entry.BlocksReboot() || len(entry.Awaited) != 2 {
+	if entry := table.GetEntry(testVM); entry.Role != RoleForwarding || len(entry.Awaited) != 2 {
 		t.Fatalf("entry is %+v, expected it to await two gateways", entry)
 	}
 	table.HandleAck(startTime, 1, table.GetEntry(testVM).Location)
 	table.RemoveGateway(2)
-	if entry := table.GetEntry(testVM); entry.BlocksReboot() || entry.Role != RoleForwarding {
+	if entry := table.GetEntry(testVM); entry.IsPresent() || len(entry.Awaited) > 0 || entry.Role != RoleForwarding {
 		t.Fatalf("entry is %+v, expected forwarding that does not block a reboot", entry)
 	}
 }
@@ -138,5 +138,27 @@ func TestRedirectsAreRateLimited(t *testing.T) {
 	}
 	if count := len(table.TakeUpdates()); count != 2 {
 		t.Fatalf("100 packets in two intervals caused %d redirects, expected 2", count)
+	}
+}
+
+func TestReleaseStatesNoLocation(t *testing.T) {
+	now, destination := time.Unix(1, 0), model.Host{Name: "destination"}
+	for expected, arrange := range map[Role]func(table *Table) error{
+		RoleNone:       func(*Table) error { return nil },
+		RoleForwarding: func(table *Table) error { return table.Pause(now, testVM, destination) },
+	} {
+		table := NewTable(model.Host{Name: "source"})
+		table.AddGateway(now, 1)
+		if err := errors.Join(table.Resume(now, testVM, 5), arrange(table)); err != nil {
+			t.Fatal(err)
+		}
+		issuedCount := table.GetIssuedCount()
+		table.Release(now, testVM)
+		if entry := table.GetEntry(testVM); entry.Role != expected || entry.IsPresent() || table.GetIssuedCount() != issuedCount {
+			t.Errorf("the entry is %+v after %d new locations, expected the role %s and none", entry, table.GetIssuedCount()-issuedCount, expected)
+		}
+		if isRepeating := !table.RepeatAnnouncements(now).IsZero(); isRepeating != (expected == RoleForwarding) {
+			t.Errorf("with the role %s, repeating the announcement is %t", expected, isRepeating)
+		}
 	}
 }

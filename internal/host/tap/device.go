@@ -30,14 +30,18 @@ type Config struct {
 	MAC net.HardwareAddr
 	// Router is an optional address for which the agent answers ARP, besides the ingress addresses.
 	Router netip.Addr
+	// IsRedirected is set if a filter selects the frames by their IP destination. They are then
+	// accepted with any destination MAC address, such as that of the provider's router.
+	IsRedirected bool
 }
 
 // Device is an open TAP device.
 type Device struct {
-	file     *os.File
-	raw      syscall.RawConn
-	guestMAC [6]byte
-	router   netip.Addr
+	file         *os.File
+	raw          syscall.RawConn
+	guestMAC     [6]byte
+	router       netip.Addr
+	isRedirected bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -52,7 +56,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected}
 	if device.guestMAC, err = configureDescriptor(descriptor); err != nil {
 		unix.Close(descriptor)
 		return nil, fmt.Errorf("configure TAP device %q: %w", config.Name, err)
@@ -79,19 +83,33 @@ func openDescriptor(config Config) (descriptor int, err error) {
 	if _, err := net.InterfaceByName(config.Name); err != nil {
 		return 0, err
 	}
-	request, err := unix.NewIfreq(config.Name)
+	descriptor, _, err = attachDescriptor(config.Name)
+	return descriptor, err
+}
+
+// Create makes a device that lasts until its last descriptor is closed. The kernel replaces %d in namePattern with a free number.
+func Create(namePattern string) (file *os.File, name string, err error) {
+	descriptor, name, err := attachDescriptor(namePattern)
 	if err != nil {
-		return 0, err
+		return nil, "", fmt.Errorf("create TAP device %q: %w", namePattern, err)
+	}
+	return os.NewFile(uintptr(descriptor), "tap"), name, nil
+}
+
+func attachDescriptor(namePattern string) (descriptor int, name string, err error) {
+	request, err := unix.NewIfreq(namePattern)
+	if err != nil {
+		return 0, "", err
 	}
 	if descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
-		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
+		return 0, "", fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(deviceFlags)
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		unix.Close(descriptor)
-		return 0, fmt.Errorf("TUNSETIFF: %w", err)
+		return 0, "", fmt.Errorf("TUNSETIFF: %w", err)
 	}
-	return descriptor, nil
+	return descriptor, request.Name(), nil
 }
 
 // configureDescriptor checks the device's flags, sets its offloads and returns its MAC address.

@@ -103,7 +103,7 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 func (device *Device) handleFrame(frame []byte, handler Handler) (reply []byte) {
 	if len(frame) >= frameHeaderSize {
 		switch ethernet := header.Ethernet(frame[virtioHeaderSize:]); {
-		case ethernet.Type() == header.IPv4ProtocolNumber && [6]byte(ethernet) == RouterMAC:
+		case ethernet.Type() == header.IPv4ProtocolNumber && (device.isRedirected || [6]byte(ethernet) == RouterMAC):
 			offload := Offload{NeedsChecksum: frame[flagsOffset]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0}
 			if frame[gsoTypeOffset] != unix.VIRTIO_NET_HDR_GSO_NONE {
 				offload.SegmentSize = int(binary.NativeEndian.Uint16(frame[gsoSizeOffset:]))

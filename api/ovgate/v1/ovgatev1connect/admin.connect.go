@@ -93,6 +93,9 @@ const (
 	AdminServiceListLeasesProcedure = "/ovgate.v1.AdminService/ListLeases"
 	// AdminServiceListHostsProcedure is the fully-qualified name of the AdminService's ListHosts RPC.
 	AdminServiceListHostsProcedure = "/ovgate.v1.AdminService/ListHosts"
+	// AdminServiceCheckHostRebootProcedure is the fully-qualified name of the AdminService's
+	// CheckHostReboot RPC.
+	AdminServiceCheckHostRebootProcedure = "/ovgate.v1.AdminService/CheckHostReboot"
 	// AdminServiceDeleteHostProcedure is the fully-qualified name of the AdminService's DeleteHost RPC.
 	AdminServiceDeleteHostProcedure = "/ovgate.v1.AdminService/DeleteHost"
 	// AdminServiceListSessionsProcedure is the fully-qualified name of the AdminService's ListSessions
@@ -133,6 +136,8 @@ type AdminServiceClient interface {
 	UndrainGateway(context.Context, *v1.UndrainGatewayRequest) (*v1.UndrainGatewayResponse, error)
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
+	// CheckHostReboot asks the host and every live gateway whether anything still depends on the host.
+	CheckHostReboot(context.Context, *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error)
 	// DeleteHost removes the registration of a host that has no VMs.
 	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
@@ -284,6 +289,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		checkHostReboot: connect.NewClient[v1.CheckHostRebootRequest, v1.CheckHostRebootResponse](
+			httpClient,
+			baseURL+AdminServiceCheckHostRebootProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CheckHostReboot")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteHost: connect.NewClient[v1.DeleteHostRequest, v1.DeleteHostResponse](
 			httpClient,
 			baseURL+AdminServiceDeleteHostProcedure,
@@ -335,6 +346,7 @@ type adminServiceClient struct {
 	undrainGateway        *connect.Client[v1.UndrainGatewayRequest, v1.UndrainGatewayResponse]
 	listLeases            *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
+	checkHostReboot       *connect.Client[v1.CheckHostRebootRequest, v1.CheckHostRebootResponse]
 	deleteHost            *connect.Client[v1.DeleteHostRequest, v1.DeleteHostResponse]
 	listSessions          *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	deleteSession         *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
@@ -539,6 +551,15 @@ func (c *adminServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsReq
 	return nil, err
 }
 
+// CheckHostReboot calls ovgate.v1.AdminService.CheckHostReboot.
+func (c *adminServiceClient) CheckHostReboot(ctx context.Context, req *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error) {
+	response, err := c.checkHostReboot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeleteHost calls ovgate.v1.AdminService.DeleteHost.
 func (c *adminServiceClient) DeleteHost(ctx context.Context, req *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {
 	response, err := c.deleteHost.CallUnary(ctx, connect.NewRequest(req))
@@ -599,6 +620,8 @@ type AdminServiceHandler interface {
 	UndrainGateway(context.Context, *v1.UndrainGatewayRequest) (*v1.UndrainGatewayResponse, error)
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
+	// CheckHostReboot asks the host and every live gateway whether anything still depends on the host.
+	CheckHostReboot(context.Context, *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error)
 	// DeleteHost removes the registration of a host that has no VMs.
 	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
@@ -746,6 +769,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceCheckHostRebootHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceCheckHostRebootProcedure,
+		svc.CheckHostReboot,
+		connect.WithSchema(adminServiceMethods.ByName("CheckHostReboot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceDeleteHostHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDeleteHostProcedure,
 		svc.DeleteHost,
@@ -816,6 +845,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListLeasesHandler.ServeHTTP(w, r)
 		case AdminServiceListHostsProcedure:
 			adminServiceListHostsHandler.ServeHTTP(w, r)
+		case AdminServiceCheckHostRebootProcedure:
+			adminServiceCheckHostRebootHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteHostProcedure:
 			adminServiceDeleteHostHandler.ServeHTTP(w, r)
 		case AdminServiceListSessionsProcedure:
@@ -919,6 +950,10 @@ func (UnimplementedAdminServiceHandler) ListLeases(context.Context, *v1.ListLeas
 
 func (UnimplementedAdminServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.ListHosts is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CheckHostReboot(context.Context, *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.CheckHostReboot is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {

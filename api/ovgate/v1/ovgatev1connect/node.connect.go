@@ -59,6 +59,9 @@ const (
 	// GatewayServiceDeleteSessionProcedure is the fully-qualified name of the GatewayService's
 	// DeleteSession RPC.
 	GatewayServiceDeleteSessionProcedure = "/ovgate.v1.GatewayService/DeleteSession"
+	// GatewayServiceCountHostRoutesProcedure is the fully-qualified name of the GatewayService's
+	// CountHostRoutes RPC.
+	GatewayServiceCountHostRoutesProcedure = "/ovgate.v1.GatewayService/CountHostRoutes"
 )
 
 // NodeServiceClient is a client for the ovgate.v1.NodeService service.
@@ -301,6 +304,8 @@ func (UnimplementedNodeServiceHandler) ReportVerdict(context.Context, *v1.Report
 type GatewayServiceClient interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
+	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the ovgate.v1.GatewayService service. By default,
@@ -326,13 +331,20 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("DeleteSession")),
 			connect.WithClientOptions(opts...),
 		),
+		countHostRoutes: connect.NewClient[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse](
+			httpClient,
+			baseURL+GatewayServiceCountHostRoutesProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	listSessions  *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
-	deleteSession *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
+	listSessions    *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
+	deleteSession   *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
+	countHostRoutes *connect.Client[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse]
 }
 
 // ListSessions calls ovgate.v1.GatewayService.ListSessions.
@@ -353,10 +365,21 @@ func (c *gatewayServiceClient) DeleteSession(ctx context.Context, req *v1.Delete
 	return nil, err
 }
 
+// CountHostRoutes calls ovgate.v1.GatewayService.CountHostRoutes.
+func (c *gatewayServiceClient) CountHostRoutes(ctx context.Context, req *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error) {
+	response, err := c.countHostRoutes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayServiceHandler is an implementation of the ovgate.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
+	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
+	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
 }
 
 // NewGatewayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -378,12 +401,20 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("DeleteSession")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceCountHostRoutesHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceCountHostRoutesProcedure,
+		svc.CountHostRoutes,
+		connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayServiceListSessionsProcedure:
 			gatewayServiceListSessionsHandler.ServeHTTP(w, r)
 		case GatewayServiceDeleteSessionProcedure:
 			gatewayServiceDeleteSessionHandler.ServeHTTP(w, r)
+		case GatewayServiceCountHostRoutesProcedure:
+			gatewayServiceCountHostRoutesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -399,4 +430,8 @@ func (UnimplementedGatewayServiceHandler) ListSessions(context.Context, *v1.List
 
 func (UnimplementedGatewayServiceHandler) DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.DeleteSession is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.CountHostRoutes is not implemented"))
 }

@@ -1,0 +1,66 @@
+// Package process identifies a process beyond the reuse of its PID, and waits for its exit.
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// startTimeIndex is the index of starttime among the fields that follow the command name in /proc/PID/stat.
+const startTimeIndex = 19
+
+// Process is a handle on a process that need not be a child.
+type Process struct {
+	// Start is the boot ID and the start time. No other process with the same PID has the same value.
+	Start string
+	file  *os.File
+}
+
+// Open returns a handle on the process pid, which must not have exited.
+func Open(pid int) (*Process, error) {
+	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("open process %d: %w", pid, err)
+	}
+	process := &Process{file: os.NewFile(uintptr(descriptor), "pidfd")}
+	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	// A process that is alive after the read shows that the read did not see a successor.
+	if len(fields) <= startTimeIndex || process.HasExited() {
+		statErr = errors.Join(statErr, unix.ESRCH)
+	}
+	if err := errors.Join(bootErr, statErr); err != nil {
+		return nil, fmt.Errorf("open process %d: %w", pid, errors.Join(err, process.Close()))
+	}
+	process.Start = fmt.Sprintf("%s/%s", bytes.TrimSpace(bootID), fields[startTimeIndex])
+	return process, nil
+}
+
+func hasExited(descriptor uintptr) bool {
+	for {
+		count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return count > 0
+		}
+	}
+}
+
+// HasExited reports whether the process has exited. It is false after Close.
+func (process *Process) HasExited() (exited bool) {
+	raw, err := process.file.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) { exited = hasExited(descriptor) }) == nil && exited
+}
+
+// WaitForExit returns true when the process has exited, and false after Close.
+func (process *Process) WaitForExit() bool {
+	raw, err := process.file.SyscallConn()
+	return err == nil && raw.Read(hasExited) == nil
+}
+
+// Close releases the handle and does not affect the process.
+func (process *Process) Close() error { return process.file.Close() }

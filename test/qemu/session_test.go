@@ -1,0 +1,110 @@
+package qemu
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// echoInterval separates a line's echo from the next line.
+const echoInterval = 5 * time.Millisecond
+
+// echoSession is an SSH session that sends numbered lines through cat, one at a time.
+type echoSession struct {
+	mutex sync.Mutex
+	// sentTimes and echoTimes have one element for each line that has returned unchanged.
+	sentTimes, echoTimes []time.Time
+	err                  error
+}
+
+// newSSHCommand runs remoteCommand in the guest, through ovgate.
+func (s *site) newSSHCommand(remoteCommand string) *exec.Cmd {
+	return s.newOvgateCommand(append(append([]string{"ssh", "root@web-1"}, s.image.listSSHOptions()...), remoteCommand)...)
+}
+
+// newNeighborSSHCommand runs remoteCommand in the guest, over the provider's bridge.
+func (s *site) newNeighborSSHCommand(remoteCommand string) *exec.Cmd {
+	return s.newCommand(s.neighbor, append(append([]string{"ssh", "root@" + guestAddress}, s.image.listSSHOptions()...), remoteCommand)...)
+}
+
+func (s *site) startEchoSession(t *testing.T, command *exec.Cmd) *echoSession {
+	input, err := command.StdinPipe()
+	requireNoError(t, err)
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	var errorOutput strings.Builder
+	command.Stderr = &errorOutput
+	requireNoError(t, command.Start())
+	session := &echoSession{}
+	var exchanger sync.WaitGroup
+	s.owner.Cleanup(exchanger.Wait)
+	exchanger.Go(func() {
+		err := session.exchangeLines(input, bufio.NewReader(output))
+		input.Close()
+		exitErr := command.Wait()
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		session.err = fmt.Errorf("the session has ended: %w; ssh: %w: %s", err, exitErr, &errorOutput)
+	})
+	session.waitForEcho(t, time.Now())
+	return session
+}
+
+func (session *echoSession) exchangeLines(input io.Writer, output *bufio.Reader) error {
+	for number := 0; ; number++ {
+		expected, sentAt := fmt.Sprintln("line", number), time.Now()
+		if _, err := io.WriteString(input, expected); err != nil {
+			return err
+		}
+		if line, err := output.ReadString('\n'); err != nil {
+			return err
+		} else if line != expected {
+			return fmt.Errorf("the echo is %q, expected %q", line, expected)
+		}
+		session.mutex.Lock()
+		session.sentTimes, session.echoTimes = append(session.sentTimes, sentAt), append(session.echoTimes, time.Now())
+		session.mutex.Unlock()
+		time.Sleep(echoInterval)
+	}
+}
+
+// waitForEcho waits until a line that was sent after start has returned. The result is the
+// longest time without an echo from start until then.
+func (session *echoSession) waitForEcho(t *testing.T, start time.Time) (stall time.Duration) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		requireNoError(t, session.err)
+		previous := start
+		for index, echoedAt := range session.echoTimes {
+			if echoedAt.After(start) {
+				stall, previous = max(stall, echoedAt.Sub(previous)), echoedAt
+			}
+			if session.sentTimes[index].After(start) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no line that was sent after %s has returned", start.Format(time.StampMilli))
+	})
+	return stall
+}
+
+func (session *echoSession) getEchoCount() int {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return len(session.echoTimes)
+}
+
+func (session *echoSession) getError() error {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.err
+}
