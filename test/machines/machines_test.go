@@ -22,7 +22,8 @@ import (
 // startupTime suffices for 2 loaded cores.
 const startupTime = 25 * time.Second
 
-var machineRoles = []string{"client", "control, gateway", "control, host", "gateway, host, client"}
+// Each of the three gateway nodes has two machines.
+var machineRoles = []string{"client", "control, gateway", "control, host", "gateway, host, client", "gateway", "gateway", "gateway", "gateway"}
 
 func TestWorkloadRunsOnSeveralMachines(t *testing.T) {
 	directory := t.TempDir()
@@ -72,9 +73,9 @@ func TestWorkloadRunsOnSeveralMachines(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The workload has nine faults, each of which one machine records.
-	if len(report.Faults) != 9 || report.Resources["machine_count"] != 4 || report.Resources["replaced_vm_count"] != 2 || report.ClockErrorBound.Count == 0 {
-		t.Errorf("expected 9 faults, 4 machines, 2 replaced VMs and samples with a clock error bound:\n%s", content)
+	// The workload has nine faults, in some of which several machines take part.
+	if len(report.Faults) != 9 || report.Resources["machine_count"] != 8 || report.Resources["replaced_vm_count"] != 2 || report.ClockErrorBound.Count == 0 {
+		t.Errorf("expected 9 faults, 8 machines, 2 replaced VMs and samples with a clock error bound:\n%s", content)
 	}
 	if output, err := runSimulator(append([]string{"check"}, names[1:]...)...); err == nil || !strings.Contains(output, `0 directories are from machine "machine-0"`) {
 		t.Errorf("check without machine-0 returned %v, expected an error that names it:\n%s", err, output)

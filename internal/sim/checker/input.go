@@ -74,6 +74,8 @@ type Pause struct {
 type Fault struct {
 	Type    workload.FaultType
 	Gateway string
+	// ScheduledTime identifies a fault in which several machines take part. It is 0 for the others.
+	ScheduledTime int64
 	// Start is just before the action. For a drain, it is the time of the acknowledgment.
 	Start int64
 	// End is the beginning of a gateway's restart, the time after SIGCONT, the time at which the

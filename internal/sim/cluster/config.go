@@ -31,6 +31,8 @@ type Config struct {
 	// MachineAddress is set in a cluster that spans machines. The cluster's directory then has the
 	// processes of the nodes with this address, and operations skip the other nodes.
 	MachineAddress netip.Addr `json:",omitzero"`
+	// GatewayMachineCount machines each run GatewayProcessCount processes of a gateway node. Zero means 1.
+	GatewayMachineCount int
 	// CredentialsDirectory is a result of CreateCredentials. If it is empty, the cluster creates its own.
 	CredentialsDirectory string
 	// StandaloneAgent is the path of ovgated. If it is set, each host runs `ovgated host` beside

@@ -191,7 +191,7 @@ func (c *Cluster) checkCoverage(ctx context.Context, client brokerClient) error 
 	if err != nil {
 		return err
 	}
-	if expected := config.GatewayCount * config.getGatewayProcessCount(); len(response.Gateways) < expected {
+	if expected := config.GatewayCount * config.getGatewayProcessCount() * max(config.GatewayMachineCount, 1); len(response.Gateways) < expected {
 		return fmt.Errorf("%d of %d gateway processes are registered", len(response.Gateways), expected)
 	}
 	for _, gateway := range response.Gateways {

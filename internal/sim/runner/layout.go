@@ -167,10 +167,11 @@ func (r *run) startCluster(ctx context.Context) error {
 	if r.options.ConfigureCluster != nil {
 		r.options.ConfigureCluster(&config)
 	}
-	r.layout.gatewayProcessCount = cmp.Or(config.GatewayProcessCount, r.layout.gatewayProcessCount)
-	config.GatewayProcessCount = r.layout.gatewayProcessCount
+	machineCount := max(config.GatewayMachineCount, 1)
+	config.GatewayProcessCount = (cmp.Or(config.GatewayProcessCount, r.layout.gatewayProcessCount) + machineCount - 1) / machineCount
+	r.layout.gatewayProcessCount = config.GatewayProcessCount * machineCount
 	r.printf("starting %d control nodes, %d gateway nodes (processes in each: %d) and %d hosts in %s",
-		config.ControlCount, config.GatewayCount, config.GatewayProcessCount, config.HostCount, r.options.Directory)
+		config.ControlCount, config.GatewayCount, r.layout.gatewayProcessCount, config.HostCount, r.options.Directory)
 	r.cluster, err = cluster.Start(ctx, r.options.Directory, config, cluster.Options{OnExit: func(process cluster.Process, err error) {
 		r.addViolation("promise: %s exited without a scheduled fault: %v; its log is %s", process.Name, err, process.LogFile)
 	}})

@@ -99,7 +99,9 @@ func CheckShares(directories []string, external ExternalFaults) (*checker.Report
 func mergeInput(merged *checker.Input, other checker.Input) {
 	merged.Machines = append(merged.Machines, other.Machines...)
 	merged.Pauses = append(merged.Pauses, other.Pauses...)
-	merged.Faults = append(merged.Faults, other.Faults...)
+	for _, fault := range other.Faults {
+		merged.Faults = mergeFault(merged.Faults, fault)
+	}
 	merged.AddressLeases = append(merged.AddressLeases, other.AddressLeases...)
 	merged.Violations = append(merged.Violations, other.Violations...)
 	merged.MisdeliveredBytes += other.MisdeliveredBytes
@@ -125,4 +127,16 @@ func mergeInput(merged *checker.Input, other checker.Input) {
 			merged.VMs[index].GoneTime = vm.GoneTime
 		}
 	}
+}
+
+// mergeFault lets a fault last from the first machine's start to the last machine's end.
+func mergeFault(faults []checker.Fault, fault checker.Fault) []checker.Fault {
+	index := slices.IndexFunc(faults, func(other checker.Fault) bool {
+		return other.Type == fault.Type && other.Gateway == fault.Gateway && other.ScheduledTime == fault.ScheduledTime
+	})
+	if index < 0 || fault.ScheduledTime == 0 {
+		return append(faults, fault)
+	}
+	faults[index].Start, faults[index].End = min(faults[index].Start, fault.Start), max(faults[index].End, fault.End)
+	return faults
 }

@@ -57,11 +57,9 @@ func (r *run) startNodeFaults(ctx context.Context) {
 // It also returns the time at which the fault's duration_s elapses.
 func (r *run) beginFault(fault workload.Fault, gateway string) (deadline int64, end func()) {
 	startTime := monotime.Now()
-	setEnd := func(int64) {}
-	// Of the machines that take part in a fault, only one records it.
-	if r.cluster.IsLocal(cmp.Or(gateway, cluster.ControlName(0))) {
-		setEnd = r.history.addFault(checker.Fault{Type: fault.Type, Gateway: gateway, Start: startTime, End: max(r.timeline.End, startTime)})
-	}
+	setEnd := r.history.addFault(checker.Fault{
+		Type: fault.Type, Gateway: gateway, ScheduledTime: r.getInstant(workload.Seconds(fault.AtS)), Start: startTime, End: max(r.timeline.End, startTime),
+	})
 	return startTime + int64(workload.Seconds(fault.DurationS)), func() { setEnd(monotime.Now()) }
 }
 
@@ -154,6 +152,7 @@ func (r *run) stopControlPlane(ctx context.Context, fault workload.Fault) error 
 	}
 	names := r.cluster.LocalNames(cluster.RoleControl)
 	if len(names) == 0 {
+		end()
 		return nil
 	}
 	if err := r.killNodes(names...); err != nil {

@@ -40,7 +40,7 @@ type Share struct {
 // result to options.Directory for CheckShares. It changes the clock of package monotime for the
 // whole process. In other respects it is like Run.
 func RunShare(ctx context.Context, definition *workload.Workload, share Share, options Options) error {
-	if err := errors.Join(share.checkIsolation(definition), removeShareResult(options.Directory)); err != nil {
+	if err := errors.Join(share.checkLayout(definition), removeShareResult(options.Directory)); err != nil {
 		return err
 	}
 	r, err := newRun(definition, options, &share)
@@ -69,16 +69,19 @@ func CreateCredentials(definition *workload.Workload, directory string) error {
 	})
 }
 
-// checkIsolation refuses a partition that would also cut off other nodes, since it works by address.
-func (share *Share) checkIsolation(definition *workload.Workload) error {
+// checkLayout refuses unequal gateway nodes, and a partition that would also cut off other nodes, since it works by address.
+func (share *Share) checkLayout(definition *workload.Workload) error {
 	isShared := func(machine topology.Machine) bool { return len(machine.Roles) > 1 }
 	gatewayMachines := share.Topology.ListMachines(topology.RoleGateway)
+	if count := definition.Fleet.GatewayCount; len(gatewayMachines) > count && len(gatewayMachines)%count != 0 {
+		return &unsupportedError{"fleet.gateway_count", fmt.Sprintf("%d gateway machines cannot be divided equally among %d nodes", len(gatewayMachines), count)}
+	}
 	for index, fault := range definition.Faults {
 		isGatewayPartition := fault.Type == workload.FaultGatewayControlPartition
 		switch field := fmt.Sprintf("faults[%d].type", index); {
 		case (isGatewayPartition || fault.Mode == workload.OutagePartition) && slices.ContainsFunc(share.Topology.ListMachines(topology.RoleControl), isShared):
 			return &unsupportedError{field, "a partition needs control machines that have no other role"}
-		case isGatewayPartition && (len(gatewayMachines) < definition.Fleet.GatewayCount || slices.ContainsFunc(gatewayMachines, isShared)):
+		case isGatewayPartition && (len(gatewayMachines) != definition.Fleet.GatewayCount || slices.ContainsFunc(gatewayMachines, isShared)):
 			return &unsupportedError{field, "a gateway's partition needs one machine for each gateway node, with no other role"}
 		}
 	}
@@ -129,7 +132,8 @@ func (r *run) getHostMachine(host int) string {
 	return r.share.Topology.GetNodeMachine(topology.RoleHost, host).Name
 }
 
-// placeNodes gives each node the address of its machine.
+// placeNodes gives each node the address of its machine. With more gateway machines than gateway
+// nodes, each node's processes are spread over several, and each of those knows only its own.
 func (share *Share) placeNodes(config *cluster.Config) {
 	config.MachineAddress, config.CredentialsDirectory = share.Machine.Address, share.Topology.Credentials
 	config.Addresses = map[string]netip.Addr{}
@@ -138,10 +142,20 @@ func (share *Share) placeNodes(config *cluster.Config) {
 			config.Addresses[name] = share.Topology.GetNodeMachine(string(role), index).Address
 		}
 	}
+	machines := share.Topology.ListMachines(topology.RoleGateway)
+	config.GatewayMachineCount = max(len(machines)/config.GatewayCount, 1)
+	if index := share.findMachine(machines); index >= 0 {
+		config.Addresses[cluster.GatewayName(index%config.GatewayCount)] = share.Machine.Address
+	}
+}
+
+// findMachine returns this machine's index in machines, or -1.
+func (share *Share) findMachine(machines []topology.Machine) int {
+	return slices.IndexFunc(machines, func(machine topology.Machine) bool { return machine.Name == share.Machine.Name })
 }
 
 // getClientShare returns this machine's index among the client machines, or -1, and their count.
 func (share *Share) getClientShare() (index, count int) {
 	machines := share.Topology.ListMachines(topology.RoleClient)
-	return slices.IndexFunc(machines, func(machine topology.Machine) bool { return machine.Name == share.Machine.Name }), len(machines)
+	return share.findMachine(machines), len(machines)
 }
