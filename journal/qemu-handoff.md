@@ -19,6 +19,8 @@ The cost is cosmetic: a QEMU VM's epochs are 1, 1001, 2001. After 499 stops unde
 
 The offer does not lapse when a migration fails, because the orchestrator may retry with the same destination, and a missing event would make the two agents disagree about it. One case needs an explicit command: the destination has run the guest and exited, and the source's copy continues. Only the orchestrator knows that the destination is gone, so `withdraw` raises the source above the reserved epoch.
 
+Reading the code found one more hole. An agent that runs a VM and learns of a higher pause takes it for its own, from before a restart, and announces the next epoch. A source that had missed the stop would have taken the VM from a later owner that way. It now leaves the reserved epochs alone.
+
 The exit of QEMU does not delete the VM. An agent that has lost its files cannot tell a destroyed VM from a migrated one, and a deletion is final.
 
 ## Evidence that a guest runs

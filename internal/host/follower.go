@@ -134,6 +134,7 @@ func (f *follower) activateLocked(trigger string) error {
 		return nil
 	}
 	if _, err := f.agent.connectVM("activate_"+trigger, f.vm, f.port, f.connections, func(now time.Time) error {
+		defer f.agent.table.Reserve(f.vm.ID, model.Epoch(f.record.ReservedEpoch))
 		if entry.Role == placement.RoleRunning {
 			return f.agent.table.Attach(now, f.vm.ID, epoch)
 		}
@@ -211,6 +212,7 @@ func (f *follower) changeRecordLocked(change func(record *ovgatev1.QEMURecord)) 
 		return err
 	}
 	f.record = record
+	f.agent.updateTable(func(time.Time) { f.agent.table.Reserve(f.vm.ID, model.Epoch(record.ReservedEpoch)) })
 	return nil
 }
 

@@ -131,6 +131,8 @@ func (table *Table) learnLocation(now time.Time, location model.Location) {
 	switch {
 	case record.role == RolePaused:
 		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
+	case record.reservedEpoch != 0 && location.Epoch >= record.reservedEpoch && location.State == model.StatePaused:
+		// The VM has left unnoticed, and the pause is a later owner's.
 	case record.role == RoleRunning && location.State == model.StatePaused:
 		// An earlier process of this agent announced a pause, and exited before the hypervisor received
 		// the handoff. The hypervisor has since attached the VM at the earlier epoch, which is an abort.

@@ -61,6 +61,8 @@ type record struct {
 	// expectedEpoch is nonzero while the host is prepared to receive the VM.
 	expectedEpoch model.Epoch
 	refusedEpoch  model.Epoch
+	// reservedEpoch is nonzero while another host may run the VM from that epoch on, without a Pause here.
+	reservedEpoch model.Epoch
 	// expiresAt is the earliest time at which the record or its preparation may be removed.
 	expiresAt time.Time
 
@@ -212,6 +214,11 @@ func (table *Table) Delete(now time.Time, id model.VMID) error {
 	}
 	table.issueLocation(now, record, RoleDeleted, model.Location{VM: id, Epoch: record.location.Epoch, State: model.StateDeleted, Host: table.self})
 	return nil
+}
+
+// Reserve records that the epochs from epoch on belong to the destination of an offer. 0 ends that.
+func (table *Table) Reserve(id model.VMID, epoch model.Epoch) {
+	table.getRecord(id).reservedEpoch = epoch
 }
 
 // Release ends the VM's stay without a new location, when its process has exited. A paused VM is

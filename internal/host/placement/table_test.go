@@ -162,3 +162,18 @@ func TestReleaseStatesNoLocation(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceThatMissedTheStopLeavesReservedEpochsAlone(t *testing.T) {
+	now, table := time.Unix(1, 0), NewTable(model.Host{Name: "source"})
+	if err := table.Resume(now, testVM, 5); err != nil {
+		t.Fatal(err)
+	}
+	table.Reserve(testVM, 1005)
+	// Only the pause below the reserved epoch can be this host's own, from before a restart.
+	for _, pausedEpoch := range []model.Epoch{6, 1006} {
+		table.HandleAck(now, 1, model.Location{VM: testVM, Epoch: pausedEpoch, State: model.StatePaused, Host: model.Host{Name: "other"}})
+		if epoch := table.GetEntry(testVM).Location.Epoch; epoch != 7 {
+			t.Errorf("the epoch is %d after a pause at %d, expected 7", epoch, pausedEpoch)
+		}
+	}
+}
