@@ -35,8 +35,8 @@ We had expected page faults on a disk's file system to be much worse than on tmp
 
 In the first `smoke.yaml` run, on an overloaded machine, the clients' lag had a p99 of 5,729 ms and the guests' of 10 ms. Each node is a session leader, and Linux's automatic scheduler groups divide CPU time among sessions first. The worker shared one session with every other program of the terminal. As a session leader it had a p50 of 0.16 ms (16 ms before) and a p99 of 104 ms, and the run passed. The load average was above 100 for most of both runs but not equal, so this is not a controlled comparison.
 
-## Open: handshakes in a stampede
+## Handshakes in a stampede
 
 A worker has 4 cores for up to 10,000 sessions. After a gateway's death, thousands of TLS handshakes share a run queue with the frames of unaffected sessions, which separate users would not do. The commit "Try a limit on concurrent TLS handshake work in a client worker" gives handshakes half of a worker's cores.
 
-Four alternating runs, with 8,970 sessions in one worker and one of three gateways killed, decided nothing. Three ran at a load average above 150 and did not finish their ramp-up, with or without the limit. The fourth, with the limit, had a client lag of 0.10 ms at p50 and 72 ms at p99, and needed 7.5 s for 2,999 reconnects. The limit was removed, since it halves the handshake capacity for a gain that was not shown. Repeat the comparison on an idle machine. More workers than the descriptor limit requires is the other candidate.
+Four alternating runs, with 8,970 sessions in one worker and one of three gateways killed, decided nothing. Three ran at a load average above 150 and did not finish their ramp-up, with or without the limit. The fourth, with the limit, had a client lag of 0.10 ms at p50 and 72 ms at p99, and needed 7.5 s for 2,999 reconnects. The limit was removed, since it halves the handshake capacity for a gain that was not shown. [session-setup.md](session-setup.md) has what followed.
