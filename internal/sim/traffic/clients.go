@@ -25,6 +25,7 @@ const (
 	defaultDescriptorLimit = 20000
 	// descriptorsPerSession leaves room for broker connections and for sessions that are closing.
 	descriptorsPerSession = 2
+	minWorkerCoreCount    = 2
 	maxWorkerCoreCount    = 4
 	// commandQueueLength bounds the commands that wait for one worker. Senders block beyond it.
 	commandQueueLength = 16384
@@ -113,12 +114,19 @@ func StartClients(config ClientsConfig) (*Clients, error) {
 	return clients, nil
 }
 
+// computeWorkerCoreCount gives the workers half of the machine. With more threads they saturate it
+// in a stampede, and their own wait for a core becomes most of the measured latency.
+func computeWorkerCoreCount(workerCount int) int {
+	coreCount := runtime.GOMAXPROCS(0)
+	return min(max(coreCount/2/workerCount, minWorkerCoreCount), maxWorkerCoreCount, coreCount)
+}
+
 func (clients *Clients) startWorker(executable string, config workerConfig) error {
 	process := &workerProcess{
 		command: exec.Command(executable), commands: make(chan command, commandQueueLength),
 		exited: make(chan struct{}), sessionCounts: map[model.VMID]int{},
 	}
-	process.command.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxWorkerCoreCount)))
+	process.command.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", computeWorkerCoreCount(config.WorkerCount)))
 	process.command.Stderr = os.Stderr
 	// A terminal's SIGINT goes to the parent only, which then closes the worker's stdin. Linux
 	// also divides CPU time among sessions first, and each node is a session of its own.
