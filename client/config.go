@@ -46,12 +46,8 @@ func DefaultConfigPath() (string, error) {
 // LoadConfig reads and validates the file at path. If the file does not exist, the error matches
 // fs.ErrNotExist.
 func LoadConfig(path string) (Config, error) {
-	data, err := configfile.ReadFile(path)
-	if err != nil {
-		return Config{}, err
-	}
 	var config Config
-	document, err := configfile.DecodeDocument(path, data, &config)
+	document, err := configfile.LoadDocument(path, &config)
 	if err != nil {
 		return Config{}, err
 	}

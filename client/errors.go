@@ -39,9 +39,26 @@ const (
 	StepSession Step = "session" // after the guest accepted
 )
 
+// Cause tells apart failures that share a Code but need different remedies. Most have none.
+type Cause string
+
+// The causes.
+const (
+	// CauseHostUnreachable refines CodeIngressUnavailable: the VM has no host, or its host is silent.
+	CauseHostUnreachable Cause = "host_unreachable"
+	// CauseSYNUnanswered refines CodeConnectionRefused: the guest neither accepted nor refused.
+	CauseSYNUnanswered Cause = "syn_unanswered"
+)
+
+var causes = map[ovgatev1.FailureCause]Cause{
+	ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE: CauseHostUnreachable,
+	ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED:   CauseSYNUnanswered,
+}
+
 // Error is the failure of a session, or of an attempt to open one.
 type Error struct {
 	Code    Code
+	Cause   Cause
 	Message string
 	Step    Step
 	// SessionID is empty if no gateway received a ticket.
@@ -78,5 +95,5 @@ func decodeFailure(failure *ovgatev1.Failure) *Error {
 	if _, isKnown := ovgatev1.ErrorCode_name[int32(failure.GetCode())]; !isKnown || failure.GetCode() == 0 {
 		code = CodeConnectionReset
 	}
-	return &Error{Code: code, Message: failure.GetMessage(), RetryAfter: time.Duration(failure.GetRetryAfterMs()) * time.Millisecond}
+	return &Error{Code: code, Cause: causes[failure.GetCause()], Message: failure.GetMessage(), RetryAfter: time.Duration(failure.GetRetryAfterMs()) * time.Millisecond}
 }

@@ -135,6 +135,8 @@ func (conn *admittedConn) failHandshake(err error) {
 		conn.closeFor(ReasonHandshakeTimeout)
 	case errors.Is(err, errHandshakeSize):
 		conn.closeFor(ReasonHandshakeSize)
+	case conn.receivedSize == 0:
+		conn.closeFor(ReasonNoData)
 	default:
 		conn.closeFor(ReasonHandshakeFailed)
 	}

@@ -20,6 +20,8 @@ const (
 	ReasonHandshakeTimeout Reason = "handshake_timeout"
 	ReasonHandshakeSize    Reason = "handshake_too_large"
 	ReasonHandshakeFailed  Reason = "handshake_failed"
+	// ReasonNoData is a peer that closed without sending a byte, as a broker's reachability probe does.
+	ReasonNoData Reason = "no_data"
 )
 
 // A refusal takes the place of the ServerHello: refusalPrefix, whose last byte is the format

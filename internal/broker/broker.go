@@ -203,7 +203,7 @@ func (broker *Broker) recordAttempt(ctx context.Context, current *attempt, denie
 
 func (denied *refusal) encode() error {
 	encoded := connect.NewError(connectCodes[denied.code], errors.New(denied.message))
-	detail, err := connect.NewErrorDetail(&ovgatev1.Failure{Code: denied.code, Message: denied.message, RetryAfterMs: uint32(denied.retryAfter.Milliseconds())})
+	detail, err := connect.NewErrorDetail(&ovgatev1.Failure{Code: denied.code, Cause: denied.cause, Message: denied.message, RetryAfterMs: uint32(denied.retryAfter.Milliseconds())})
 	if err != nil {
 		return fmt.Errorf("encode refusal %q: %w", denied.message, err)
 	}

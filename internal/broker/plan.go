@@ -23,6 +23,7 @@ const (
 // refusal is the reason for which a request gets no ticket.
 type refusal struct {
 	code       ovgatev1.ErrorCode
+	cause      ovgatev1.FailureCause
 	message    string
 	retryAfter time.Duration
 	// isMiss is set if a record that this control node has not yet received could change the answer.
@@ -133,7 +134,7 @@ func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *r
 	vm := target.vms[0]
 	if vm.Location.Host == "" {
 		denied := newUnavailable("no host has reported VM %q", vm.Name)
-		denied.isPending = true
+		denied.isPending, denied.cause = true, ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		return denied
 	}
 	if len(gateways) == 0 {
@@ -149,5 +150,8 @@ func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *r
 	}
 	denied := newUnavailable("no gateway covers VM %q (%s)", vm.Name, strings.Join(parts, ", "))
 	denied.isPending = counts[ReasonOverlayPending] > 0
+	if counts[ReasonHostUnheard] > 0 {
+		denied.cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
+	}
 	return denied
 }

@@ -198,11 +198,11 @@ func TestStatusNamesProblems(t *testing.T) {
 
 func TestLocateRefusal(t *testing.T) {
 	for refusal, expected := range map[client.Error]string{
-		{Code: client.CodeNotFound, Step: client.StepBroker}:                                           stepTarget,
-		{Code: client.CodeIngressUnavailable, Step: client.StepBroker, Message: "(draining: 3)"}:       stepGateway,
-		{Code: client.CodeIngressUnavailable, Step: client.StepBroker, Message: "(host_not_heard: 3)"}: stepHost,
-		{Code: client.CodeIngressUnavailable, Step: client.StepGateway}:                                stepGateway,
-		{Code: client.CodeConnectionRefused, Step: client.StepGuest}:                                   stepGuestPort,
+		{Code: client.CodeNotFound, Step: client.StepBroker}:                                               stepTarget,
+		{Code: client.CodeIngressUnavailable, Step: client.StepBroker}:                                     stepGateway,
+		{Code: client.CodeIngressUnavailable, Step: client.StepBroker, Cause: client.CauseHostUnreachable}: stepHost,
+		{Code: client.CodeIngressUnavailable, Step: client.StepGateway}:                                    stepGateway,
+		{Code: client.CodeConnectionRefused, Step: client.StepGuest}:                                       stepGuestPort,
 	} {
 		if step := locateRefusal(&refusal); step != expected {
 			t.Errorf("%+v is at step %q, expected %q", refusal, step, expected)

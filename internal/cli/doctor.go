@@ -108,15 +108,12 @@ func locateRefusal(refusal *client.Error) string {
 		return stepToken
 	case refusal.Code == client.CodeConnectionRefused && refusal.Step == client.StepGuest:
 		return stepGuestPort
-	case refusal.Code == client.CodeHostTimeout:
+	case refusal.Code == client.CodeHostTimeout, refusal.Cause == client.CauseHostUnreachable:
 		return stepHost
 	case refusal.Code == client.CodeResourceExhausted && refusal.Step == client.StepBroker:
 		return stepBroker
 	case refusal.Code != client.CodeIngressUnavailable && (refusal.Step == client.StepBroker || refusal.Code == client.CodeVMGone):
 		return stepTarget
-	// The broker's message names the coverage condition that fails.
-	case strings.Contains(refusal.Message, "host_not_heard"), strings.HasPrefix(refusal.Message, "no host"):
-		return stepHost
 	}
 	return stepGateway
 }

@@ -36,6 +36,11 @@ var nextSteps = map[client.Code]string{
 	"failed_precondition":         "resolve that and try again",
 }
 
+var nextStepsByCause = map[client.Cause]string{
+	client.CauseHostUnreachable: "try again, or ask an operator to check the VM's host with 'ovgate host list'",
+	client.CauseSYNUnanswered:   "check the guest's firewall and its route to that address",
+}
+
 // failure is an error with a stable code and the user's next step.
 type failure struct {
 	code, message, nextStep string
@@ -68,7 +73,7 @@ func classifyError(err error) *failure {
 	}
 	if sessionError, ok := errors.AsType[*client.Error](err); ok {
 		message := strings.TrimPrefix(sessionError.Error(), string(sessionError.Code)+": ")
-		return &failure{string(sessionError.Code), message, nextSteps[sessionError.Code]}
+		return &failure{string(sessionError.Code), message, cmp.Or(nextStepsByCause[sessionError.Cause], nextSteps[sessionError.Code])}
 	}
 	if apiError, ok := errors.AsType[*connect.Error](err); ok {
 		if apiError.Code() == connect.CodeUnavailable {

@@ -229,6 +229,9 @@ func describeNode(node *yaml.Node) string {
 	case yaml.AliasNode:
 		return "an alias"
 	}
+	if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+		return fmt.Sprintf("the quoted string %.40q", node.Value)
+	}
 	return fmt.Sprintf("%.40q", node.Value)
 }
 

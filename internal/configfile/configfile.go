@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -63,11 +64,17 @@ func (document *Document) Errorf(field, format string, arguments ...any) error {
 // Load decodes the file at path into target, which must be a pointer.
 // If the file does not exist, the error matches fs.ErrNotExist.
 func Load(path string, target any) error {
+	_, err := LoadDocument(path, target)
+	return err
+}
+
+// LoadDocument is Load, and also returns the positions of the fields.
+func LoadDocument(path string, target any) (*Document, error) {
 	data, err := ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return Decode(path, data, target)
+	return DecodeDocument(path, data, target)
 }
 
 // ReadFile reads the file at path, up to the first byte beyond MaxFileBytes, which Decode refuses.
@@ -91,15 +98,51 @@ func DecodeDocument(name string, data []byte, target any) (*Document, error) {
 	if len(data) > MaxFileBytes {
 		return nil, &Error{File: name, Message: fmt.Sprintf("file is larger than %d bytes", MaxFileBytes)}
 	}
+	document := &Document{file: name, lines: map[string]int{}}
 	root, err := parseRoot(name, data)
+	if err == nil {
+		err = decodeChecked(document, root, target)
+	}
+	if mistake, ok := errors.AsType[*Error](err); ok {
+		completeError(mistake, data)
+	}
 	if err != nil {
 		return nil, err
 	}
-	document := &Document{file: name, lines: map[string]int{}}
-	if err := decodeChecked(document, root, target); err != nil {
-		return nil, err
-	}
 	return document, nil
+}
+
+// completeError adds to a mistake whose cause an editor does not show, or whose line the YAML
+// library does not report. It quotes no content, which may be a token.
+func completeError(mistake *Error, data []byte) {
+	if bytes.IndexByte(data, 0) >= 0 { // UTF-16
+		return
+	}
+	if mistake.Line == 0 && mistake.Field == "" {
+		// The library omits the number of line 1, and reports it once that line is the second.
+		_, err := parseRoot("", append([]byte("\n"), bytes.TrimPrefix(data, []byte("\ufeff"))...))
+		if shifted, ok := errors.AsType[*Error](err); ok {
+			mistake.Line = min(shifted.Line, 1)
+		}
+	}
+	lineNumber := 0
+	for line := range bytes.Lines(data) {
+		lineNumber++
+		content, _, _ := bytes.Cut(line, []byte("#"))
+		switch {
+		case !utf8.Valid(line):
+			*mistake = Error{File: mistake.File, Line: lineNumber, Message: "line is not valid UTF-8, expected the file to be saved as UTF-8"}
+		case bytes.HasPrefix(content, []byte("```")):
+			*mistake = Error{File: mistake.File, Line: lineNumber, Message: "line is a Markdown code fence, expected YAML"}
+		case bytes.ContainsRune(content, '\u00a0'):
+			mistake.Message += fmt.Sprintf(" (line %d has a no-break space, which YAML does not treat as a space)", lineNumber)
+		case bytes.HasPrefix(bytes.TrimLeft(content, " "), []byte("\t")) && mistake.Field == "":
+			mistake.Message += fmt.Sprintf(" (line %d is indented with a tab, expected spaces)", lineNumber)
+		default:
+			continue
+		}
+		return
+	}
 }
 
 // DecodeNode decodes node with the checks of Decode. It is for UnmarshalYAML methods, whose *Error

@@ -84,6 +84,12 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"- 1", "c.yaml:1: value is a list, expected a mapping"},
 		{"count: 1\n---\ncount: 2", "c.yaml:2: file has more than one YAML document"},
 		{"count: 1\ntext: a: b", "c.yaml:2: mapping values are not allowed"},
+		{"text: a: b", "c.yaml:1: mapping values are not allowed"},
+		{`count: "1"`, `c.yaml:1: count: value is the quoted string "1", expected a 64-bit integer`},
+		{"count: 1\n# Caf\xe9\n", "c.yaml:2: line is not valid UTF-8"},
+		{"```yaml\ncount: 1\n```\n", "c.yaml:1: line is a Markdown code fence"},
+		{"count:\u00a01\ntext: a\n", "c.yaml:2: mapping values are not allowed in this context (line 1 has a no-break space"},
+		{"peers:\n\t- name: a\n", "c.yaml:2: found character that cannot start any token (line 2 is indented with a tab"},
 		{strings.Repeat("#", MaxFileBytes+1), "c.yaml: file is larger than"},
 	} {
 		err := Decode("c.yaml", []byte(test.text), &testConfig{})

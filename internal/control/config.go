@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -96,64 +97,46 @@ type settings struct {
 	ingressRanges         []netip.Prefix
 }
 
-func (config *Config) parseSettings() (parsed settings, err error) {
-	if config.Credentials == "" {
-		return parsed, errors.New(`credentials is empty, expected the node's directory from "ovgated init"`)
-	}
-	if parsed.listen, err = parseEndpoint("listen", config.Listen); err != nil {
-		return parsed, err
-	}
-	if parsed.clusterListen, err = parseEndpoint("cluster-listen", config.ClusterListen); err != nil {
-		return parsed, err
-	}
-	if parsed.clusterListen.Addr().IsUnspecified() {
-		return parsed, fmt.Errorf("cluster-listen is %q, expected the IP address at which other nodes reach this one", config.ClusterListen)
-	}
-	if _, _, err := net.SplitHostPort(config.Advertise); err != nil && config.Advertise != "" {
-		return parsed, fmt.Errorf("advertise is %q, expected HOST:PORT", config.Advertise)
-	}
-	for _, text := range config.IngressRanges {
+func (config *Config) parseSettings() (settings, error) {
+	parsed := settings{listen: parseEndpoint(config.Listen), clusterListen: parseEndpoint(config.ClusterListen)}
+	var validator daemon.Validator
+	require, clusterAddress := validator.Require, parsed.clusterListen.Addr()
+	require(config.Credentials != "", "credentials", "", `the node's directory from "ovgated init"`)
+	require(parsed.listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port, such as 0.0.0.0:7443")
+	require(clusterAddress.Is4() && !clusterAddress.IsUnspecified(), "cluster-listen", config.ClusterListen,
+		"the IPv4 address and port at which other nodes reach this one, such as 10.0.0.1:7444")
+	require(config.Advertise == "" || daemon.IsHostPort(config.Advertise), "advertise", config.Advertise, "HOST:PORT")
+	require(len(config.IngressRanges) > 0, "ingress-range", "", "at least one prefix")
+	validator.RequireElements(func(text string) bool {
 		prefix, err := directory.ParsePrefix("ingress-range", text)
-		if err != nil {
-			return parsed, errors.New(directory.GetErrorMessage(err))
-		}
 		parsed.ingressRanges = append(parsed.ingressRanges, prefix)
-	}
-	switch {
-	case len(parsed.ingressRanges) == 0:
-		return parsed, errors.New("ingress-range is empty, expected at least one prefix")
-	case config.IngressQuarantine <= 0:
-		return parsed, fmt.Errorf("ingress-quarantine is %s, expected a positive duration", config.IngressQuarantine)
-	case config.TenantTicketRate <= 0:
-		return parsed, fmt.Errorf("tenant-ticket-rate is %d, expected a positive number", config.TenantTicketRate)
-	}
-	return parsed, nil
+		return err == nil
+	}, "ingress-range", config.IngressRanges, "a unicast IPv4 prefix without host bits, such as "+model.DefaultIngressRange)
+	require(config.IngressQuarantine > 0, "ingress-quarantine", config.IngressQuarantine.String(), "a positive duration")
+	require(config.TenantTicketRate > 0, "tenant-ticket-rate", fmt.Sprint(config.TenantTicketRate), "a positive number")
+	return parsed, validator.Err()
 }
 
-// parseEndpoint also accepts :PORT for every address.
-func parseEndpoint(parameter, text string) (netip.AddrPort, error) {
-	complete := text
-	if len(text) > 0 && text[0] == ':' {
-		complete = "0.0.0.0" + text
+// parseEndpoint also accepts :PORT for every address. It returns the zero value for an invalid text.
+func parseEndpoint(text string) netip.AddrPort {
+	if strings.HasPrefix(text, ":") {
+		text = "0.0.0.0" + text
 	}
-	endpoint, err := netip.ParseAddrPort(complete)
-	if err != nil || !endpoint.Addr().Is4() {
-		return endpoint, fmt.Errorf("%s is %q, expected an IPv4 address and a port, such as 10.0.0.1:7444", parameter, text)
-	}
-	return endpoint, nil
+	endpoint, _ := netip.ParseAddrPort(text)
+	return endpoint
 }
 
 // newStoreConfig describes the store of the named node, whose cluster address is clusterAddress.
 func (config *Config) newStoreConfig(name string, clusterAddress netip.Addr) (store.Config, error) {
 	if len(config.EtcdEndpoints) > 0 {
 		if len(config.Members) > 0 {
-			return store.Config{}, errors.New("both etcd-endpoints and members are set, expected one of them")
+			return store.Config{}, daemon.WrapSettingError("members", errors.New("cannot be combined with etcd-endpoints"))
 		}
 		files := store.TLSFiles{CAFile: config.EtcdCAFile, CertificateFile: config.EtcdCertificateFile, KeyFile: config.EtcdKeyFile}
 		return store.Config{ExternalEndpoints: config.EtcdEndpoints, TLS: files, SchemaVersion: directory.SchemaVersion}, nil
 	}
 	if config.DataDirectory == "" {
-		return store.Config{}, errors.New("data-dir is empty, expected the directory of the embedded store")
+		return store.Config{}, daemon.WrapSettingError("data-dir", errors.New("value is empty, expected the directory of the embedded store"))
 	}
 	specifications := config.Members
 	if len(specifications) == 0 {
@@ -168,5 +151,5 @@ func (config *Config) newStoreConfig(name string, clusterAddress netip.Addr) (st
 			CertificateFile: filepath.Join(config.Credentials, pki.CertificateFile),
 			KeyFile:         filepath.Join(config.Credentials, pki.KeyFile),
 		},
-	}, err
+	}, daemon.WrapSettingError("members", err)
 }

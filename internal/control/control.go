@@ -71,7 +71,7 @@ func newNode(config Config, options Options) (*node, error) {
 		peersChanged: make(chan struct{}, 1), verdictLearned: make(chan struct{}, 1),
 	}
 	if n.credentials, err = pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_CONTROL); err != nil {
-		return nil, err
+		return nil, daemon.WrapSettingError("credentials", err)
 	}
 	if n.bootstrap, err = loadBootstrapToken(config.Credentials); err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 }
 
 func (n *node) createComponents(public, cluster listeners) error {
-	n.registry, n.hub = daemon.NewRegistry(), feed.NewHub()
+	n.registry, n.hub = daemon.NewRegistry(n.credentials.ExpiresAt), feed.NewHub()
 	n.janitor = directory.NewJanitor(n.config.IngressQuarantine, mesh.VerdictRetention)
 	n.fleet = broker.NewFleet(func(incarnation model.IncarnationID) bool { return n.mesh.GetVerdict(incarnation) != nil })
 	operationLimit := embeddedOperationLimit

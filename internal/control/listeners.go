@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -20,6 +19,7 @@ import (
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/admin"
+	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -46,13 +46,13 @@ func listenOnBoth(parameter string, endpoint netip.AddrPort, interceptor tunnel.
 	config.SetMultipathTCP(false)
 	tcp, err := config.Listen(context.Background(), "tcp4", endpoint.String())
 	if err != nil {
-		return listeners{}, fmt.Errorf("%s: %w", parameter, err)
+		return listeners{}, daemon.WrapSettingError(parameter, err)
 	}
 	endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(tcp.Addr().(*net.TCPAddr).Port))
 	udp, err := tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: interceptor})
 	if err != nil {
 		tcp.Close()
-		return listeners{}, fmt.Errorf("%s: %w", parameter, err)
+		return listeners{}, daemon.WrapSettingError(parameter, err)
 	}
 	return listeners{tcp: tcp, udp: udp}, nil
 }

@@ -10,12 +10,12 @@ import (
 )
 
 var (
-	quorumMetric      = prometheus.NewDesc("ovgate_control_quorum", "1 if this node has confirmed store quorum within 5 s.", nil, nil)
-	subscriberMetric  = prometheus.NewDesc("ovgate_control_feed_subscribers", "Open feed streams.", nil, nil)
-	recordMetric      = prometheus.NewDesc("ovgate_control_records", "Records in the directory.", []string{"kind"}, nil)
-	leaseMetric       = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
-	gatewayMetric     = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
-	certificateMetric = prometheus.NewDesc("ovgate_certificate_expiry_timestamp_seconds", "The end of the node certificate's validity.", nil, nil)
+	quorumMetric     = prometheus.NewDesc("ovgate_control_quorum", "1 if this node has confirmed store quorum within 5 s.", nil, nil)
+	subscriberMetric = prometheus.NewDesc("ovgate_control_feed_subscribers", "Open feed streams.", nil, nil)
+	recordMetric     = prometheus.NewDesc("ovgate_control_records", "Records in the directory.", []string{"kind"}, nil)
+	leaseMetric      = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
+	gatewayMetric    = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
+	hostMetric       = prometheus.NewDesc("ovgate_control_hosts", "Hosts by how many ready gateways hear them: full, partial or none.", []string{"coverage"}, nil)
 )
 
 // stateCollector derives the gauges from the node's state at each scrape.
@@ -29,6 +29,7 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	var recordCounts map[string]int
 	leaseCounts := map[string]int{"held": 0, "quarantine": 0}
 	gatewayCounts := map[string]int{"starting": 0, "ready": 0, "draining": 0, "drained": 0, "unavailable": 0}
+	hostCounts := map[string]int{"full": 0, "partial": 0, "none": 0}
 	collector.mirror.Read(func(state *directory.State) {
 		recordCounts = map[string]int{
 			"tenant": len(state.Tenants), "overlay": len(state.Overlays), "token": len(state.Tokens), "vm": len(state.VMs),
@@ -41,11 +42,28 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 				leaseCounts["quarantine"]++
 			}
 		}
+		hearerCounts := map[string]int{}
 		for _, gateway := range collector.fleet.ListGateways(state) {
-			gatewayCounts[gateway.GetState(time.Now())]++
+			gatewayState := gateway.GetState(time.Now())
+			gatewayCounts[gatewayState]++
+			if gatewayState == "ready" {
+				for host := range gateway.HeardHosts {
+					hearerCounts[host]++
+				}
+			}
+		}
+		for host := range state.Hosts {
+			switch hearerCounts[host] {
+			case 0:
+				hostCounts["none"]++
+			case gatewayCounts["ready"]:
+				hostCounts["full"]++
+			default:
+				hostCounts["partial"]++
+			}
 		}
 	})
-	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts} {
+	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts, hostMetric: hostCounts} {
 		for label, count := range counts {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), label)
 		}
@@ -56,7 +74,6 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(quorumMetric, prometheus.GaugeValue, hasQuorum)
 	metrics <- prometheus.MustNewConstMetric(subscriberMetric, prometheus.GaugeValue, float64(collector.hub.CountSubscribers()))
-	metrics <- prometheus.MustNewConstMetric(certificateMetric, prometheus.GaugeValue, float64(collector.credentials.ExpiresAt().Unix()))
 }
 
 // newReasonCounter registers a counter with the label "reason", and returns the function that increments it.

@@ -4,7 +4,6 @@ package daemon
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 
@@ -34,27 +33,36 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 // ConfigureLogging makes log/slog write to stderr at the configured level.
 func (config *Config) ConfigureLogging() error {
 	var level slog.Level
-	if config.LogLevel != "" && level.UnmarshalText([]byte(config.LogLevel)) != nil {
-		return fmt.Errorf("log-level is %q, expected debug, info, warn or error", config.LogLevel)
-	}
+	var validator Validator
+	validator.Require(config.LogLevel == "" || level.UnmarshalText([]byte(config.LogLevel)) == nil, "log-level", config.LogLevel, "debug, info, warn or error")
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
-	return nil
+	return validator.Err()
 }
 
 // BindConfig adds --config to command, whose other flags point into config. Before the command
 // runs, the file is loaded into config, flags given on the command line override it, and logging
-// is configured from common, which is a part of config.
+// is configured from common, which is a part of config. The command's errors about settings
+// get their position in the file.
 func BindConfig[T any](command *cobra.Command, config *T, common *Config) {
 	common.AddFlags(command.Flags())
 	path := command.Flags().String("config", "", "YAML `file` with the same settings as the flags, which override it")
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if *path != "" {
-			restoreFlags := saveChangedFlags(command.Flags())
-			if err := errors.Join(configfile.Load(*path, config), restoreFlags()); err != nil {
-				return err
-			}
+	runCommand := command.RunE
+	run := func(arguments []string) error {
+		if err := common.ConfigureLogging(); err != nil {
+			return err
 		}
-		return common.ConfigureLogging()
+		return runCommand(command, arguments)
+	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if *path == "" {
+			return run(arguments)
+		}
+		restoreFlags := saveChangedFlags(command.Flags())
+		document, err := configfile.LoadDocument(*path, config)
+		if err := errors.Join(err, restoreFlags()); err != nil {
+			return err
+		}
+		return locateSettings(run(arguments), document, command.Flags())
 	}
 }
 

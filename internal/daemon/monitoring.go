@@ -12,10 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// NewRegistry returns a metrics registry with the Go runtime and process collectors.
-func NewRegistry() *prometheus.Registry {
+// NewRegistry returns a metrics registry with the Go runtime and process collectors, and the
+// expiry of the node's current certificate.
+func NewRegistry(getCertificateExpiry func() time.Time) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "ovgate_certificate_expiry_timestamp_seconds", Help: "The end of the node certificate's validity."},
+		func() float64 { return float64(getCertificateExpiry().Unix()) }))
 	return registry
 }
 
@@ -28,7 +32,7 @@ func StartMonitoring(address string, registry *prometheus.Registry, checkReady f
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("metrics-listen: %w", err)
+		return nil, WrapSettingError("metrics-listen", err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })

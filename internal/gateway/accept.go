@@ -153,6 +153,7 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []relay.
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was deleted or lost", target.Name))
 		case location.State == model.StateRunning && !inc.IsHostHeard(location.Host.Name):
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("the gateway does not hear host %s", location.Host.Name))
+			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		default:
 			targets = append(targets, relay.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})
 		}

@@ -32,8 +32,8 @@ func startAuditLog(lost prometheus.Counter) *auditLog {
 		defer close(audit.done)
 		for record := range audit.closes {
 			s := record.summary
-			slog.Info("session closed", "audit", true, "session", s.Id, "tenant", s.Tenant, "user", s.User, "vm", s.Vm, "port", s.Port,
-				"client", s.ClientEndpoint, "reason", record.reason, "duration_ms", s.AgeMs, "migration_count", s.MigrationCount,
+			slog.Info("audit", "event", "session_close", "session", s.Id, "tenant", s.Tenant, "user", s.User, "vm", s.Vm, "port", s.Port,
+				"client", s.ClientEndpoint, "ingress", s.IngressEndpoint, "reason", record.reason, "duration_ms", s.AgeMs, "migration_count", s.MigrationCount,
 				"bytes_to_guest", s.ToGuest.ByteCount, "bytes_to_client", s.ToClient.ByteCount)
 		}
 	}()
@@ -51,7 +51,7 @@ func (audit *auditLog) recordAttempt(ticket *ovgatev1.Ticket, client netip.AddrP
 	if failure != nil {
 		result = wire.FormatErrorCode(failure.Code) + ": " + failure.Message
 	}
-	slog.Info("session attempt", "audit", true, "session", fmt.Sprintf("%016x", ticket.Id), "tenant", ticket.Tenant, "user", ticket.User,
+	slog.Info("audit", "event", "session_attempt", "session", fmt.Sprintf("%016x", ticket.Id), "tenant", ticket.Tenant, "user", ticket.User,
 		"target", target, "port", ticket.Port, "client", client, "result", result)
 }
 

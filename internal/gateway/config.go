@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -87,16 +86,12 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 }
 
 func (config *Config) validate() error {
-	var problems []error
-	require := func(holds bool, setting, value, expected string) {
-		if !holds {
-			problems = append(problems, fmt.Errorf("%s is %q, expected %s", setting, value, expected))
-		}
-	}
+	var validator daemon.Validator
+	require := validator.Require
 	listen, listenErr := netip.ParseAddrPort(config.Listen)
 	cluster, clusterErr := netip.ParseAddrPort(config.ClusterListen)
 	require(config.Credentials != "", "credentials", "", "a directory")
-	require(len(config.Controls) > 0, "controls", "", "the cluster endpoint of each control node")
+	validator.RequireControls(config.Controls)
 	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
 	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
 	require(engines[config.Engine] != nil, "engine", config.Engine, "native or netstack")
@@ -106,7 +101,7 @@ func (config *Config) validate() error {
 	require(config.ClientTimeout >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
 	require(config.MaxSessions > 0 && config.MaxSessions <= relay.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", relay.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
-	return errors.Join(problems...)
+	return validator.Err()
 }
 
 // GetLoopCount returns the number of event loops that config selects.

@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	}
 	credentials, err := pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_GATEWAY)
 	if err != nil {
-		return err
+		return daemon.WrapSettingError("credentials", err)
 	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
 
-	registry := daemon.NewRegistry()
+	registry := daemon.NewRegistry(credentials.ExpiresAt)
 	p.metrics = newMetrics(registry, &p.current)
 	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, p.checkReady)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -43,11 +44,11 @@ func (p *process) openSockets() (_ *sockets, err error) {
 	options := tunnel.SocketOptions{Interceptor: p.options.TunnelInterceptor}
 	clientConfig := net.ListenConfig{KeepAlive: -1, Control: p.configureClientListener}
 	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{}); err != nil {
-		return nil, fmt.Errorf("listen: %w", err)
+		return nil, daemon.WrapSettingError("listen", err)
 	}
 	cluster := netip.MustParseAddrPort(p.config.ClusterListen)
 	if s.cluster, s.mesh, err = s.listenOnPair(net.ListenConfig{}, cluster, options); err != nil {
-		return nil, fmt.Errorf("cluster-listen: %w", err)
+		return nil, daemon.WrapSettingError("cluster-listen", err)
 	}
 	options.ExternalPoll = true
 	for index := range p.loopCount {
@@ -57,7 +58,7 @@ func (p *process) openSockets() (_ *sockets, err error) {
 		}
 		socket, err := tunnel.Listen(netip.AddrPortFrom(cluster.Addr(), port), options)
 		if err != nil {
-			return nil, fmt.Errorf("data port %d after cluster-listen: %w", index+1, err)
+			return nil, daemon.WrapSettingError("cluster-listen", fmt.Errorf("data port %d: %w", index+1, err))
 		}
 		s.data, s.opened = append(s.data, socket), append(s.opened, socket)
 	}

@@ -147,11 +147,11 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 func (agent *Agent) start(ctx context.Context, config Config, options Options, endpoint netip.AddrPort) error {
 	credentials, err := pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_HOST)
 	if err != nil {
-		return err
+		return daemon.WrapSettingError("credentials", err)
 	}
 	// The socket comes first: it fails for a second agent, before that one touches the state file.
 	if agent.socket, err = tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: options.TunnelInterceptor}); err != nil {
-		return fmt.Errorf("tunnel-listen: %w", err)
+		return daemon.WrapSettingError("tunnel-listen", err)
 	}
 	agent.closers = append(agent.closers, agent.socket.Close)
 	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
@@ -160,7 +160,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		agent: agent, ctx: ctx, directory: filepath.Join(config.DataDirectory, recordDirectoryName), ingressRanges: config.parseIngressRanges(), byID: map[model.VMID]*follower{},
 	}
 	agent.closers = append(agent.closers, agent.followers.waitForCommand)
-	registry := daemon.NewRegistry()
+	registry := daemon.NewRegistry(credentials.ExpiresAt)
 	agent.metrics = newMetrics(registry, agent)
 	if err := agent.joinMesh(credentials); err != nil {
 		return err

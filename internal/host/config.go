@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -55,25 +54,18 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	if address, err := netip.ParseAddr(config.TunnelListen); err == nil {
 		endpoint = netip.AddrPortFrom(address, tunnel.DefaultPort)
 	}
-	var problems []error
-	require := func(isValid bool, name, value, expected string) {
-		if !isValid {
-			problems = append(problems, fmt.Errorf("%s is %q, expected %s", name, value, expected))
-		}
-	}
+	var validator daemon.Validator
+	require := validator.Require
 	require(config.Credentials != "", "credentials", "", "the directory with the host's certificate")
 	require(config.DataDirectory != "", "data-dir", "", "a directory")
-	require(len(config.Controls) > 0, "controls", "", "the cluster endpoint of every control node")
-	for _, control := range config.Controls {
-		_, _, err := net.SplitHostPort(control)
-		require(err == nil, "an element of controls", control, "HOST:PORT")
-	}
+	validator.RequireControls(config.Controls)
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
-	for index, prefix := range config.parseIngressRanges() {
-		require(prefix.Addr().Is4(), "an element of ingress-range", config.IngressRanges[index], "an IPv4 prefix such as "+model.DefaultIngressRange)
-	}
-	return endpoint, errors.Join(problems...)
+	validator.RequireElements(func(text string) bool {
+		prefix, _ := netip.ParsePrefix(text)
+		return prefix.Addr().Is4()
+	}, "ingress-range", config.IngressRanges, "an IPv4 prefix such as "+model.DefaultIngressRange)
+	return endpoint, validator.Err()
 }
 
 // parseIngressRanges returns the zero Prefix for an invalid element.

@@ -1,10 +1,10 @@
 package pki
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -74,7 +74,7 @@ func readFiles(directory string) (Files, error) {
 	ca, caErr := os.ReadFile(filepath.Join(directory, CAFile))
 	certificate, certificateErr := os.ReadFile(filepath.Join(directory, CertificateFile))
 	key, keyErr := os.ReadFile(filepath.Join(directory, KeyFile))
-	return Files{CA: ca, Certificate: certificate, Key: key}, errors.Join(caErr, certificateErr, keyErr)
+	return Files{CA: ca, Certificate: certificate, Key: key}, cmp.Or(caErr, certificateErr, keyErr)
 }
 
 // Watch reloads directory whenever its files change, until ctx ends. Invalid files are logged

@@ -201,6 +201,58 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{2}
 }
 
+// FailureCause tells apart failures that share an ErrorCode but need different remedies.
+type FailureCause int32
+
+const (
+	FailureCause_FAILURE_CAUSE_UNSPECIFIED FailureCause = 0
+	// A gateway is available, but the VM has no host or its host does not answer.
+	FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE FailureCause = 1
+	// The host answers, and the guest sent neither a SYN-ACK nor a RST.
+	FailureCause_FAILURE_CAUSE_SYN_UNANSWERED FailureCause = 2
+)
+
+// Enum value maps for FailureCause.
+var (
+	FailureCause_name = map[int32]string{
+		0: "FAILURE_CAUSE_UNSPECIFIED",
+		1: "FAILURE_CAUSE_HOST_UNREACHABLE",
+		2: "FAILURE_CAUSE_SYN_UNANSWERED",
+	}
+	FailureCause_value = map[string]int32{
+		"FAILURE_CAUSE_UNSPECIFIED":      0,
+		"FAILURE_CAUSE_HOST_UNREACHABLE": 1,
+		"FAILURE_CAUSE_SYN_UNANSWERED":   2,
+	}
+)
+
+func (x FailureCause) Enum() *FailureCause {
+	p := new(FailureCause)
+	*p = x
+	return p
+}
+
+func (x FailureCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FailureCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_ovgate_v1_common_proto_enumTypes[3].Descriptor()
+}
+
+func (FailureCause) Type() protoreflect.EnumType {
+	return &file_ovgate_v1_common_proto_enumTypes[3]
+}
+
+func (x FailureCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FailureCause.Descriptor instead.
+func (FailureCause) EnumDescriptor() ([]byte, []int) {
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
 // Location states where a VM runs or is about to run.
 type Location struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +587,8 @@ type Failure struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=ovgate.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// If nonzero, the client should not retry earlier.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs  uint32       `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Cause         FailureCause `protobuf:"varint,4,opt,name=cause,proto3,enum=ovgate.v1.FailureCause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +644,13 @@ func (x *Failure) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Failure) GetCause() FailureCause {
+	if x != nil {
+		return x.Cause
+	}
+	return FailureCause_FAILURE_CAUSE_UNSPECIFIED
+}
+
 var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
@@ -622,11 +682,12 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
 	"\x0fingress_address\x18\x03 \x01(\tR\x0eingressAddress\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\bR\aretired\"s\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\"\xa2\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*V\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12-\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -649,7 +710,11 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x17ERROR_CODE_HOST_TIMEOUT\x10\b\x12\x1d\n" +
 	"\x19ERROR_CODE_CLIENT_TIMEOUT\x10\t\x12\x1f\n" +
 	"\x1bERROR_CODE_CONNECTION_RESET\x10\n" +
-	"B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"*s\n" +
+	"\fFailureCause\x12\x1d\n" +
+	"\x19FAILURE_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
+	"\x1eFAILURE_CAUSE_HOST_UNREACHABLE\x10\x01\x12 \n" +
+	"\x1cFAILURE_CAUSE_SYN_UNANSWERED\x10\x02B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_common_proto_rawDescOnce sync.Once
@@ -663,27 +728,29 @@ func file_ovgate_v1_common_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_common_proto_rawDescData
 }
 
-var file_ovgate_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ovgate_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ovgate_v1_common_proto_goTypes = []any{
 	(State)(0),           // 0: ovgate.v1.State
 	(Role)(0),            // 1: ovgate.v1.Role
 	(ErrorCode)(0),       // 2: ovgate.v1.ErrorCode
-	(*Location)(nil),     // 3: ovgate.v1.Location
-	(*Signed)(nil),       // 4: ovgate.v1.Signed
-	(*Registration)(nil), // 5: ovgate.v1.Registration
-	(*Verdict)(nil),      // 6: ovgate.v1.Verdict
-	(*Failure)(nil),      // 7: ovgate.v1.Failure
+	(FailureCause)(0),    // 3: ovgate.v1.FailureCause
+	(*Location)(nil),     // 4: ovgate.v1.Location
+	(*Signed)(nil),       // 5: ovgate.v1.Signed
+	(*Registration)(nil), // 6: ovgate.v1.Registration
+	(*Verdict)(nil),      // 7: ovgate.v1.Verdict
+	(*Failure)(nil),      // 8: ovgate.v1.Failure
 }
 var file_ovgate_v1_common_proto_depIdxs = []int32{
 	0, // 0: ovgate.v1.Location.state:type_name -> ovgate.v1.State
 	1, // 1: ovgate.v1.Registration.role:type_name -> ovgate.v1.Role
 	2, // 2: ovgate.v1.Failure.code:type_name -> ovgate.v1.ErrorCode
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: ovgate.v1.Failure.cause:type_name -> ovgate.v1.FailureCause
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_common_proto_init() }
@@ -696,7 +763,7 @@ func file_ovgate_v1_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_common_proto_rawDesc), len(file_ovgate_v1_common_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,

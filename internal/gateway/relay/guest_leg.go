@@ -148,7 +148,9 @@ func (leg *guestLeg) OnClosed(err error) {
 
 // refuse handles a guest that answered the SYN with a RST or an ICMP error.
 func (s *session) refuse() {
-	s.fail(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, fmt.Sprintf("VM %s refused the connection to port %d", s.getTarget().Name, s.request.Port))
+	s.fail(&ovgatev1.Failure{
+		Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Message: fmt.Sprintf("VM %s refused the connection to port %d", s.getTarget().Name, s.request.Port),
+	})
 }
 
 // abort resets the connection, and keeps the port until the guest confirms that it has none.

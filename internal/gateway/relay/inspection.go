@@ -2,7 +2,10 @@ package relay
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	stream "github.com/ovgate/ovgate/internal/session"
@@ -37,7 +40,12 @@ func (loop *Loop) visitSessions(visit func(*session)) {
 func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovgatev1.Session) {
 	loop.visitSessions(func(s *session) {
 		if matches(&s.request) {
-			descriptions = append(descriptions, s.describe())
+			description := s.describe()
+			// The kernel retransmits on the client leg. The call fails if that socket has closed.
+			if info, err := unix.GetsockoptTCPInfo(s.client.descriptor, unix.SOL_TCP, unix.TCP_INFO); err == nil {
+				description.ToClient.RetransmissionCount = uint64(info.Total_retrans)
+			}
+			descriptions = append(descriptions, description)
 		}
 	})
 	return descriptions
@@ -140,11 +148,13 @@ func (s *session) describe() *ovgatev1.Session {
 		ToClient:       describeDirection(&s.stream.ToClient),
 	}
 	description.ToClient.WindowBytes = uint64(s.stream.ClientCredit())
+	if s.ingressPort != 0 {
+		description.IngressEndpoint = netip.AddrPortFrom(s.loop.config.IngressAddress, s.ingressPort).String()
+	}
 	if leg := s.guest; leg != nil {
 		statistics := leg.conn.GetStatistics()
 		description.ToGuest.WindowBytes = uint64(statistics.SendWindow)
 		description.ToGuest.RetransmissionCount = statistics.RetransmissionCount
-		description.IngressEndpoint = leg.getIngressEndpoint().String()
 		description.Epoch, description.Host = uint64(leg.route.location.Epoch), leg.route.location.Host.Name
 	}
 	return description

@@ -111,7 +111,7 @@ func failRoute(r *route, newFailure func(*session) *ovgatev1.Failure) {
 	for _, leg := range slices.Clone(r.legs) {
 		if leg.isRelaying() {
 			failure := newFailure(leg.session)
-			leg.session.fail(failure.Code, failure.Message)
+			leg.session.fail(failure)
 		} else if r.isDeleted() {
 			leg.release()
 		}

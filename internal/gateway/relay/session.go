@@ -72,6 +72,8 @@ type session struct {
 	// isAbandoned is set when the client has ended its stream and reads no more.
 	isAbandoned, hasDiscardedData bool
 	isGuestReset, isDeferred      bool
+	// ingressPort is the source port of the latest guest connection. The audit record needs it after that has closed.
+	ingressPort uint16
 
 	request        Request
 	witnessVersion uint32
@@ -128,14 +130,16 @@ func (s *session) connectToTarget() {
 	s.attemptDeadline = s.loop.now + backendTimeout
 	var failure *ovgatev1.Failure
 	if s.guest, failure = s.loop.connectGuest(s); failure != nil {
-		s.fail(failure.Code, failure.Message)
+		s.fail(failure)
+		return
 	}
+	s.ingressPort = s.guest.port
 }
 
 // fail resets the session, unless it is connecting and has another backend to try.
-func (s *session) fail(code ovgatev1.ErrorCode, message string) {
+func (s *session) fail(failure *ovgatev1.Failure) {
 	if s.state != stateConnecting || len(s.request.Targets) == 1 || s.loop.now >= s.deadline {
-		s.reset(code, message)
+		s.sendFailure(failure)
 		return
 	}
 	s.abortGuest()
@@ -194,9 +198,13 @@ func (s *session) checkCompletion() {
 
 // reset ends the session with a Reset frame for the client and a RST for the guest.
 func (s *session) reset(code ovgatev1.ErrorCode, message string) {
+	s.sendFailure(&ovgatev1.Failure{Code: code, Message: message})
+}
+
+func (s *session) sendFailure(failure *ovgatev1.Failure) {
 	if s.state != stateEnded {
-		s.client.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: code, Message: message})
-		s.end(wire.FormatErrorCode(code))
+		s.client.sendMessage(frame.TypeReset, failure)
+		s.end(wire.FormatErrorCode(failure.Code))
 		s.deadline = s.loop.now + resetLinger
 	}
 }
@@ -296,10 +304,14 @@ func (s *session) checkConnectDeadlines() {
 		}
 	case now < s.deadline && (now < s.attemptDeadline || len(s.request.Targets) == 1):
 	case !s.loop.config.Gateway.IsHostHeard(route.location.Host.Name):
-		s.fail(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Sprintf("host %s does not answer", route.location.Host.Name))
+		s.fail(&ovgatev1.Failure{
+			Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE,
+			Message: fmt.Sprintf("host %s does not answer", route.location.Host.Name),
+		})
 	default:
-		s.fail(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, fmt.Sprintf(
-			"the guest did not answer the SYN from %s to port %d; check its firewall and its route to that address",
-			s.loop.config.IngressAddress, s.request.Port))
+		s.fail(&ovgatev1.Failure{
+			Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED,
+			Message: fmt.Sprintf("the guest did not answer the SYN from %s to port %d", s.loop.config.IngressAddress, s.request.Port),
+		})
 	}
 }
