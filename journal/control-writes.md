@@ -38,6 +38,8 @@ Quarantine and retention count from each node's own first observation, on its mo
 
 A restore from a backup dropped the leases granted after it, while their gateways kept running. Their addresses could have been leased again. A registration is signed and includes the address, so control nodes now adopt every gateway that their mesh hears and the store lacks, before each allocation.
 
+Adoption misses a gateway that is cut off from the control plane and still serves its sessions. Letting the hosts report their gateways would need a hold-down time after each restore, and any such time is a guess. So the hosts enforce it: a node that hears one gateway with an address answers a second one with `AddressConflict` and ignores its messages. The second one has no session yet, ends its incarnation, and leases the next address.
+
 ## Importing through the command
 
 `TestImportFleet`, with three control nodes on a loaded machine, one run: 0.51 s for the dry run of 40,000 VMs, 1.5 s to register 39,900, and 0.39 s for a repetition.

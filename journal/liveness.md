@@ -33,6 +33,8 @@ The cost is an introduction: a message to a node that has restarted is lost, and
 
 The first idea for restarts was to retire the older incarnation at an endpoint when a Hello arrives. A delayed Hello of the older one would then retire the live one for good. Nothing is retired now: whoever last sent an authenticated message owns the endpoint, and a wrong choice heals at the next message.
 
+That still let a replayed Hello of a host's previous incarnation evict the current one. The current one returned with its next Hello, but with an empty replay window, so recorded messages were accepted again (`TestReplayOfAPredecessorKeepsThePeer`). Remembering evicted incarnations does not help a node that never saw the predecessor, and a start time in the registration would trust a clock; both were only reasoned about. Now a Hello that contradicts a known host or control node makes a candidate, which replaces the peer when it echoes a nonce. That adds one round trip after a restart.
+
 ## Clocks
 
 Tickets expire on the gateway's uptime, which the broker extrapolates from its reports. Wall-clock expiry would have needed a skew check and a "not ready" state.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -60,6 +61,12 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 				inc.end(errVerdict)
 			}
 			inc.peers.requestRefresh()
+		},
+		AddressConflict: func(witness *mesh.Peer) {
+			// The next incarnation leases another address, since this one then is in quarantine.
+			if inc.gate.getStatus().sessionCount == 0 {
+				inc.end(fmt.Errorf("%s hears another gateway with its ingress address", witness.Name))
+			}
 		},
 		Message: inc.handleHostMessage,
 		Dropped: inc.metrics.relay.CountDrop,

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"math"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -117,6 +118,13 @@ func (c *channel) authenticate(payload []byte) error {
 	}
 	c.receivedBitmap |= 1 << age
 	return nil
+}
+
+// rejectEarlierCounters makes every counter up to the highest received one a replay.
+func (c *channel) rejectEarlierCounters() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.receivedBitmap = math.MaxUint64
 }
 
 func (c *channel) computeMAC(mac hash.Hash, data []byte) []byte {

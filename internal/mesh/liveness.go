@@ -36,6 +36,10 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 		if body.Heartbeat.ReplyRequested {
 			mesh.Send(sender, newHeartbeat(false))
 		}
+	case *ovgatev1.MeshMessage_Challenge:
+		if body.Challenge.Nonce != 0 {
+			mesh.Send(sender, newChallenge(0, body.Challenge.Nonce))
+		}
 	case *ovgatev1.MeshMessage_SilenceQuery:
 		mesh.answerSilenceQuery(sender, body.SilenceQuery)
 	case *ovgatev1.MeshMessage_SilenceConfirmation:

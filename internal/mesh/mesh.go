@@ -43,6 +43,8 @@ type Callbacks struct {
 	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
 	// Message receives every message that is not part of the liveness protocol.
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
+	// AddressConflict is called when witness hears another gateway with the local ingress address.
+	AddressConflict func(witness *Peer)
 	// Dropped names the reason for which a datagram was dropped.
 	Dropped func(reason string)
 }
@@ -74,6 +76,8 @@ type Mesh struct {
 	peers    peerTable
 	monitor  *liveness.Monitor
 	verdicts map[model.IncarnationID]*storedVerdict
+	// candidates holds at most one unconfirmed successor for each host or control node.
+	candidates map[netip.AddrPort]*candidate
 }
 
 // New returns a Mesh without peers. The caller must call Run, and either Serve or Handle.
@@ -89,6 +93,7 @@ func New(config Config) (*Mesh, error) {
 		peers:       newPeerTable(),
 		monitor:     liveness.NewMonitor(config.Credentials.Role, rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
 		verdicts:    map[model.IncarnationID]*storedVerdict{},
+		candidates:  map[netip.AddrPort]*candidate{},
 	}
 	encodeHello := func(replyRequested bool) ([]byte, error) {
 		prefix := append(tunnel.AppendControlHeader(nil), protocolVersion, kindHello)
@@ -207,18 +212,26 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 	if hello.ReplyRequested {
 		mesh.socket.Send(source, mesh.hello)
 	}
-	mesh.Send(peer, newHeartbeat(false))
+	if pending := mesh.getCandidate(source, peer.Incarnation); pending != nil {
+		mesh.Send(peer, newChallenge(pending.nonce, 0))
+	} else {
+		mesh.Send(peer, newHeartbeat(false))
+	}
 }
 
 func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
 	senderID := model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
 	sender := mesh.GetPeer(senderID)
+	var pending *candidate
 	if sender == nil {
-		if !mesh.notifyDeadSender(senderID, source) {
-			mesh.Introduce(source)
+		if pending = mesh.getCandidate(source, senderID); pending == nil {
+			if !mesh.notifyDeadSender(senderID, source) {
+				mesh.Introduce(source)
+			}
+			mesh.reportDrop("unknown_sender")
+			return
 		}
-		mesh.reportDrop("unknown_sender")
-		return
+		sender = pending.Peer
 	}
 	channel, err := sender.getChannel()
 	if err != nil || source != sender.Endpoint {
@@ -237,7 +250,28 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
 		mesh.reportDrop(err.Error())
 		return
 	}
-	if mesh.recordContact(sender) && mesh.callbacks.PeerHeard != nil {
+	if pending != nil && !mesh.confirmCandidate(pending, channel, message.GetChallenge()) {
+		mesh.reportDrop("unconfirmed_sender")
+		return
+	}
+	mesh.deliverMessage(sender, message)
+}
+
+// deliverMessage handles an authenticated message of a peer.
+func (mesh *Mesh) deliverMessage(sender *Peer, message *ovgatev1.MeshMessage) {
+	if message.GetAddressConflict() != nil {
+		if mesh.callbacks.AddressConflict != nil {
+			mesh.callbacks.AddressConflict(sender)
+		}
+		return
+	}
+	isFirst, hasConflict := mesh.recordContact(sender)
+	if hasConflict {
+		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_AddressConflict{AddressConflict: &ovgatev1.AddressConflict{}}})
+		mesh.reportDrop("address_conflict")
+		return
+	}
+	if isFirst && mesh.callbacks.PeerHeard != nil {
 		mesh.callbacks.PeerHeard(sender)
 	}
 	if !mesh.handleLiveness(sender, message) && mesh.callbacks.Message != nil {
@@ -245,12 +279,12 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
 	}
 }
 
-// recordContact reports whether sender was not heard before.
-func (mesh *Mesh) recordContact(sender *Peer) bool {
+// recordContact reports whether sender was not heard before. A sender with an address conflict stays unheard.
+func (mesh *Mesh) recordContact(sender *Peer) (isFirst, hasConflict bool) {
 	mesh.mutex.Lock()
 	defer mesh.mutex.Unlock()
-	if mesh.peers.byIncarnation[sender.Incarnation] == sender {
-		mesh.peers.claimAddresses(sender)
+	if mesh.peers.byIncarnation[sender.Incarnation] == sender && !mesh.claimAddressesLocked(sender) {
+		return false, true
 	}
-	return mesh.monitor.Hear(sender.Incarnation, mesh.getTime())
+	return mesh.monitor.Hear(sender.Incarnation, mesh.getTime()), false
 }

@@ -29,12 +29,13 @@ type testDatagram struct {
 
 type testNode struct {
 	*Mesh
-	network      *testNetwork
-	registration *ovgatev1.Registration
-	signed       *ovgatev1.Signed
-	messageCount int
-	verdictCount int
-	drops        []string
+	network       *testNetwork
+	registration  *ovgatev1.Registration
+	signed        *ovgatev1.Signed
+	messageCount  int
+	verdictCount  int
+	conflictCount int
+	drops         []string
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
@@ -76,9 +77,10 @@ func (network *testNetwork) start(role ovgatev1.Role, name, endpoint string) *te
 	}
 	node.signed, _ = signer.Sign(node.registration)
 	node.Mesh, _ = New(Config{Identity: identity, Credentials: credentials, Registration: node.signed, Socket: socket, Callbacks: Callbacks{
-		Message: func(*Peer, *ovgatev1.MeshMessage) { node.messageCount++ },
-		Verdict: func(*ovgatev1.Verdict, *ovgatev1.Signed) { node.verdictCount++ },
-		Dropped: func(reason string) { node.drops = append(node.drops, reason) },
+		Message:         func(*Peer, *ovgatev1.MeshMessage) { node.messageCount++ },
+		Verdict:         func(*ovgatev1.Verdict, *ovgatev1.Signed) { node.verdictCount++ },
+		AddressConflict: func(*Peer) { node.conflictCount++ },
+		Dropped:         func(reason string) { node.drops = append(node.drops, reason) },
 	}})
 	network.nodes[socket.Endpoint()] = node
 	return node
@@ -120,6 +122,73 @@ func TestRepeatedMessageReachesARestartedPeer(t *testing.T) {
 	}
 	if peer, err := gateway.AddRegistration(host.signed); peer != nil || err != nil {
 		t.Errorf("a stale registration replaced a heard host: %v", err)
+	}
+}
+
+func TestReplayOfAPredecessorKeepsThePeer(t *testing.T) {
+	network, gateway, host := startPair(t)
+	host.sendProbe(gateway)
+	oldMessage := network.queue[0]
+	network.deliverAll()
+	host.socket.Close()
+	restarted := network.start(ovgatev1.Role_ROLE_HOST, "h", host.socket.Endpoint().String())
+	restarted.sendProbe(gateway)
+	network.deliverAll()
+	restarted.sendProbe(gateway)
+	newMessage := network.queue[0]
+	network.deliverAll()
+
+	for _, payload := range [][]byte{host.hello[tunnel.ControlHeaderSize:], oldMessage.payload, restarted.hello[tunnel.ControlHeaderSize:], newMessage.payload} {
+		gateway.Handle(oldMessage.source, payload)
+		if peer := gateway.GetHost("h"); peer.Incarnation != restarted.identity.Incarnation || !gateway.IsHeard(peer) {
+			t.Errorf("after a replay the host has incarnation %s, expected %s, which is heard", peer.Incarnation, restarted.identity.Incarnation)
+		}
+		network.deliverAll()
+	}
+	if gateway.messageCount != 2 {
+		t.Errorf("%d messages were delivered, expected 2", gateway.messageCount)
+	}
+}
+
+func TestSuccessorsThatKnowOnlyPredecessorsMeet(t *testing.T) {
+	network := newTestNetwork(t)
+	control, host := network.start(ovgatev1.Role_ROLE_CONTROL, "c", "127.0.0.1:0"), network.start(ovgatev1.Role_ROLE_HOST, "h", "127.0.0.1:0")
+	_, controlErr := control.AddRegistration(network.start(ovgatev1.Role_ROLE_HOST, "h", "127.0.0.1:0").signed)
+	_, hostErr := host.AddRegistration(network.start(ovgatev1.Role_ROLE_CONTROL, "c", "127.0.0.1:0").signed)
+	if err := errors.Join(controlErr, hostErr); err != nil {
+		t.Fatal(err)
+	}
+	control.Introduce(host.socket.Endpoint())
+	network.deliverAll()
+	control.sendProbe(host)
+	host.sendProbe(control)
+	if network.deliverAll(); control.messageCount != 1 || host.messageCount != 1 {
+		t.Errorf("%d and %d messages were delivered, expected 1 each", control.messageCount, host.messageCount)
+	}
+}
+
+func TestHeardGatewayKeepsItsIngressAddress(t *testing.T) {
+	network, holder, host := startPair(t)
+	duplicate := network.start(ovgatev1.Role_ROLE_GATEWAY, "duplicate", "127.0.0.1:0")
+	for range 2 {
+		duplicate.sendProbe(host)
+		network.deliverAll()
+	}
+	address := netip.MustParseAddr(holder.registration.IngressAddress)
+	if owner := host.GetGatewayByIngress(address); owner.Name != "g" || host.messageCount != 0 {
+		t.Errorf("gateway %q has the address and %d messages were delivered, expected g and 0", owner.Name, host.messageCount)
+	}
+	if duplicate.conflictCount == 0 || holder.conflictCount != 0 {
+		t.Errorf("the duplicate learned of %d conflicts and the holder of %d, expected only the duplicate to learn", duplicate.conflictCount, holder.conflictCount)
+	}
+
+	if err := holder.IssueVerdict(holder.registration, true); err != nil {
+		t.Fatal(err)
+	}
+	duplicate.sendProbe(host)
+	network.deliverAll()
+	if owner := host.GetGatewayByIngress(address); owner == nil || owner.Name != "duplicate" || host.messageCount != 1 {
+		t.Errorf("after the holder's verdict the owner is %v and %d messages were delivered, expected the duplicate and 1", owner, host.messageCount)
 	}
 }
 

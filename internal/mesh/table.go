@@ -34,20 +34,31 @@ func (peer *Peer) getNodeIdentity() pki.Identity {
 	return pki.Identity{Role: peer.Role, Name: peer.Name}
 }
 
-// claimAddresses makes peer the owner of its endpoint and ingress address.
-func (table *peerTable) claimAddresses(peer *Peer) {
-	table.byEndpoint[peer.Endpoint] = peer
+// claimAddressesLocked makes peer the owner of its endpoint and ingress address. It refuses while
+// another gateway with that address is heard: a store that was restored from a backup does not know
+// the later leases, and may grant one of their addresses again.
+func (mesh *Mesh) claimAddressesLocked(peer *Peer) bool {
 	if peer.Role == ovgatev1.Role_ROLE_GATEWAY {
-		table.byIngress[peer.IngressAddress] = peer
+		if holder := mesh.peers.byIngress[peer.IngressAddress]; holder != nil && holder != peer && mesh.monitor.IsHeard(holder.Incarnation, mesh.getTime()) {
+			return false
+		}
+		mesh.peers.byIngress[peer.IngressAddress] = peer
 	}
+	mesh.peers.byEndpoint[peer.Endpoint] = peer
+	return true
 }
 
-func (table *peerTable) insert(peer *Peer) {
-	table.byIncarnation[peer.Incarnation] = peer
-	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
-		table.byName[peer.getNodeIdentity()] = peer
+// insertLocked adds peer, which replaces the other incarnation of its host or control node.
+func (mesh *Mesh) insertLocked(peer *Peer) {
+	if other := mesh.peers.byName[peer.getNodeIdentity()]; other != nil {
+		mesh.removeLocked(other)
 	}
-	table.claimAddresses(peer)
+	mesh.peers.byIncarnation[peer.Incarnation] = peer
+	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
+		mesh.peers.byName[peer.getNodeIdentity()] = peer
+	}
+	mesh.claimAddressesLocked(peer)
+	mesh.monitor.Add(peer.Incarnation, peer.Role, mesh.getTime())
 }
 
 func (table *peerTable) remove(peer *Peer) {
@@ -67,7 +78,8 @@ func (mesh *Mesh) AddRegistration(signed *ovgatev1.Signed) (*Peer, error) {
 	return mesh.addRegistration(signed, netip.AddrPort{})
 }
 
-// addRegistration takes the source of the Hello that carried signed, if there was one.
+// addRegistration takes the source of the Hello that carried signed, if there was one. The result
+// for a Hello may be a candidate.
 func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort) (*Peer, error) {
 	unverified := &ovgatev1.Registration{}
 	if err := proto.Unmarshal(signed.GetPayload(), unverified); err != nil {
@@ -75,6 +87,9 @@ func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort
 	}
 	if known := mesh.GetPeer(model.IncarnationID(unverified.Incarnation)); known != nil {
 		return known, nil
+	}
+	if pending := mesh.getCandidate(source, model.IncarnationID(unverified.Incarnation)); pending != nil {
+		return pending.Peer, nil
 	}
 	peer, err := mesh.newPeer(signed)
 	if err != nil {
@@ -99,22 +114,24 @@ func (mesh *Mesh) insertPeer(peer *Peer, isFromPeer bool) (current *Peer, isNew 
 	if known := mesh.peers.byIncarnation[peer.Incarnation]; known != nil {
 		return known, false
 	}
-	now := mesh.getTime()
 	if other := mesh.peers.byName[peer.getNodeIdentity()]; other != nil {
+		if isFromPeer {
+			mesh.addCandidateLocked(peer)
+			return peer, false
+		}
 		// The feed may be behind. If this choice is wrong, the next message causes a Hello.
-		if !isFromPeer && mesh.monitor.IsHeard(other.Incarnation, now) {
+		if mesh.monitor.IsHeard(other.Incarnation, mesh.getTime()) {
 			return nil, false
 		}
-		mesh.removeLocked(other)
 	}
-	mesh.peers.insert(peer)
-	mesh.monitor.Add(peer.Incarnation, peer.Role, now)
+	mesh.insertLocked(peer)
 	return peer, true
 }
 
 func (mesh *Mesh) removeLocked(peer *Peer) {
 	mesh.peers.remove(peer)
 	mesh.monitor.Remove(peer.Incarnation)
+	mesh.removeCandidateLocked(peer.getNodeIdentity())
 }
 
 // RemovePeer forgets an incarnation that is no longer registered.

@@ -263,6 +263,34 @@ func TestBackupAndRestore(t *testing.T) {
 	test.OpenEchoSession("later", "gateway-1")
 }
 
+// The restored store cannot learn the lease of a gateway that only the hosts hear.
+func TestRestoreKeepsTheAddressOfAnUnreachableGateway(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--controls=1", "--gateways=2", "--hosts=2", "--gateway-cores=2")
+	c.RunSim("vm", "create", "web")
+	backupPath := filepath.Join(t.TempDir(), "ovgate.backup")
+	c.RunOvgate("backup", backupPath)
+	c.RunSim("node", "kill", "gateway-1")
+	c.RunSim("node", "start", "gateway-1")
+	session := c.OpenEchoSession("web", "gateway-1")
+	heldAddress, _, _ := strings.Cut(session.Info().IngressEndpoint, ":")
+
+	c.RunSim("fault", "partition", "gateway-1", "controls")
+	c.RunSim("node", "kill", "controls")
+	requireSuccess(t, os.RemoveAll(c.GetNode("control-0").DataDirectory))
+	_, err := harness.Run(c.NewCommand(harness.GetBinary(t, "ovgated"), append([]string{"restore", backupPath}, c.ListNodeFlags("control-0")...)...))
+	requireSuccess(t, err)
+	c.RunSim("node", "start", "controls")
+	c.RunSim("node", "kill", "gateway-0")
+	c.RunSim("node", "start", "gateway-0")
+
+	later := c.OpenEchoSession("web", "gateway-0")
+	if strings.HasPrefix(later.Info().IngressEndpoint, heldAddress+":") {
+		t.Errorf("a new session comes from %s, whose address has an open session at another gateway", later.Info().IngressEndpoint)
+	}
+	harness.RequireEcho(t, session)
+}
+
 func TestHostAgentRestart(t *testing.T) {
 	testenv.RequireRoot(t)
 	for _, disk := range []string{"current", "old", "empty"} {

@@ -93,6 +93,8 @@ type MeshMessage struct {
 	//	*MeshMessage_Verdict
 	//	*MeshMessage_RebootQuery
 	//	*MeshMessage_RebootReply
+	//	*MeshMessage_Challenge
+	//	*MeshMessage_AddressConflict
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -234,6 +236,24 @@ func (x *MeshMessage) GetRebootReply() *RebootReply {
 	return nil
 }
 
+func (x *MeshMessage) GetChallenge() *Challenge {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_Challenge); ok {
+			return x.Challenge
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetAddressConflict() *AddressConflict {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_AddressConflict); ok {
+			return x.AddressConflict
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -283,6 +303,14 @@ type MeshMessage_RebootReply struct {
 	RebootReply *RebootReply `protobuf:"bytes,11,opt,name=reboot_reply,json=rebootReply,proto3,oneof"`
 }
 
+type MeshMessage_Challenge struct {
+	Challenge *Challenge `protobuf:"bytes,12,opt,name=challenge,proto3,oneof"`
+}
+
+type MeshMessage_AddressConflict struct {
+	AddressConflict *AddressConflict `protobuf:"bytes,13,opt,name=address_conflict,json=addressConflict,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -304,6 +332,10 @@ func (*MeshMessage_Verdict) isMeshMessage_Body() {}
 func (*MeshMessage_RebootQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_RebootReply) isMeshMessage_Body() {}
+
+func (*MeshMessage_Challenge) isMeshMessage_Body() {}
+
+func (*MeshMessage_AddressConflict) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -403,6 +435,97 @@ func (x *Heartbeat) GetReplyRequested() bool {
 	return false
 }
 
+// Challenge proves that an incarnation runs now, which a Hello cannot, since it may be a replay.
+type Challenge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, the receiver answers with a Challenge that has it as echo.
+	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Echo          uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Challenge) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Challenge) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+// AddressConflict answers a gateway whose ingress address the sender knows to be in use by another.
+type AddressConflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressConflict) Reset() {
+	*x = AddressConflict{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressConflict) ProtoMessage() {}
+
+func (x *AddressConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressConflict.ProtoReflect.Descriptor instead.
+func (*AddressConflict) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+}
+
 // LocationUpdate goes from a host to a gateway, which answers with a LocationAck.
 type LocationUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +537,7 @@ type LocationUpdate struct {
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +549,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +562,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -466,7 +589,7 @@ type LocationAck struct {
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +601,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +614,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -511,7 +634,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +646,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +659,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -556,7 +679,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +691,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +704,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -603,7 +726,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +738,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +751,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -656,7 +779,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +791,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +804,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -708,7 +831,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +843,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +856,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -753,7 +876,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +888,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +901,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -803,7 +926,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +938,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +951,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -856,7 +979,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc6\x05\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc5\x06\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -870,13 +993,19 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\averdict\x18\t \x01(\v2\x11.ovgate.v1.SignedH\x00R\averdict\x12;\n" +
 	"\freboot_query\x18\n" +
 	" \x01(\v2\x16.ovgate.v1.RebootQueryH\x00R\vrebootQuery\x12;\n" +
-	"\freboot_reply\x18\v \x01(\v2\x16.ovgate.v1.RebootReplyH\x00R\vrebootReplyB\x06\n" +
+	"\freboot_reply\x18\v \x01(\v2\x16.ovgate.v1.RebootReplyH\x00R\vrebootReply\x124\n" +
+	"\tchallenge\x18\f \x01(\v2\x14.ovgate.v1.ChallengeH\x00R\tchallenge\x12G\n" +
+	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflictB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
 	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"4\n" +
 	"\tHeartbeat\x12'\n" +
-	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\"q\n" +
+	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\"5\n" +
+	"\tChallenge\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +
+	"\x0fAddressConflict\"q\n" +
 	"\x0eLocationUpdate\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\">\n" +
@@ -919,45 +1048,49 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
 	(*Hello)(nil),               // 2: ovgate.v1.Hello
 	(*Heartbeat)(nil),           // 3: ovgate.v1.Heartbeat
-	(*LocationUpdate)(nil),      // 4: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 5: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 6: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 7: ovgate.v1.UnknownVM
-	(*SilenceQuery)(nil),        // 8: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 9: ovgate.v1.SilenceConfirmation
-	(*VerdictQuery)(nil),        // 10: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 11: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 12: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 13: ovgate.v1.Signed
-	(*Location)(nil),            // 14: ovgate.v1.Location
+	(*Challenge)(nil),           // 4: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 5: ovgate.v1.AddressConflict
+	(*LocationUpdate)(nil),      // 6: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 7: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 8: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 9: ovgate.v1.UnknownVM
+	(*SilenceQuery)(nil),        // 10: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 11: ovgate.v1.SilenceConfirmation
+	(*VerdictQuery)(nil),        // 12: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 13: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 14: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 15: ovgate.v1.Signed
+	(*Location)(nil),            // 16: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	4,  // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	5,  // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	6,  // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	7,  // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	8,  // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	9,  // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	10, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	13, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	11, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	12, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	13, // 11: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	14, // 12: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 13: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	14, // 14: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	7,  // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	8,  // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	9,  // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	10, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	11, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	12, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	15, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	13, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	14, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	15, // 13: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	16, // 14: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 15: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	16, // 16: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -978,6 +1111,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_Verdict)(nil),
 		(*MeshMessage_RebootQuery)(nil),
 		(*MeshMessage_RebootReply)(nil),
+		(*MeshMessage_Challenge)(nil),
+		(*MeshMessage_AddressConflict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -985,7 +1120,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
