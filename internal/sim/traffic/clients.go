@@ -114,7 +114,7 @@ func StartClients(config ClientsConfig) (*Clients, error) {
 	return clients, nil
 }
 
-// computeWorkerCoreCount gives the workers half of the machine. With more threads they saturate it
+// computeWorkerCoreCount gives the workers of a machine half of its cores. With more threads they saturate it
 // in a stampede, and their own wait for a core becomes most of the measured latency.
 func computeWorkerCoreCount(workerCount int) int {
 	coreCount := runtime.GOMAXPROCS(0)
@@ -126,7 +126,7 @@ func (clients *Clients) startWorker(executable string, config workerConfig) erro
 		command: exec.Command(executable), commands: make(chan command, commandQueueLength),
 		exited: make(chan struct{}), sessionCounts: map[model.VMID]int{},
 	}
-	process.command.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", computeWorkerCoreCount(config.WorkerCount)))
+	process.command.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprintf("GOMAXPROCS=%d", computeWorkerCoreCount(config.WorkerCount/max(config.MachineCount, 1))))
 	process.command.Stderr = os.Stderr
 	// A terminal's SIGINT goes to the parent only, which then closes the worker's stdin. Linux
 	// also divides CPU time among sessions first, and each node is a session of its own.
