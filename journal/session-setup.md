@@ -1,0 +1,58 @@
+# The cost of opening a session
+
+All figures are from one 32-core AMD EPYC virtual machine. "Other load" is the CPU use of unrelated processes, from `perf record -a`. Single runs differ by a factor of two or more, so small differences below prove nothing.
+
+## Problem
+
+In the first `storm.yaml` run, at a load average above 100, the ramp-up opened 1,100 sessions a second instead of 2,500. 226,000 attempts failed and 1,825 had no result after 10 s. One broker counted 43,450 abandoned handshakes beside 40,542 tickets.
+
+We expected a defect that any run would show. That was wrong: the same code, with the native engine on an idle machine, opened all 75,000 sessions without a failure, and used 25 cores for it. So the likely cause is a lack of CPU time, which the client made worse. Once every answer took over 300 ms, each attempt ran handshakes with several brokers and gateways. We did not reproduce the collapse.
+
+## Roofline
+
+One core, in µs: an X25519 exchange 91, a P-256 exchange 68, ML-KEM-768 201 at the client and 150 at the server, Ed25519 75 to sign and 60 to verify. Public-key work for one session:
+
+| | Client | Broker | Gateway | Sum |
+| --- | --- | --- | --- | --- |
+| Go's default, X25519MLKEM768 on both legs | 704 | 541 | 376 | 1,621 |
+| P-256 to the broker, SecP256r1MLKEM768 to the gateway | 457 | 368 | 353 | 1,178 |
+
+Under load, a dial takes 1.4 ms in the client and about 0.7 ms each in the broker and the gateway. The rest is TCP on loopback, waking idle cores, and allocation.
+
+## Changes
+
+These went in together, so their gains are from profiles at 2,500 sessions a second, not from separate runs.
+
+| Change | Cores before and after |
+| --- | --- |
+| The key exchanges above | Client handshakes 3.19 and 2.11 |
+| The one-shot broker request and the first hedged attempt run on the caller's goroutine | Client stack growth 0.53 and 0.29 |
+| Finished shares a segment with the first request; `TCP_DEFER_ACCEPT`; no keepalive options or MPTCP at the broker | With the key exchange, control nodes 3.15 and 2.38 |
+| The hedge delay is four times the recent latency | Not measured alone |
+
+The ramp-up's connect p99 went from 643 ms to 93 ms, and that of the baseline phase from 215 ms to 25 ms. The second run also had unrelated changes and 5 cores of other load. Later runs had 89 to 513 ms in the ramp-up, so the goal of 50 ms holds only after it.
+
+Only reasoned about: no ML-KEM toward the gateway would save a tenth, but port forwards carry tenants' plaintext. One signature for all three tickets would save 2 to 4%.
+
+## An attempt has a result
+
+The timeouts of the broker (4 s), the gateway's handshake (4 s) and the guest (7 s) added up, for each of three offers. One deadline of 9 s now covers them. Only the gateway knows that the VM is paused, so it sends a Paused frame every 250 ms, and the time between two of them does not count.
+
+## Stampede
+
+`workloads/stampede.yaml` kills a gateway with 20,000 of 80,000 sessions. A worker of the load generator starts a few dials in each turn of its network poller, so that its other sessions do not wait behind thousands of handshakes. We have no run without that pacing to compare. Times are in ms:
+
+| Dials per turn | Cores per worker, control node | Other load | Last reconnect | Other sessions' p99 | Generator lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 4, 32 | 5.8 | 6,428 | 715 | 288 |
+| 8 | 4, 32 | 1.7 | 5,260 | 433 | 242 |
+| 8 | 2, 8 | 0.3 | 4,557 | 98 | 46 |
+| 2 | 2, 8 | 1.3 | 6,760 | 144 | 60 |
+| 2 | 2, 32 | 2.5 | 5,097 | 109 | 43 |
+| 8 (in use) | 2, 32 | 4.3 | 5,259 | 532 | 326 |
+
+Two cores for each worker looked like a clear gain until the last row, where other load undid it. No run lost a session or a byte. In the last, the busiest survivor took 1.01 times its share.
+
+The goals of 5 s and 50 ms are missed, except for one reconnect time. The machine is the limit: 4,000 setups a second need about 13 cores beside as many for the established sessions, and the generator's own lag is about half of the measured latency. The gateway's share needs a run with the clients on other machines.
+
+`failures.yaml` kept every promise in two runs, with 5.8 and 4.3 cores of other load. Its three stampedes ended after 7.4, 6.2 and 18.1 s with four cores for each worker, and after 5.4, 6.5 and 13.0 s with two. The limit is 8 s. The third has 28,500 clients that are at their longest backoff when the control plane returns. In the first run they came back at about 2,300 a second.
