@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ovgate/ovgate/bench/load"
 	"github.com/ovgate/ovgate/bench/testbed"
 )
@@ -14,18 +16,25 @@ const (
 	// memoryOpeningBytes makes every session's buffers grow once.
 	memoryOpeningBytes = 64 << 10
 	memorySettleTime   = time.Second
-	memoryHostCount    = 4
+
+	idleSessionCount = 18750
+	// spareDescriptorCount is what a gateway process needs beside its sessions.
+	spareDescriptorCount = 1000
+	// heartbeatInterval is that of an idle session. A window is a multiple of it.
+	heartbeatInterval = 2 * time.Second
+	// minIdleCPUSeconds is the resolution of /proc/stat.
+	minIdleCPUSeconds = 0.01
 )
 
 // measureMemory starts a new gateway for each run, since neither returns all freed memory.
 func (r *runner) measureMemory(ctx context.Context) error {
 	total := r.report.addRow(row{name: "memory", unit: "KiB per session", isLowerBetter: true, cpuUnit: busyCores})
 	kernel := r.report.addRow(row{name: "memory_kernel_part", unit: "KiB per session", isLowerBetter: true, cpuUnit: busyCores})
-	config := testbed.Config{HostCount: memoryHostCount, SessionCount: memorySessionCount}
+	config := testbed.Config{HostCount: smallHostCount, SessionCount: memorySessionCount}
 	return r.alternateSystems(func(system testbed.System) error {
 		return r.useDeployment(ctx, system, config, func(d *testbed.Deployment) error {
 			// The first sessions pay for what a process allocates only once.
-			spec := load.Spec{Pattern: load.PatternIdle, SessionCount: memoryHostCount, OpeningBytes: memoryOpeningBytes}
+			spec := load.Spec{Pattern: load.PatternIdle, SessionCount: smallHostCount, OpeningBytes: memoryOpeningBytes}
 			if _, err := d.StartWorker(spec); err != nil {
 				return err
 			}
@@ -51,4 +60,41 @@ func (r *runner) measureMemory(ctx context.Context) error {
 			return nil
 		})
 	})
+}
+
+// measureIdleCPU does not alternate, because one system's idle sessions would count for the other too.
+func (r *runner) measureIdleCPU(ctx context.Context) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	sessionCount := int(min(idleSessionCount, limit.Max-min(limit.Max/2, spareDescriptorCount)))
+	if sessionCount < idleSessionCount {
+		r.report.addNote("idle_cpu: %d sessions instead of %d, because the descriptor limit is %d", sessionCount, idleSessionCount, limit.Max)
+	}
+	result := r.report.addRow(row{name: "idle_cpu", unit: "% of a core", isLowerBetter: true, cpuUnit: busyCores})
+	for _, system := range r.listSystems() {
+		err := r.useDeployment(ctx, system, testbed.Config{HostCount: smallHostCount, SessionCount: sessionCount}, func(d *testbed.Deployment) error {
+			worker, err := d.StartWorker(load.Spec{Pattern: load.PatternIdle, SessionCount: sessionCount, OpeningBytes: load.MessageBytes})
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(r.holdLoad(ctx, d, worker), waitFor(ctx, heartbeatInterval)); err != nil {
+				return err
+			}
+			for range r.runCount {
+				w, err := measureWorkers(ctx, d.Layout, max(heartbeatInterval, r.duration.Round(heartbeatInterval)), worker)
+				if err != nil {
+					return err
+				}
+				result.addSample(system, 100*max(w.gatewaySeconds, minIdleCPUSeconds)/w.seconds, w)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.report.addNote("idle_cpu: HAProxy sends no heartbeats, so its figure is the noise floor")
+	return nil
 }

@@ -99,8 +99,8 @@ func (o *options) validate() error {
 	case os.Geteuid() != 0:
 		return errors.New("network namespaces and linux VMs need root: run `sudo make bench`")
 	}
-	if err := testbed.RequirePrograms("haproxy", "ip", "bridge", "sysctl", "taskset", filepath.Join(o.binaryDirectory, "ovgated")); err != nil {
-		return fmt.Errorf("%w\ninstall haproxy, iproute2, procps and util-linux, and build ovgate with `make build`", err)
+	if err := testbed.RequirePrograms("haproxy", "openssl", "ip", "bridge", "sysctl", "taskset", filepath.Join(o.binaryDirectory, "ovgated")); err != nil {
+		return fmt.Errorf("%w\ninstall haproxy, iproute2, openssl, procps and util-linux, and build ovgate with `make build`", err)
 	}
 	return nil
 }

@@ -57,17 +57,16 @@ func (r *row) addSample(system testbed.System, value float64, w window) {
 
 func getValue(s sample) float64 { return s.Value }
 
-// listSorted returns one field of a system's samples.
-func (r *row) listSorted(system testbed.System, getField func(sample) float64) (values []float64) {
+// listField returns one field of a system's samples.
+func (r *row) listField(system testbed.System, getField func(sample) float64) (values []float64) {
 	for _, s := range r.samples[system] {
 		values = append(values, getField(s))
 	}
-	slices.Sort(values)
 	return values
 }
 
 func (r *row) computeMedian(system testbed.System, getField func(sample) float64) float64 {
-	return computeMedian(r.listSorted(system, getField))
+	return computeMedian(r.listField(system, getField))
 }
 
 // computeMedian needs at least one value.
@@ -118,9 +117,8 @@ func formatNumber(value float64) string {
 	return strconv.FormatFloat(value, 'f', min(max(decimalCount, 0), 3), 64)
 }
 
-func (r *row) formatValues(system testbed.System) string {
-	values := r.listSorted(system, getValue)
-	return fmt.Sprintf("%s (%s-%s)", formatNumber(computeMedian(values)), formatNumber(values[0]), formatNumber(values[len(values)-1]))
+func formatRange(values []float64) string {
+	return fmt.Sprintf("%s (%s-%s)", formatNumber(computeMedian(values)), formatNumber(slices.Min(values)), formatNumber(slices.Max(values)))
 }
 
 func (r *row) formatPair(getField func(sample) float64) string {
@@ -133,7 +131,8 @@ func (r *report) writeTable(output io.Writer, setup string) {
 	fmt.Fprintln(table, "ROW\tUNIT\tOVGATE\tHAPROXY\tADVANTAGE\tGATEWAY BUSY %\tHOST CPU\tCLIENT CPU\tCPU UNIT")
 	for _, line := range r.listCompleteRows() {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", line.name, line.unit,
-			line.formatValues(testbed.Ovgate), line.formatValues(testbed.HAProxy), formatNumber(line.computeAdvantage()),
+			formatRange(line.listField(testbed.Ovgate, getValue)), formatRange(line.listField(testbed.HAProxy, getValue)),
+			formatNumber(line.computeAdvantage()),
 			line.formatPair(func(s sample) float64 { return math.Round(1000*s.GatewayLoad) / 10 }),
 			line.formatPair(func(s sample) float64 { return s.HostCPU }),
 			line.formatPair(func(s sample) float64 { return s.ClientCPU }), line.cpuUnit.name)

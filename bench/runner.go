@@ -20,6 +20,8 @@ const (
 	// maxForeignLoad is the use of the gateway's CPU by other programs above which a row gets a note.
 	maxForeignLoad    = 0.1
 	foreignLoadWindow = 250 * time.Millisecond
+	// smallHostCount is for the rows whose result does not depend on the number of hosts.
+	smallHostCount = 4
 )
 
 var systems = []testbed.System{testbed.Ovgate, testbed.HAProxy}
@@ -36,6 +38,14 @@ var benchmarks = []benchmark{
 	{"bulk_upload", (*runner).measureBulkUpload},
 	{"bulk_download", (*runner).measureBulkDownload},
 	{"memory", (*runner).measureMemory},
+	{"setup", (*runner).measureSetup},
+	{"scaling", (*runner).measureScaling},
+	{"idle_cpu", (*runner).measureIdleCPU},
+	{"connect", (*runner).measureConnect},
+	{"forward", (*runner).measureForward},
+	{"scp", (*runner).measureSCP},
+	{"keystroke_p99", (*runner).measureKeystrokes},
+	{"connect_start", (*runner).measureConnectStart},
 }
 
 func listBenchmarkNames() (names []string) {
@@ -119,13 +129,17 @@ func (r *runner) useDeployment(ctx context.Context, system testbed.System, confi
 	return errors.Join(err, d.Close())
 }
 
+func (r *runner) listSystems() []testbed.System {
+	if r.holdSystem != "" {
+		return []testbed.System{testbed.System(r.holdSystem)}
+	}
+	return slices.Clone(systems)
+}
+
 // alternateSystems calls measure runCount times for each system. The order changes with each run,
 // so that a drift of the machine's speed favors neither.
 func (r *runner) alternateSystems(measure func(testbed.System) error) error {
-	order := slices.Clone(systems)
-	if r.holdSystem != "" {
-		order = []testbed.System{testbed.System(r.holdSystem)}
-	}
+	order := r.listSystems()
 	for range r.runCount {
 		for _, system := range order {
 			if err := measure(system); err != nil {
@@ -143,7 +157,7 @@ func (r *runner) alternateDeployments(ctx context.Context, config testbed.Config
 	var group errgroup.Group
 	var mutex sync.Mutex
 	deployments := map[testbed.System]*testbed.Deployment{}
-	for _, system := range systems {
+	for _, system := range r.listSystems() {
 		group.Go(func() error {
 			d, err := r.deploySystem(ctx, system, config)
 			if err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ovgate/ovgate/bench/load"
 	"github.com/ovgate/ovgate/bench/testbed"
+	"github.com/ovgate/ovgate/internal/sim/usage"
 )
 
 // warmUpTime lets windows and buffers grow, and lets the other system finish closing its sessions.
@@ -46,6 +47,8 @@ func (w window) getCount() (count float64) {
 	}
 	return count
 }
+
+func (w window) computeGbitPerSecond() float64 { return convertToGbit(w.getCount()) / w.seconds }
 
 // measureWorkers observes running workers for duration.
 func measureWorkers(ctx context.Context, layout testbed.Layout, duration time.Duration, workers ...testbed.Worker) (window, error) {
@@ -96,13 +99,18 @@ func (r *runner) holdLoad(ctx context.Context, d *testbed.Deployment, workers ..
 	if d.System == testbed.Ovgate {
 		fmt.Fprintf(os.Stderr, "  ip netns exec %s go tool pprof -top 'http://%s/debug/pprof/profile?seconds=5'\n", d.Gateway.Namespace, testbed.MetricsEndpoint)
 	}
+	// The processes' own time is less disturbed by other programs, but misses some softirq time.
+	var meter usage.Meter
+	meter.Sample(d.GetGatewayPIDs())
 	for {
+		startSeconds := meter.GetCPUSeconds()
 		w, err := measureWorkers(ctx, d.Layout, r.duration, workers...)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(os.Stderr, "count %.4g/s, %.4g per gateway CPU-second; busy cores: gateway %.2f, hosts %.2f, clients %.2f, control %.2f\n",
-			w.getCount()/w.seconds, w.getCount()/w.gatewaySeconds,
+		meter.Sample(d.GetGatewayPIDs())
+		fmt.Fprintf(os.Stderr, "count %.4g/s, %.4g per gateway CPU-second, %.4g per second of its processes; busy cores: gateway %.2f, hosts %.2f, clients %.2f, control %.2f\n",
+			w.getCount()/w.seconds, w.getCount()/w.gatewaySeconds, w.getCount()/(meter.GetCPUSeconds()-startSeconds),
 			w.gatewaySeconds/w.seconds, w.hostSeconds/w.seconds, w.clientSeconds/w.seconds, w.controlSeconds/w.seconds)
 	}
 }

@@ -69,8 +69,10 @@ type Config struct {
 type Driver interface {
 	// GetEndpoint returns the way in which a library reaches a guest's port.
 	GetEndpoint(guestIndex, port int) load.Endpoint
-	// GetClientCommand returns the command line of ConnectCommand or ForwardCommand.
-	GetClientCommand(subcommand string, guestIndex, port int) []string
+	// getClientCommand returns the command line of ConnectCommand or ForwardCommand for the first guest.
+	getClientCommand(subcommand string, port int) []string
+	// GetOneShotCommand returns the connect command with the shortest start, for the first guest.
+	GetOneShotCommand(port int) []string
 	// PauseGuest returns after a blackout with the time of the resume, in CLOCK_MONOTONIC ns.
 	PauseGuest(ctx context.Context, guestIndex int, blackout time.Duration) (resumeTime int64, err error)
 	// StartInGuest runs a program in a guest.
@@ -148,8 +150,8 @@ func (d *Deployment) forEachHost(function func(index int) error) error {
 
 func getHostName(index int) string { return fmt.Sprint("host-", index) }
 
-// GetGuestAddress returns a guest's address in the overlay.
-func GetGuestAddress(index int) netip.Addr {
+// getGuestAddress returns a guest's address in the overlay.
+func getGuestAddress(index int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, 203, 0, byte(index + 2)})
 }
 

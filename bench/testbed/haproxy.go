@@ -79,7 +79,7 @@ func (h *haproxyDriver) deploy(ctx context.Context) error {
 
 // createGuest also gives the client machine a route to the guest that bypasses the gateway.
 func (h *haproxyDriver) createGuest(index int) (err error) {
-	host, guestAddress := h.hosts[index], GetGuestAddress(index)
+	host, guestAddress := h.hosts[index], getGuestAddress(index)
 	if h.guests[index], err = h.createNamespace(getVMName(index), host.CPUs); err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ defaults
 `, len(h.Layout.Gateway), strings.Join(h.HAProxySettings, "\n  "))
 	for index := range h.HostCount {
 		for port := load.EchoPort; port <= load.SSHPort; port++ {
-			fmt.Fprintf(&config, "listen vm-%d-%d\n  bind %s ssl crt %q\n  server guest %s:%d\n", index, port, h.getListener(index, port), certificateFile, GetGuestAddress(index), port)
+			fmt.Fprintf(&config, "listen vm-%d-%d\n  bind %s ssl crt %q\n  server guest %s:%d\n", index, port, h.getListener(index, port), certificateFile, getGuestAddress(index), port)
 		}
 	}
 	return os.WriteFile(h.getPath("haproxy.cfg"), []byte(config.String()), 0o600)
@@ -136,8 +136,16 @@ func (h *haproxyDriver) GetEndpoint(guestIndex, port int) load.Endpoint {
 	return load.Endpoint{Transport: load.TransportTLS, Address: h.getListener(guestIndex, port)}
 }
 
-func (h *haproxyDriver) GetClientCommand(subcommand string, guestIndex, port int) []string {
-	return []string{h.executable, subcommand, h.getClientConfigFile(), h.getListener(guestIndex, port)}
+func (h *haproxyDriver) getClientCommand(subcommand string, port int) []string {
+	return []string{h.executable, subcommand, h.getClientConfigFile(), h.getListener(0, port)}
+}
+
+// GetOneShotCommand avoids this executable, whose imports take long to initialize.
+func (h *haproxyDriver) GetOneShotCommand(port int) []string {
+	return []string{
+		"openssl", "s_client", "-quiet", "-verify_quiet", "-verify_return_error", "-no-CApath", "-no-CAstore",
+		"-CAfile", filepath.Join(h.getCredentialsDirectory(gatewayName), pki.CAFile), "-connect", h.getListener(0, port),
+	}
 }
 
 // PauseGuest makes the guest's host drop its packets silently for blackout plus UpdateDelay.

@@ -133,7 +133,7 @@ func (o *ovgateDriver) startControlNode(ctx context.Context, operator *client.Cl
 	}); err != nil {
 		return nil, process.explainError(err)
 	}
-	cidr := netip.PrefixFrom(GetGuestAddress(0), overlayPrefixLen).Masked()
+	cidr := netip.PrefixFrom(getGuestAddress(0), overlayPrefixLen).Masked()
 	_, err = operator.Admin().CreateOverlay(ctx, &ovgatev1.CreateOverlayRequest{
 		Overlay: &ovgatev1.Overlay{Name: overlayName, Tenant: tenantName, Cidr: cidr.String(), Vni: overlayVNI},
 	})
@@ -151,7 +151,7 @@ func (o *ovgateDriver) startHost(ctx context.Context, operator *client.Client, i
 	}
 	spec := hypervisor.Spec{
 		ID: model.NewVMID(), Name: getVMName(index), Tenant: tenantName, Overlay: overlayName, VNI: overlayVNI,
-		Address: netip.PrefixFrom(GetGuestAddress(index), overlayPrefixLen), Kind: hypervisor.KindLinux,
+		Address: netip.PrefixFrom(getGuestAddress(index), overlayPrefixLen), Kind: hypervisor.KindLinux,
 	}
 	if err := retryUntilSuccess(ctx, "register "+spec.Name, func() error {
 		_, err := operator.Admin().CreateVMs(ctx, &ovgatev1.CreateVMsRequest{Vms: []*ovgatev1.VM{{
@@ -179,12 +179,16 @@ func (o *ovgateDriver) GetEndpoint(guestIndex, port int) load.Endpoint {
 	return load.Endpoint{Transport: load.TransportOvgate, Target: client.Target{Name: getVMName(guestIndex), Port: uint16(port), Tenant: tenantName}}
 }
 
-func (o *ovgateDriver) GetClientCommand(subcommand string, guestIndex, port int) []string {
+func (o *ovgateDriver) getClientCommand(subcommand string, port int) []string {
 	portText := strconv.Itoa(port)
 	if subcommand == ForwardCommand {
 		portText = "0:" + portText
 	}
-	return []string{o.getBinary("ovgate"), "--config", o.getClientConfigFile(), subcommand, getVMName(guestIndex), portText}
+	return []string{o.getBinary("ovgate"), "--config", o.getClientConfigFile(), subcommand, getVMName(0), portText}
+}
+
+func (o *ovgateDriver) GetOneShotCommand(port int) []string {
+	return o.getClientCommand(ConnectCommand, port)
 }
 
 // PauseGuest migrates the guest to the next host.

@@ -3,6 +3,7 @@ package testbed
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/ovgate/ovgate/bench/load"
 )
@@ -27,6 +28,21 @@ func (d *Deployment) StartWorker(spec load.Spec) (Worker, error) {
 	_ = json.NewEncoder(process.Input).Encode(spec)
 	_, err = worker.readReport()
 	return worker, err
+}
+
+// OpenClientEndpoint returns an endpoint that reaches the first guest through ConnectCommand or
+// ForwardCommand. A forwarder runs until the Deployment closes.
+func (d *Deployment) OpenClientEndpoint(subcommand string, port int) (load.Endpoint, error) {
+	arguments := d.getClientCommand(subcommand, port)
+	if subcommand == ConnectCommand {
+		return load.Endpoint{Transport: load.TransportCommand, Command: arguments}, nil
+	}
+	process, err := d.Client.Start(subcommand, arguments...)
+	if err != nil {
+		return load.Endpoint{}, err
+	}
+	line, err := process.ReadLine()
+	return load.Endpoint{Transport: load.TransportTCP, Address: strings.TrimPrefix(string(line), "listening on ")}, err
 }
 
 // RequestReport returns the worker's answer to request.
