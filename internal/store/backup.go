@@ -10,15 +10,12 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"time"
 )
 
 // A backup is a gzip stream of JSON lines: a backupHeader, then one
 // backupRecord per key. The gzip trailer detects truncation and corruption.
 const backupFormat = "ovgate-backup-v1"
-
-// restoreRevisionIncrement keeps revisions ascending across a restore, provided
-// that the old cluster made fewer writes than this after the backup.
-const restoreRevisionIncrement = 1 << 40
 
 type backupHeader struct {
 	Format   string `json:"format"`
@@ -121,5 +118,7 @@ func Restore(config Config, input io.Reader) (err error) {
 	if !directory.isEmpty() {
 		return fmt.Errorf("data directory %s holds data; move it away first", config.DataDirectory)
 	}
-	return directory.createCluster(revision+restoreRevisionIncrement, records)
+	// Revisions must exceed those of every earlier cluster, also one that was restored from the same
+	// or a later backup. The clock gives that order, since no cluster commits a million times a second.
+	return directory.createCluster(max(revision, time.Now().UnixMicro()), records)
 }

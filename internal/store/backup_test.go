@@ -37,6 +37,23 @@ func TestRestoreIntoALargerCluster(t *testing.T) {
 	}
 }
 
+// A gateway orders drain records by revision, and outlives any number of restores.
+func TestRevisionsAscendAcrossRestoresOfOneBackup(t *testing.T) {
+	var backup bytes.Buffer
+	requireSuccess(t, newCluster(t, 1).store(0).Backup(t.Context(), &backup))
+	var previous int64
+	for range 2 {
+		restored := newStoppedCluster(t, storetest.NewConfigs(t, 1))
+		requireSuccess(t, store.Restore(restored.configs[0], bytes.NewReader(backup.Bytes())))
+		restored.startAndWait(0)
+		revision := putKey(t, restored.store(0), "key", "")
+		if revision <= previous {
+			t.Errorf("revision after the second restore is %d, expected more than %d", revision, previous)
+		}
+		previous = revision
+	}
+}
+
 func TestBackupUnderLoadHasAllConfirmedWrites(t *testing.T) {
 	original := newCluster(t, 3)
 	original.startWriteLoad()

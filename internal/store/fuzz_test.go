@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"compress/gzip"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -53,8 +54,8 @@ func FuzzDecodeBackup(f *testing.F) {
 			t.Error("accepted a truncated backup")
 		}
 		revision, _, err := decodeBackup(&stream)
-		if err == nil && revision+restoreRevisionIncrement <= revision {
-			t.Errorf("accepted revision %d, which overflows on restore", revision)
+		if err == nil && (revision < 1 || revision > math.MaxInt64/2) {
+			t.Errorf("accepted revision %d, which leaves no room for later ones", revision)
 		}
 	})
 }
