@@ -218,6 +218,16 @@ func TestCloseWaitsForTheGateway(t *testing.T) {
 	check(t, receive(t, results))
 }
 
+// A proxy closes its client's connection in order, also when the gateway has crashed.
+func TestCloseFailsAfterAnUnauthenticatedEOF(t *testing.T) {
+	conn, leg := openSession(t)
+	results := make(chan error, 1)
+	go func() { results <- conn.Close() }()
+	_, err := io.ReadAll(leg)
+	check(t, errors.Join(err, leg.NetConn().Close()))
+	expectCode(t, receive(t, results), CodeGatewayLost)
+}
+
 func TestAbortResetsTheSocket(t *testing.T) {
 	conn, leg := openSession(t)
 	conn.Abort()

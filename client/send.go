@@ -26,6 +26,7 @@ const (
 
 var (
 	errWriteClosed = errors.New("write after CloseWrite")
+	errTruncated   = errors.New("closed without a TLS close_notify alert")
 
 	recordPool = sync.Pool{New: func() any { return new([]byte) }}
 	copyPool   = sync.Pool{New: func() any { return new([2 * maxBatchSize]byte) }}
@@ -93,6 +94,16 @@ func (transport *transport) Write(records []byte) (int, error) {
 		go conn.flush()
 	}
 	return len(records), nil
+}
+
+// Read keeps the end of the TCP stream, which any proxy can cause, apart from the gateway's
+// close_notify alert. crypto/tls would report both as io.EOF.
+func (transport *transport) Read(buffer []byte) (int, error) {
+	count, err := transport.coalescingConn.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		err = errTruncated
+	}
+	return count, err
 }
 
 // SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert.

@@ -9,9 +9,10 @@
 // within its credit, and ends its stream with Fin. Since no side can send more than its peer
 // granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
 //
-// The session ends in order when both sides have sent Fin. The gateway closes the connection once
-// the guest has acknowledged every byte, or sends Reset if that fails. A client that closes its
-// socket earlier than that risks losing the bytes that its kernel has not yet delivered.
+// The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
+// once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
+// alone confirms nothing. A client that closes its socket earlier than the alert
+// risks losing the bytes that its kernel has not yet delivered.
 // A connection that ends before the peer's Fin is a reset of that stream.
 package frame
 

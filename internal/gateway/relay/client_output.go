@@ -68,7 +68,11 @@ func (output *stagedOutput) flush() {
 	if leg == nil {
 		return
 	}
-	if _, err := leg.tls.Write(output.plaintext); err != nil {
+	_, err := leg.tls.Write(output.plaintext)
+	if err == nil && leg.isFinishing {
+		err = leg.tls.CloseWrite()
+	}
+	if err != nil {
 		leg.failWrite(err)
 	}
 	output.leg, output.plaintext, output.dataEnd = nil, output.plaintext[:0], 0
@@ -177,11 +181,11 @@ func (leg *clientLeg) failWrite(err error) {
 	}
 }
 
-// finish ends the output after the frames sent so far.
+// finish ends the output after the frames sent so far, with a close_notify alert.
 func (leg *clientLeg) finish() {
 	if output := leg.stage(); output != nil {
-		output.flush()
 		leg.isFinishing = true
+		output.flush()
 		leg.shutDownIfFlushed()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -87,6 +88,14 @@ func (transport *Transport) Write(data []byte) (int, error) {
 	}
 	*transport.output = append(*transport.output, data...)
 	return len(data), nil
+}
+
+// SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert once a Loop owns the descriptor.
+func (transport *Transport) SetWriteDeadline(deadline time.Time) error {
+	if transport.Conn == nil {
+		return nil
+	}
+	return transport.Conn.SetWriteDeadline(deadline)
 }
 
 // detach takes the socket out of the Go network poller and returns its new descriptor.
