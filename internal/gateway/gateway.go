@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,11 +19,14 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // spareProcessorCount is the number of Go processors beyond the loops. A loop keeps its processor
 // while it blocks in epoll_wait, and handshakes and heartbeats must not wait for it.
 const spareProcessorCount = 2
+
+const restartDelay = time.Second
 
 // process holds what the successive incarnations of one gateway process share.
 type process struct {
@@ -78,9 +82,22 @@ func Run(ctx context.Context, config Config, options Options) error {
 	go credentials.Watch(watchContext, config.Credentials)
 
 	slog.Info("gateway starting", "name", credentials.Name, "engine", config.Engine, "loop_count", p.loopCount, "metrics", monitoring.Addr)
-	for ctx.Err() == nil {
-		if err := p.runIncarnation(ctx); err != nil && !errors.Is(err, context.Canceled) {
+	return repeatIncarnations(ctx, p.runIncarnation)
+}
+
+// repeatIncarnations calls run until ctx ends. A failure to start the first incarnation is final,
+// since the settings may be wrong. A later one, such as a lack of descriptors, is retried.
+func repeatIncarnations(ctx context.Context, run func(context.Context) error) error {
+	for hasStarted := false; ctx.Err() == nil; {
+		switch err := run(ctx); {
+		case err == nil:
+			hasStarted = true
+		case errors.Is(err, context.Canceled):
+		case !hasStarted:
 			return err
+		default:
+			slog.Error("the next incarnation did not start; retrying", "error", err)
+			wait.Sleep(ctx, restartDelay)
 		}
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 const (
@@ -142,29 +143,37 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err != nil {
 		return nil, err
 	}
+	return inc, inc.createLoops(listeners.data, ingressAddress, growthBudget)
+}
+
+// createLoops creates one loop for each socket, or none.
+func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, growthBudget int64) error {
 	budget := session.NewBudget(growthBudget)
-	for index, socket := range listeners.data {
+	for index, socket := range dataSockets {
 		loop, err := relay.NewLoop(relay.Config{
 			Gateway:        inc,
 			Index:          index,
-			LoopCount:      len(listeners.data),
+			LoopCount:      len(dataSockets),
 			Incarnation:    inc.id,
 			IngressAddress: ingressAddress,
 			Socket:         socket,
-			NewEngine:      engines[p.config.Engine],
-			MTU:            p.config.MTU,
-			HostTimeout:    p.config.HostTimeout,
-			ClientTimeout:  p.config.ClientTimeout,
+			NewEngine:      engines[inc.config.Engine],
+			MTU:            inc.config.MTU,
+			HostTimeout:    inc.config.HostTimeout,
+			ClientTimeout:  inc.config.ClientTimeout,
 			Budget:         budget,
-			Metrics:        p.metrics.relay,
+			Metrics:        inc.metrics.relay,
 			StartTime:      inc.startTime,
 		})
 		if err != nil {
-			return nil, err
+			for _, created := range inc.loops {
+				created.Discard()
+			}
+			return err
 		}
 		inc.loops = append(inc.loops, loop)
 	}
-	return inc, nil
+	return nil
 }
 
 // register retries until the control plane leases an address, refuses for good, or ctx ends.

@@ -118,7 +118,7 @@ type Loop struct {
 	output                   stagedOutput
 }
 
-// NewLoop returns a Loop, on which the caller must call Run.
+// NewLoop returns a Loop, on which the caller must call Run or Discard.
 func NewLoop(config Config) (*Loop, error) {
 	loop := &Loop{
 		config:       config,
@@ -196,6 +196,9 @@ func (loop *Loop) call(task func()) {
 
 // Stop makes Run reset all sessions with gateway_lost and return.
 func (loop *Loop) Stop() { loop.post(func() { loop.isStopping = true }) }
+
+// Discard releases a Loop that has never run.
+func (loop *Loop) Discard() { loop.shutDown() }
 
 // Run serves sessions until Stop.
 func (loop *Loop) Run() {

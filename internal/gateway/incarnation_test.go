@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/gateway/native"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+func TestOnlyTheFirstIncarnationMustStart(t *testing.T) {
+	if err := repeatIncarnations(t.Context(), func(context.Context) error { return syscall.EADDRINUSE }); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("a failed first start returned %v, expected its error", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	results := []error{nil, syscall.EMFILE, nil}
+	err := repeatIncarnations(ctx, func(context.Context) (result error) {
+		if result, results = results[0], results[1:]; len(results) == 0 {
+			cancel()
+		}
+		return result
+	})
+	if err != nil || len(results) != 0 {
+		t.Errorf("a failed later start returned %v with %d incarnations remaining, expected a retry", err, len(results))
+	}
+}
+
+func TestFailedLoopCreationReleasesEarlierLoops(t *testing.T) {
+	listDescriptors := func() []os.DirEntry {
+		entries, err := os.ReadDir("/proc/self/fd")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return entries
+	}
+	socket, err := tunnel.Listen(netip.MustParseAddrPort("127.0.0.1:0"), tunnel.SocketOptions{ExternalPoll: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	p := &process{config: DefaultConfig()}
+	p.metrics = newMetrics(prometheus.NewRegistry(), &p.current)
+	p.config.Engine = registerSingleUseEngine(t)
+
+	expected := len(listDescriptors())
+	if (&incarnation{process: p}).createLoops([]*tunnel.Socket{socket, socket}, netip.MustParseAddr("198.19.240.1"), 0) == nil {
+		t.Fatal("the second loop was created without an engine")
+	}
+	if count := len(listDescriptors()); count != expected {
+		t.Errorf("%d descriptors are open, expected %d", count, expected)
+	}
+}
+
+// registerSingleUseEngine returns the name of an engine that can be created only once.
+func registerSingleUseEngine(t *testing.T) string {
+	isUsed := false
+	engines[t.Name()] = func(config engine.Config) (engine.Engine, error) {
+		if isUsed {
+			return nil, syscall.ENOMEM
+		}
+		isUsed = true
+		return native.New(config)
+	}
+	t.Cleanup(func() { delete(engines, t.Name()) })
+	return t.Name()
+}
