@@ -39,7 +39,7 @@ The first design counted a connection only until its handshake ended. By the cod
 
 ## Known limits
 
-- The hint toward a gateway is a hash of the tenant's name. Someone who knows the name can use that tenant's turns.
+- The hint toward a gateway was first a hash of the tenant's name, which anyone could compute. It is now a random label of the overlay. It is not encrypted, so someone who sees a tenant's traffic can still use that tenant's turns.
 - A client that provokes a HelloRetryRequest releases its slot before the key exchange.
 - There is one accept loop. Above about 25,000 connections a second (extrapolated), the kernel drops those of all tenants alike.
 - HTTP/2 streams are limited for each connection, not for the broker as a whole.

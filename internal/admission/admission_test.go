@@ -76,7 +76,7 @@ func exchangeByte(conn net.Conn) error {
 
 func (server *testServer) openEcho(tenant string) (*tls.Conn, error) {
 	config := server.clientTLS.Clone()
-	config.ServerName = FormatServerName(TenantHint(tenant), config.ServerName)
+	config.ServerName = FormatServerName(TokenHint([]byte(tenant)), config.ServerName)
 	conn, err := tls.Dial("tcp", server.address, config)
 	if err != nil {
 		return nil, err
@@ -116,8 +116,8 @@ func TestSilentConnectionHoldsNoSlot(t *testing.T) {
 		if err := server.checkEcho("a"); err != nil {
 			t.Fatal(err)
 		}
-		if hint := <-hints; hint != TenantHint("a") {
-			t.Fatalf("hint is %q, expected %q", hint, TenantHint("a"))
+		if hint := <-hints; hint != TokenHint([]byte("a")) {
+			t.Fatalf("hint is %q, expected %q", hint, TokenHint([]byte("a")))
 		}
 	}
 }
@@ -215,7 +215,7 @@ func recordHello(serverName string) []byte {
 
 // FuzzParseServerName compares the parser with crypto/tls, for a ClientHello in one record.
 func FuzzParseServerName(f *testing.F) {
-	f.Add(recordHello(FormatServerName(TenantHint("a"), "gateway.ovgate")))
+	f.Add(recordHello(FormatServerName(TokenHint([]byte("a")), "gateway.ovgate")))
 	f.Add(recordHello("127.0.0.1"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		name := parseServerName(input)
@@ -253,9 +253,9 @@ func FuzzParseRefusal(f *testing.F) {
 }
 
 func FuzzParseHint(f *testing.F) {
-	f.Add(FormatServerName(TenantHint("demo"), "gateway.ovgate"))
+	f.Add(FormatServerName(TokenHint([]byte("demo")), "gateway.ovgate"))
 	f.Fuzz(func(t *testing.T, serverName string) {
-		if hint := parseHint(serverName); hint != "" && (len(hint) != len(TenantHint("")) || parseHint(FormatServerName(hint, "gateway.ovgate")) != hint) {
+		if hint := parseHint(serverName); hint != "" && (len(hint) != len(TokenHint([]byte(""))) || parseHint(FormatServerName(hint, "gateway.ovgate")) != hint) {
 			t.Errorf("server name %q has the hint %q", serverName, hint)
 		}
 	})

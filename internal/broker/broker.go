@@ -88,9 +88,10 @@ type attempt struct {
 	authorization string
 	clientAddress string
 
-	caller    directory.Caller
-	offers    []plannedOffer
-	witnesses []string
+	caller        directory.Caller
+	offers        []plannedOffer
+	witnesses     []string
+	admissionHint string
 }
 
 // IssueTickets implements BrokerService.
@@ -162,13 +163,13 @@ func (broker *Broker) planAttempt(state *directory.State, current *attempt, now 
 	if denied != nil {
 		return denied
 	}
-	current.witnesses = state.ListBrokers()
+	current.witnesses, current.admissionHint = state.ListBrokers(), state.Overlays[target.vms[0].Vni].AdmissionHint
 	current.offers, denied = planOffers(target, caller.User, broker.config.Fleet.ListGateways(state), now, broker.random)
 	return denied
 }
 
 func (broker *Broker) signOffers(current *attempt) (*ovgatev1.IssueTicketsResponse, *refusal) {
-	response := &ovgatev1.IssueTicketsResponse{Witnesses: current.witnesses, AdmissionHint: admission.TenantHint(current.offers[0].ticket.Tenant)}
+	response := &ovgatev1.IssueTicketsResponse{Witnesses: current.witnesses, AdmissionHint: current.admissionHint}
 	for _, offer := range current.offers {
 		signed, err := broker.config.Sign(offer.ticket)
 		if err != nil {

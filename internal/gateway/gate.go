@@ -8,7 +8,6 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -40,13 +39,13 @@ type gate struct {
 	mutex  sync.Mutex
 	status gateStatus
 	// usedTickets holds the expiry of each admitted ticket until it has passed.
-	usedTickets    map[uint64]time.Duration
-	overlayTenants map[model.VNI]string
-	hintTenants    map[string]string
+	usedTickets map[uint64]time.Duration
+	overlays    map[model.VNI]*ovgatev1.OverlayRecord
+	hintTenants map[string]string
 }
 
 func newGate(capacity int) *gate {
-	return &gate{capacity: capacity, usedTickets: map[uint64]time.Duration{}, overlayTenants: map[model.VNI]string{}, hintTenants: map[string]string{}}
+	return &gate{capacity: capacity, usedTickets: map[uint64]time.Duration{}, overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{}}
 }
 
 func (g *gate) getStatus() gateStatus {
@@ -78,12 +77,16 @@ func (g *gate) applyDrain(drain *ovgatev1.Drain) {
 func (g *gate) applyOverlay(overlay *ovgatev1.OverlayRecord) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	vni := model.VNI(overlay.Vni)
+	delete(g.hintTenants, g.overlays[vni].GetAdmissionHint())
 	if overlay.Deleted {
-		delete(g.overlayTenants, model.VNI(overlay.Vni))
+		delete(g.overlays, vni)
 		return
 	}
-	g.overlayTenants[model.VNI(overlay.Vni)] = overlay.Tenant
-	g.hintTenants[admission.TenantHint(overlay.Tenant)] = overlay.Tenant
+	g.overlays[vni] = overlay
+	if overlay.AdmissionHint != "" {
+		g.hintTenants[overlay.AdmissionHint] = overlay.Tenant
+	}
 }
 
 // classifyHint returns the tenant of an admission hint, or "".
@@ -112,7 +115,7 @@ func (g *gate) admit(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 		return errFull
 	}
 	for _, target := range ticket.Targets {
-		if tenant, ok := g.overlayTenants[model.VNI(target.Vni)]; !ok || tenant != ticket.Tenant {
+		if overlay := g.overlays[model.VNI(target.Vni)]; overlay == nil || overlay.Tenant != ticket.Tenant {
 			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.Vni, ticket.Tenant)
 		}
 	}

@@ -48,6 +48,18 @@ func TestGateAdmission(t *testing.T) {
 	}
 }
 
+func TestHintEndsWithItsOverlay(t *testing.T) {
+	g := newGate(1)
+	g.applyOverlay(&ovgatev1.OverlayRecord{Vni: 7, Tenant: "a", AdmissionHint: "first"})
+	g.applyOverlay(&ovgatev1.OverlayRecord{Vni: 7, Tenant: "b", AdmissionHint: "second"})
+	if first, second := g.classifyHint("first"), g.classifyHint("second"); first != "" || second != "b" {
+		t.Errorf("the hints belong to the tenants %q and %q, expected none and b", first, second)
+	}
+	if g.applyOverlay(&ovgatev1.OverlayRecord{Vni: 7, Deleted: true}); len(g.hintTenants) != 0 {
+		t.Errorf("the hints %v outlive their overlay", g.hintTenants)
+	}
+}
+
 func TestDrainDeadlineSpreadsResets(t *testing.T) {
 	var deadline drainDeadline
 	remainingShare := 1.0

@@ -479,7 +479,9 @@ type OverlayRecord struct {
 	Cidr    string                 `protobuf:"bytes,3,opt,name=cidr,proto3" json:"cidr,omitempty"`
 	Deleted bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The store revision at which the overlay was created. Zero in a deletion.
-	Revision      int64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The random label that brokers give to the overlay's clients for the gateway's admission control.
+	AdmissionHint string `protobuf:"bytes,6,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *OverlayRecord) GetRevision() int64 {
 	return 0
 }
 
+func (x *OverlayRecord) GetAdmissionHint() string {
+	if x != nil {
+		return x.AdmissionHint
+	}
+	return ""
+}
+
 var File_ovgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_feed_proto_rawDesc = "" +
@@ -584,13 +593,14 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"NodeRecord\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
-	"\fregistration\x18\x03 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x83\x01\n" +
+	"\fregistration\x18\x03 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\xaa\x01\n" +
 	"\rOverlayRecord\x12\x10\n" +
 	"\x03vni\x18\x01 \x01(\rR\x03vni\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cidr\x18\x03 \x01(\tR\x04cidr\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x03R\brevision2O\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\x12%\n" +
+	"\x0eadmission_hint\x18\x06 \x01(\tR\radmissionHint2O\n" +
 	"\vFeedService\x12@\n" +
 	"\tSubscribe\x12\x16.ovgate.v1.FeedRequest\x1a\x17.ovgate.v1.FeedResponse(\x010\x01B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 

@@ -35,7 +35,9 @@ type Record struct {
 	//	*Record_Node
 	//	*Record_Gateway
 	//	*Record_Drain
-	Body          isRecord_Body `protobuf_oneof:"body"`
+	Body isRecord_Body `protobuf_oneof:"body"`
+	// Set for an overlay. It is outside Overlay because the API must not list it.
+	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *Record) GetDrain() *Drain {
 		}
 	}
 	return nil
+}
+
+func (x *Record) GetAdmissionHint() string {
+	if x != nil {
+		return x.AdmissionHint
+	}
+	return ""
 }
 
 type isRecord_Body interface {
@@ -492,7 +501,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb6\x03\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xdd\x03\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -502,7 +511,9 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\aservice\x18\x06 \x01(\v2\x12.ovgate.v1.ServiceH\x00R\aservice\x12+\n" +
 	"\x04node\x18\a \x01(\v2\x15.ovgate.v1.StoredNodeH\x00R\x04node\x124\n" +
 	"\agateway\x18\b \x01(\v2\x18.ovgate.v1.StoredGatewayH\x00R\agateway\x12(\n" +
-	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drainB\x06\n" +
+	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x12%\n" +
+	"\x0eadmission_hint\x18\n" +
+	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +

@@ -26,7 +26,7 @@ func (change Change) DescribeForFeed() (feed.Change, bool) {
 func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 	switch body := entry.Record.Body.(type) {
 	case *ovgatev1.Record_Overlay:
-		overlay := &ovgatev1.OverlayRecord{Vni: body.Overlay.Vni, Tenant: body.Overlay.Tenant, Cidr: body.Overlay.Cidr, Revision: entry.Revision}
+		overlay := &ovgatev1.OverlayRecord{Vni: body.Overlay.Vni, Tenant: body.Overlay.Tenant, Cidr: body.Overlay.Cidr, Revision: entry.Revision, AdmissionHint: entry.Record.AdmissionHint}
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Overlay{Overlay: overlay}}
 	case *ovgatev1.Record_Vm:
 		if body.Vm.Location.State != ovgatev1.State_STATE_UNSPECIFIED {

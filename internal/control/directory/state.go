@@ -41,8 +41,9 @@ type Entry struct {
 // Overlay is an overlay record with its parsed prefix.
 type Overlay struct {
 	*ovgatev1.Overlay
-	Prefix   netip.Prefix
-	Revision int64
+	Prefix        netip.Prefix
+	Revision      int64
+	AdmissionHint string
 }
 
 type overlayAddress struct {
@@ -128,7 +129,7 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		overlay := state.Overlays[body.Overlay.Vni]
 		if add {
 			prefix, _ := netip.ParsePrefix(body.Overlay.Cidr) // CreateOverlay has validated it.
-			overlay = &Overlay{Overlay: body.Overlay, Prefix: prefix, Revision: entry.Revision}
+			overlay = &Overlay{Overlay: body.Overlay, Prefix: prefix, Revision: entry.Revision, AdmissionHint: entry.Record.AdmissionHint}
 		}
 		updateIndex(state.Overlays, overlay.Vni, overlay, add)
 		state.overlaysByName.update(overlay.Tenant, overlay.Name, overlay, add)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -86,7 +87,7 @@ func (transaction *Transaction) CreateOverlay(tenant string, request *ovgatev1.O
 		return nil, err
 	}
 	overlay := &ovgatev1.Overlay{Name: request.Name, Tenant: tenant, Cidr: prefix.String(), Vni: vni}
-	transaction.setRecord(formatOverlayKey(vni), &ovgatev1.Record{Body: &ovgatev1.Record_Overlay{Overlay: overlay}})
+	transaction.setRecord(formatOverlayKey(vni), &ovgatev1.Record{Body: &ovgatev1.Record_Overlay{Overlay: overlay}, AdmissionHint: admission.NewHint()})
 	return overlay, nil
 }
 
