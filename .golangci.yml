@@ -18,6 +18,84 @@ linters:
           deny:
             - {pkg: go.etcd.io, desc: the client does not import etcd}
             - {pkg: gvisor.dev, desc: the client does not import gVisor}
+        decisions:
+          files:
+            - "**/internal/bytequeue/*.go"
+            - "**/internal/frame/*.go"
+            - "**/internal/liveness/*.go"
+            - "**/internal/model/*.go"
+            - "**/internal/packet/*.go"
+            - "**/internal/session/*.go"
+            - "**/internal/tcp/*.go"
+            - "**/internal/timerwheel/*.go"
+            - "**/internal/control/directory/*.go"
+            - "**/internal/gateway/engine/*.go"
+            - "**/internal/gateway/locator/*.go"
+            - "**/internal/gateway/native/*.go"
+            - "**/internal/host/conntrack/*.go"
+            - "**/internal/host/placement/*.go"
+            - "!$test"
+          deny:
+            - {pkg: net$, desc: this package does no I/O}
+            - {pkg: net/http, desc: this package does no I/O}
+            - {pkg: os, desc: this package does no I/O}
+            - {pkg: syscall, desc: this package does no I/O}
+            - {pkg: golang.org/x/sys, desc: this package does no I/O}
+        libraries:
+          files:
+            - "**/internal/**"
+            - "!**/internal/broker/**"
+            - "!**/internal/cli/**"
+            - "!**/internal/control/**"
+            - "!**/internal/gateway/**"
+            - "!**/internal/host/**"
+            - "!**/internal/sim/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/ovgate/ovgate/client, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/cli, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/control, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway$, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway/locator, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway/native, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway/netstack, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway/relay, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/host, desc: a shared package imports no daemon and no client}
+        control:
+          files:
+            - "**/internal/broker/**"
+            - "**/internal/control/**"
+            - "**/internal/store/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/host, desc: daemons meet only over the network}
+        gateway:
+          files:
+            - "**/internal/gateway/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/control, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/store, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/host, desc: daemons meet only over the network}
+        host:
+          files:
+            - "**/internal/host/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/control, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/store, desc: daemons meet only over the network}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: daemons meet only over the network}
+        etcd:
+          files:
+            - "!**/internal/store/**"
+            - "!**/internal/control/mirror/**"
+            - "!$test"
+          deny:
+            - {pkg: go.etcd.io, desc: only the store and its mirror use etcd}
         simulator:
           files: ["!**/internal/sim/**", "!**/cmd/ovgate-sim/**", "!**/test/**", "!**/bench/**", "!$test"]
           deny:
