@@ -159,6 +159,22 @@ func (f *fixture) requestTickets(token string, request *ovgatev1.IssueTicketsReq
 
 var webRequest = &ovgatev1.IssueTicketsRequest{Target: "web", Port: 22}
 
+func TestAdmissionHintDoesNotFollowFromNames(t *testing.T) {
+	getHint := func() string {
+		f := newFixture(t, 100)
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set("Authorization", "Bearer "+f.secrets["red"])
+		response, err := ovgatev1connect.NewBrokerServiceClient(f, "http://broker").IssueTickets(ctx, webRequest)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response.AdmissionHint
+	}
+	if first, second := getHint(), getHint(); first == second {
+		t.Errorf("two clusters with the same names gave the hint %q, expected different ones", first)
+	}
+}
+
 func TestEachCoverageConditionRefusesAndRecovers(t *testing.T) {
 	past := time.Now().Add(-3100 * time.Millisecond)
 	setDrain := func(f *fixture, draining bool) {

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
 )
 
 const (
 	maxReportAge  = 3 * time.Second
 	maxProbeAge   = 3 * time.Second
-	maxFeedLag    = 20 * time.Second
 	maxOfferCount = 3
 )
 
@@ -64,7 +64,7 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 		return ReasonDraining
 	case report.SessionCount >= report.SessionCapacity:
 		return ReasonNoCapacity
-	case report.FeedLagMs > uint64(maxFeedLag.Milliseconds()):
+	case report.FeedLagMs > uint64(feed.MaxLag.Milliseconds()):
 		return ReasonFeedLag
 	case now.Sub(gateway.ReachedAt) > maxProbeAge:
 		return ReasonListenerUnreached

@@ -30,6 +30,7 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // node is one running control node.
@@ -51,8 +52,7 @@ type node struct {
 
 	rebootQueries admin.RebootQueries
 
-	// The triggers have capacity one and are never closed.
-	peersChanged, verdictLearned chan struct{}
+	peersChanged, verdictLearned wait.Signal
 	// waitReason says why the store is not open. It is nil once it is.
 	waitReason   atomic.Pointer[string]
 	isRegistered atomic.Bool
@@ -68,7 +68,7 @@ func newNode(config Config, options Options) (*node, error) {
 	}
 	n := &node{
 		settings: parsed, config: config, options: options, logger: cmp.Or(options.Logger, slog.Default()),
-		peersChanged: make(chan struct{}, 1), verdictLearned: make(chan struct{}, 1),
+		peersChanged: wait.NewSignal(), verdictLearned: wait.NewSignal(),
 	}
 	if n.credentials, err = pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_CONTROL); err != nil {
 		return nil, daemon.WrapSettingError("credentials", err)
@@ -182,7 +182,7 @@ func (n *node) runStore(ctx context.Context) error {
 		}
 		n.storeConfig.OnWait("the store's member has stopped")
 		n.logger.Error("opening the store again", "error", errors.Join(source.Err(), source.Close()))
-		sleepFor(ctx, time.Second)
+		wait.Sleep(ctx, time.Second)
 	}
 }
 
@@ -206,18 +206,4 @@ func Restore(config Config, backup io.Reader) error {
 		return err
 	}
 	return store.Restore(n.storeConfig, backup)
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}
-
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // runMaintenance registers this node, and then keeps the mesh and the store consistent until ctx ends.
 func (n *node) runMaintenance(ctx context.Context) {
 	for n.registerSelf(ctx) != nil {
-		if sleepFor(ctx, minTaskInterval); ctx.Err() != nil {
+		if !wait.Sleep(ctx, minTaskInterval) {
 			return
 		}
 	}
@@ -52,15 +53,11 @@ func (n *node) runMaintenance(ctx context.Context) {
 }
 
 // repeatTask runs task at once, after each interval and after each trigger, until ctx ends.
-func repeatTask(ctx context.Context, interval time.Duration, trigger <-chan struct{}, task func()) {
+func repeatTask(ctx context.Context, interval time.Duration, trigger wait.Signal, task func()) {
 	for ctx.Err() == nil {
 		task()
-		sleepFor(ctx, minTaskInterval)
-		select {
-		case <-ctx.Done():
-		case <-trigger:
-		case <-time.After(interval - minTaskInterval):
-		}
+		wait.Sleep(ctx, minTaskInterval)
+		trigger.WaitUntil(ctx, time.Now().Add(interval-minTaskInterval))
 	}
 }
 
@@ -83,7 +80,7 @@ func (n *node) publishChanges(changes []directory.Change) {
 			published = append(published, described)
 		}
 		if change.Current.Record.GetNode() != nil || change.Previous.Record.GetNode() != nil || change.Current.Record.GetGateway() != nil {
-			notifyChannel(n.peersChanged)
+			n.peersChanged.Notify()
 		}
 	}
 	n.hub.Publish(published...)
@@ -129,7 +126,7 @@ func (n *node) updateMesh(previousHosts map[string]*ovgatev1.StoredNode) (hosts 
 // handleVerdict ends the incarnation's coverage at once, without waiting for the store.
 func (n *node) handleVerdict(verdict *ovgatev1.Verdict, _ *ovgatev1.Signed) {
 	n.fleet.RemoveGateway(model.IncarnationID(verdict.Incarnation))
-	notifyChannel(n.verdictLearned)
+	n.verdictLearned.Notify()
 }
 
 // storeLearnedVerdicts persists the verdicts that only the mesh has, such as those from an outage of the store.

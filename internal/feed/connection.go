@@ -93,11 +93,3 @@ func closeSockets(connections []*connection) {
 		conn.closeSocket()
 	}
 }
-
-// sleepFor waits for duration or for the end of ctx.
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}

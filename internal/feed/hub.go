@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ type audience struct {
 
 // subscriber holds the records of one stream from the first unapplied one, for retransmission.
 type subscriber struct {
-	wake            chan struct{}          // never closed
+	wake            wait.Signal
 	records         []*ovgatev1.FeedRecord // records[0] has the number appliedSequence+1
 	appliedSequence uint64
 	sentSequence    uint64
@@ -99,7 +100,7 @@ func (group *audience) applyChange(change Change) {
 		} else {
 			delete(group.subscribers, member)
 		}
-		notifyChannel(member.wake)
+		member.wake.Notify()
 	}
 }
 
@@ -183,7 +184,7 @@ func (hub *Hub) addSubscriber(group *audience) *subscriber {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	member := &subscriber{
-		wake:           make(chan struct{}, 1),
+		wake:           wait.NewSignal(),
 		records:        slices.AppendSeq(make([]*ovgatev1.FeedRecord, 0, len(group.records)), maps.Values(group.records)),
 		maxRecordCount: len(group.records) + maxBacklogCount,
 	}

@@ -7,6 +7,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ type Reporter struct {
 	client      *Client
 	build       func() *ovgatev1.ReportGatewayRequest
 	connections []*connection
-	triggers    []chan struct{} // one for each connection, never closed
+	triggers    []wait.Signal // one for each connection
 }
 
 // NewReporter returns a Reporter. build is called concurrently and returns a new, complete report.
@@ -31,7 +32,7 @@ type Reporter struct {
 func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *Reporter {
 	reporter := &Reporter{client: client, build: build, connections: newConnections(client.config)}
 	for range reporter.connections {
-		reporter.triggers = append(reporter.triggers, make(chan struct{}, 1))
+		reporter.triggers = append(reporter.triggers, wait.NewSignal())
 	}
 	return reporter
 }
@@ -39,7 +40,7 @@ func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *R
 // Trigger requests a report ahead of the interval. It does not block.
 func (reporter *Reporter) Trigger() {
 	for _, trigger := range reporter.triggers {
-		notifyChannel(trigger)
+		trigger.Notify()
 	}
 }
 
@@ -53,7 +54,7 @@ func (reporter *Reporter) Run(ctx context.Context) {
 	group.Wait()
 }
 
-func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, trigger <-chan struct{}) {
+func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, trigger wait.Signal) {
 	var confirmedVersion uint64
 	for failing := false; ctx.Err() == nil; {
 		report := reporter.build()
@@ -69,24 +70,12 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			reporter.client.config.Logger.Warn("coverage report failed", "control", conn.endpoint, "error", err)
 		}
 		if failing = err != nil; failing {
-			sleepFor(ctx, reportRetryDelay)
+			wait.Sleep(ctx, reportRetryDelay)
 			continue
 		}
-		sleepFor(ctx, minReportInterval)
+		wait.Sleep(ctx, minReportInterval)
 		if confirmedVersion == report.HeardHostsVersion {
-			select {
-			case <-ctx.Done():
-			case <-trigger:
-			case <-time.After(reportInterval - minReportInterval):
-			}
+			trigger.WaitUntil(ctx, time.Now().Add(reportInterval-minReportInterval))
 		}
-	}
-}
-
-// notifyChannel makes a channel of capacity one readable.
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

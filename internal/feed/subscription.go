@@ -12,6 +12,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // streamTiming sets how quickly a subscriber notices a lost control node and finds another.
@@ -23,6 +24,10 @@ var (
 	// Hosts are far more numerous, and the mesh also gives them registrations and verdicts.
 	hostTiming = streamTiming{requestInterval: 5 * time.Second, silenceTimeout: 15 * time.Second, maxRetryDelay: 2 * time.Second}
 )
+
+// MaxLag is the Subscription.Lag up to which a subscriber's records count as current. Beyond it, a
+// gateway covers no VM.
+const MaxLag = 20 * time.Second
 
 const initialRetryDelay = 50 * time.Millisecond
 
@@ -147,7 +152,7 @@ func (subscription *Subscription) Run(ctx context.Context) {
 		if (receiver.snapshotApplied || number == 1) && ctx.Err() == nil {
 			subscription.client.config.Logger.Warn("directory feed interrupted", "control", conn.endpoint, "error", err)
 		}
-		sleepFor(ctx, retryDelay/2+rand.N(retryDelay/2))
+		wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2))
 		retryDelay = min(2*retryDelay, subscription.timing.maxRetryDelay)
 	}
 }
@@ -188,7 +193,7 @@ func (receiver *streamReceiver) followStream(ctx context.Context, conn *connecti
 func (receiver *streamReceiver) sendRequests(ctx context.Context, stream *connect.BidiStreamForClientSimple[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) {
 	defer stream.CloseRequest() //nolint:errcheck // The stream has already failed.
 	for ctx.Err() == nil && stream.Send(receiver.buildRequest()) == nil {
-		sleepFor(ctx, receiver.timing.requestInterval)
+		wait.Sleep(ctx, receiver.timing.requestInterval)
 	}
 }
 

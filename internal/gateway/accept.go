@@ -17,18 +17,15 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
-const (
-	// openTimeout bounds the wait for the Open frame, and for a refused client to close.
-	openTimeout = 5 * time.Second
-	// maxFeedLag is the age of a gap or backlog in the feed at which the gateway stops covering VMs.
-	maxFeedLag = 20 * time.Second
-)
+// openTimeout bounds the wait for the Open frame, and for a refused client to close.
+const openTimeout = 5 * time.Second
 
 // transportListener returns connections that an event loop can take over.
 type transportListener struct{ *net.TCPListener }
@@ -124,7 +121,7 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 	if id := model.IncarnationID(ticket.Incarnation); id != inc.id {
 		return relay.Request{}, newFailure(unavailable, fmt.Errorf("the ticket is for incarnation %s, not %s", id, inc.id))
 	}
-	if lag := inc.subscription.Lag(); lag > maxFeedLag {
+	if lag := inc.subscription.Lag(); lag > feed.MaxLag {
 		return relay.Request{}, newFailure(unavailable, fmt.Errorf("the gateway's directory feed is %s behind", lag.Round(time.Second)))
 	}
 	targets, failure := inc.selectTargets(ticket)

@@ -39,7 +39,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		SnapshotApplied: func() {
 			inc.mesh.SetKnowsAllHosts()
 			inc.gate.setReady()
-			inc.peers.requestRefresh()
+			inc.peers.changed.Notify()
 			inc.reporter.Trigger()
 		},
 	}
@@ -68,7 +68,7 @@ func (inc *incarnation) checkReady() error {
 	if !inc.gate.getStatus().isReady {
 		return errStarting
 	}
-	if lag := inc.subscription.Lag(); lag > maxFeedLag {
+	if lag := inc.subscription.Lag(); lag > feed.MaxLag {
 		return fmt.Errorf("the directory feed is %s behind", lag.Round(time.Second))
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/session"
 	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -193,10 +194,8 @@ func (p *process) register(ctx context.Context, request *ovgatev1.Registration) 
 		if attempt%40 == 0 {
 			slog.Warn("waiting for the control plane to lease an ingress address", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, registrationRetryInterval) {
 			return nil, ctx.Err()
-		case <-time.After(registrationRetryInterval):
 		}
 	}
 }

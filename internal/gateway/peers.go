@@ -16,6 +16,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // maxWitnessCount is the number of gateways, and of control nodes, that clients are told to ask for verdicts.
@@ -37,30 +38,23 @@ type peerViews struct {
 	heardHosts atomic.Pointer[heardHosts]
 	witnesses  atomic.Pointer[witnessFrame]
 	// changed asks for a refresh before the next periodic one.
-	changed chan struct{}
+	changed wait.Signal
 }
 
 func (views *peerViews) initialize() {
 	views.heardHosts.Store(&heardHosts{version: 1, message: &ovgatev1.HeardHosts{}})
 	views.witnesses.Store(&witnessFrame{})
-	views.changed = make(chan struct{}, 1)
-}
-
-func (views *peerViews) requestRefresh() {
-	select {
-	case views.changed <- struct{}{}:
-	default:
-	}
+	views.changed = wait.NewSignal()
 }
 
 func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 	return mesh.Callbacks{
-		PeerHeard: func(*mesh.Peer) { inc.peers.requestRefresh() },
+		PeerHeard: func(*mesh.Peer) { inc.peers.changed.Notify() },
 		Verdict: func(verdict *ovgatev1.Verdict, _ *ovgatev1.Signed) {
 			if model.IncarnationID(verdict.Incarnation) == inc.id {
 				inc.end(errVerdict)
 			}
-			inc.peers.requestRefresh()
+			inc.peers.changed.Notify()
 		},
 		AddressConflict: func(witness *mesh.Peer) {
 			// The next incarnation leases another address, since this one then is in quarantine.

@@ -30,7 +30,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
@@ -40,6 +39,7 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // Agent is a running host agent. Its methods are safe for concurrent use.
@@ -58,7 +58,7 @@ type Agent struct {
 	idleSenders  chan *tunnel.Sender
 	resets       chan pendingReset
 
-	announcerSignal, reporterSignal, resetterSignal signal
+	announcerSignal, reporterSignal, resetterSignal wait.Signal
 	isRegistered, hasSnapshot                       atomic.Bool
 	// needsRegistration is set at the start and after each later snapshot of the feed.
 	needsRegistration atomic.Bool
@@ -84,38 +84,6 @@ type Agent struct {
 	gateways    gatewayRecords
 }
 
-// signal wakes one goroutine. Signals that arrive while it works are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (channel signal) notify() {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// waitUntil returns at the next signal or at deadline, if that is not zero. It returns false if ctx has ended.
-func (channel signal) waitUntil(ctx context.Context, deadline time.Time) bool {
-	var timeout <-chan time.Time
-	if !deadline.IsZero() {
-		timeout = time.After(time.Until(deadline))
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-channel:
-	case <-timeout:
-	}
-	return true
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	return signal(nil).waitUntil(ctx, time.Now().Add(duration))
-}
-
 // Start runs an agent until Close or the end of ctx. It does not wait for the control plane.
 func Start(ctx context.Context, config Config, options Options) (*Agent, error) {
 	endpoint, err := config.validate()
@@ -127,9 +95,9 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		logger:          cmp.Or(options.Logger, slog.Default()),
 		idleSenders:     make(chan *tunnel.Sender, runtime.GOMAXPROCS(0)+1),
 		resets:          make(chan pendingReset, resetQueueSize),
-		announcerSignal: newSignal(),
-		reporterSignal:  newSignal(),
-		resetterSignal:  newSignal(),
+		announcerSignal: wait.NewSignal(),
+		reporterSignal:  wait.NewSignal(),
+		resetterSignal:  wait.NewSignal(),
 		handoffs:        map[model.VMID][]byte{},
 		attachments:     map[model.VMID]*attachment{},
 		buffers:         packetBuffers{queues: map[model.VMID]*packetQueue{}},

@@ -13,6 +13,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // baseURL has a host name that is never resolved.
@@ -173,7 +174,7 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 // Watch calls onStart each time it reaches a new agent process, including the first, until ctx
 // ends. The hypervisor attaches its running VMs there.
 func (client *Client) Watch(ctx context.Context, onStart func()) {
-	for isRunning := true; isRunning; isRunning = sleep(ctx, watchRetryInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, watchRetryInterval) {
 		if stream, err := client.NewHostStub().Watch(ctx, &ovgatev1.WatchRequest{}); err == nil {
 			for stream.Receive() {
 				onStart()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -33,14 +34,14 @@ func (agent *Agent) followDirectory(ctx context.Context, controls *feed.Client) 
 		next, err := reporter.report(ctx)
 		if err == nil {
 			delay = 0
-			agent.reporterSignal.waitUntil(ctx, next)
+			agent.reporterSignal.WaitUntil(ctx, next)
 			continue
 		}
 		if delay == 0 && ctx.Err() == nil {
 			agent.logger.Warn("control plane unavailable; retrying", "error", err)
 		}
 		delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
-		sleep(ctx, delay/2+rand.N(delay/2))
+		wait.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
 }
 

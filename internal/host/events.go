@@ -125,7 +125,7 @@ func (agent *Agent) addAttachment(attached *attachment, port Port, apply func(no
 	agent.metrics.countDrops("dead_gateway", liveCount-len(buffered))
 	attached.deliverLocked(buffered)
 	agent.state.addConnections(id, attached.encodeConnections())
-	agent.resetterSignal.notify()
+	agent.resetterSignal.Notify()
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host/qmp"
 	"github.com/ovgate/ovgate/internal/host/redirect"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // reservedEpochGap separates the epoch that an offer reserves from the source's.
@@ -84,7 +85,7 @@ func (f *follower) followMonitor() {
 		})
 		f.update(func() error { f.qemuState = ""; return nil })
 		// An exiting QEMU closes its monitor first, which needs no warning.
-		if !sleep(f.ctx, qmp.PollInterval) {
+		if !wait.Sleep(f.ctx, qmp.PollInterval) {
 			return
 		}
 		if !isLogged {
@@ -219,7 +220,7 @@ func (f *follower) changeRecordLocked(change func(record *ovgatev1.QEMURecord)) 
 // waitForConfirmation gives the gateways and the directory time to correct the VM's epoch, which is
 // too low after the loss of the follower's file. It takes no time once they have all answered.
 func (f *follower) waitForConfirmation() {
-	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); sleep(f.ctx, confirmationPollInterval) {
+	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); wait.Sleep(f.ctx, confirmationPollInterval) {
 		if entry, _ := f.agent.getVM(f.vm.ID); !entry.Unreported && len(entry.Awaited) == 0 || f.ctx.Err() != nil {
 			return
 		}

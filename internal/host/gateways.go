@@ -15,8 +15,6 @@ const (
 	// verdictTransferPeriod is how long a host passes a verdict on. It is far shorter than
 	// mesh.VerdictRetention, so that handoffs cannot keep a verdict circulating forever.
 	verdictTransferPeriod = 10 * time.Minute
-	// maxFeedLag is the lag up to which the feed's list of gateways counts as complete.
-	maxFeedLag = 20 * time.Second
 )
 
 // gatewayRecords is what the agent knows about gateways beyond the peer table of the mesh.
@@ -62,7 +60,7 @@ func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Si
 		agent.gateways.verdictCount++
 		delete(agent.gateways.listed, incarnation)
 	})
-	agent.resetterSignal.notify()
+	agent.resetterSignal.Notify()
 	agent.state.markGatewaysChanged()
 	agent.logger.Debug("verdict applied", "gateway", verdict.Gateway, "incarnation", incarnation)
 }
@@ -151,14 +149,14 @@ func (agent *Agent) handleSnapshot() {
 		// The control plane may have been restored from a backup that lacks this incarnation and its reports.
 		agent.table.RepeatReports()
 		agent.needsRegistration.Store(true)
-		agent.reporterSignal.notify()
+		agent.reporterSignal.Notify()
 	}
 }
 
 // removeUnlistedGateways forgets silent incarnations that a current feed does not list. They come from
 // an old state file whose verdicts nobody keeps any more, and would be awaited forever.
 func (agent *Agent) removeUnlistedGateways() {
-	if !agent.hasSnapshot.Load() || agent.subscription.Lag() > maxFeedLag {
+	if !agent.hasSnapshot.Load() || agent.subscription.Lag() > feed.MaxLag {
 		return
 	}
 	agent.mutex.Lock()

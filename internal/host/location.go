@@ -25,10 +25,10 @@ func (agent *Agent) updateTable(apply func(now time.Time)) {
 	agent.mutex.Unlock()
 	agent.sendUpdates(updates)
 	if len(updates) > 0 && updates[0].Cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT {
-		agent.announcerSignal.notify()
+		agent.announcerSignal.Notify()
 	}
 	if hasIssued {
-		agent.reporterSignal.notify()
+		agent.reporterSignal.Notify()
 	}
 }
 
@@ -46,7 +46,7 @@ func (agent *Agent) sendUnknownVM(gateway *mesh.Peer, id model.VMID) {
 
 // runAnnouncer repeats the announcements that gateways have not acknowledged.
 func (agent *Agent) runAnnouncer(ctx context.Context) {
-	for next := (time.Time{}); agent.announcerSignal.waitUntil(ctx, next); {
+	for next := (time.Time{}); agent.announcerSignal.WaitUntil(ctx, next); {
 		agent.mutex.Lock()
 		next = agent.table.RepeatAnnouncements(time.Now())
 		updates := agent.table.TakeUpdates()

@@ -10,6 +10,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -59,7 +60,7 @@ func (agent *Agent) deliverResets(ctx context.Context) {
 // until the guest has confirmed their reset.
 func (agent *Agent) runResetter(ctx context.Context) {
 	isDead := func(incarnation model.IncarnationID) bool { return agent.mesh.GetVerdict(incarnation) != nil }
-	for next := (time.Time{}); agent.resetterSignal.waitUntil(ctx, next); {
+	for next := (time.Time{}); agent.resetterSignal.WaitUntil(ctx, next); {
 		next = time.Time{}
 		// The count starts at 1, so that it differs from that of a new attachment.
 		verdictCount := 1 + agent.getVerdictCount()
@@ -88,7 +89,7 @@ func (agent *Agent) runResetter(ctx context.Context) {
 func (attached *attachment) sendTickles(ctx context.Context, keys []conntrack.Key) {
 	var segments []packet.EmptySegment
 	for burst := range slices.Chunk(keys, tickleBurstSize) {
-		if len(segments) > 0 && !sleep(ctx, tickleBurstInterval) {
+		if len(segments) > 0 && !wait.Sleep(ctx, tickleBurstInterval) {
 			return
 		}
 		segments = segments[:0]

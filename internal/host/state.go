@@ -18,6 +18,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // The state file lets a restarted agent reset its guests' idle connections, and reach the gateways
@@ -38,7 +39,7 @@ const (
 // stateFile collects changes for runStateWriter, so that no packet waits for the disk.
 type stateFile struct {
 	path     string
-	signal   signal
+	signal   wait.Signal
 	loadedAt time.Time
 
 	mutex sync.Mutex
@@ -54,7 +55,7 @@ func (agent *Agent) loadState(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
-	state := &stateFile{path: filepath.Join(directory, stateFileName), signal: newSignal(), loadedAt: time.Now(), needsSnapshot: true}
+	state := &stateFile{path: filepath.Join(directory, stateFileName), signal: wait.NewSignal(), loadedAt: time.Now(), needsSnapshot: true}
 	data, err := os.ReadFile(state.path)
 	var gateways *ovgatev1.GatewayDocuments
 	if err == nil {
@@ -124,14 +125,14 @@ func (state *stateFile) addConnections(id model.VMID, connections []byte) {
 	if state.needsSnapshot = state.needsSnapshot || state.addedSize > maxAppendedSize; !state.needsSnapshot {
 		state.added = append(state.added, &ovgatev1.VMConnections{VmId: bytes.Clone(id[:]), Connections: connections})
 	}
-	state.signal.notify()
+	state.signal.Notify()
 }
 
 func (state *stateFile) markGatewaysChanged() {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.gatewaysChanged = true
-	state.signal.notify()
+	state.signal.Notify()
 }
 
 // takeStateRecord returns the changes since its last call, or a snapshot if one is needed or requested.
@@ -166,13 +167,13 @@ func (agent *Agent) runStateWriter(ctx context.Context) {
 	writer := stateWriter{path: agent.state.path}
 	defer writer.close()
 	for isRunning := true; isRunning; {
-		isRunning = agent.state.signal.waitUntil(ctx, time.Time{})
+		isRunning = agent.state.signal.WaitUntil(ctx, time.Time{})
 		if err := writer.write(agent.takeStateRecord(writer.needsSnapshot())); err != nil {
 			agent.logger.Warn("state file not written; after a restart, idle guest connections may miss their reset", "error", err)
 			agent.metrics.stateErrors.Inc()
 			writer.close()
-			sleep(ctx, stateRetryDelay)
-			agent.state.signal.notify()
+			wait.Sleep(ctx, stateRetryDelay)
+			agent.state.signal.Notify()
 		}
 	}
 }

@@ -6,11 +6,12 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // runSweeper removes what has expired from every table of the agent.
 func (agent *Agent) runSweeper(ctx context.Context) {
-	for sleep(ctx, conntrack.SweepInterval) {
+	for wait.Sleep(ctx, conntrack.SweepInterval) {
 		agent.removeExpiredRecords(time.Now())
 		agent.removeUnlistedGateways()
 		agent.state.removeUnclaimed(time.Now())

@@ -29,12 +29,6 @@ func (progress *Progress) Add(count int64) {
 	progress.samples = append(progress.samples, progressSample{time.Now(), count})
 }
 
-// Write records len(data) units.
-func (progress *Progress) Write(data []byte) (int, error) {
-	progress.Add(int64(len(data)))
-	return len(data), nil
-}
-
 // GetTotal returns the sum of all counts.
 func (progress *Progress) GetTotal() int64 {
 	progress.mutex.Lock()

@@ -22,6 +22,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const keyPrefix = "records/"
@@ -49,7 +50,7 @@ type Mirror struct {
 	config       Config
 	store        atomic.Pointer[store.Store]
 	confirmedAt  atomic.Pointer[time.Time] // the start of the last successful quorum round
-	roundTrigger chan struct{}             // never closed
+	roundTrigger wait.Signal
 	commitCount  *prometheus.CounterVec
 
 	stateMutex sync.RWMutex
@@ -66,7 +67,7 @@ func New(config Config) *Mirror {
 	mirror := &Mirror{
 		config:           config,
 		state:            directory.NewState(),
-		roundTrigger:     make(chan struct{}, 1),
+		roundTrigger:     wait.NewSignal(),
 		revisionAdvanced: make(chan struct{}),
 		nextRound:        make(chan struct{}),
 		commitCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -38,10 +39,7 @@ func (mirror *Mirror) Synchronize(ctx context.Context) error {
 	mirror.progressMutex.Lock()
 	round := mirror.nextRound
 	mirror.progressMutex.Unlock()
-	select {
-	case mirror.roundTrigger <- struct{}{}:
-	default:
-	}
+	mirror.roundTrigger.Notify()
 	select {
 	case <-round:
 		return nil
@@ -60,16 +58,12 @@ func (mirror *Mirror) runQuorumRounds(ctx context.Context, source *store.Store) 
 		mirror.nextRound = make(chan struct{})
 		mirror.progressMutex.Unlock()
 		for mirror.confirmQuorum(ctx, source) != nil {
-			if !sleepFor(ctx, roundRetryDelay) {
+			if !wait.Sleep(ctx, roundRetryDelay) {
 				return
 			}
 		}
 		close(round)
-		select {
-		case <-ctx.Done():
-		case <-mirror.roundTrigger:
-		case <-time.After(roundInterval):
-		}
+		mirror.roundTrigger.WaitUntil(ctx, time.Now().Add(roundInterval))
 	}
 }
 
@@ -86,14 +80,4 @@ func (mirror *Mirror) confirmQuorum(ctx context.Context, source *store.Store) er
 	}
 	mirror.confirmedAt.Store(&startTime)
 	return nil
-}
-
-// sleepFor waits for duration, and reports false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -149,7 +150,7 @@ func (writer *Writer) processRequests(ctx context.Context, source *store.Store, 
 	}
 	// A busy winner always has its next group ready before a loser has run its own again.
 	if writer.isCatalog && err == nil && writer.getContentionRevision() != contention {
-		sleepFor(ctx, 2*time.Since(startTime))
+		wait.Sleep(ctx, 2*time.Since(startTime))
 	}
 	return slices.Delete(pending, 0, len(prepared.results))
 }
