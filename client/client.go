@@ -67,6 +67,7 @@ func (options Options) withDefaults() Options {
 type Client struct {
 	options        Options
 	defaultTenant  string
+	ca             string
 	verifier       *pki.Verifier
 	brokers        *brokerPool
 	monitor        *monitor
@@ -99,6 +100,7 @@ func New(config Config, options Options) (*Client, error) {
 	return &Client{
 		options:        options,
 		defaultTenant:  config.Tenant,
+		ca:             config.CA,
 		verifier:       verifier,
 		brokers:        brokers,
 		monitor:        newMonitor(options, verifier, brokers),
@@ -106,6 +108,9 @@ func New(config Config, options Options) (*Client, error) {
 		gatewayLatency: &latencyEstimate{},
 	}, nil
 }
+
+// CA returns Config.CA.
+func (client *Client) CA() string { return client.ca }
 
 // WithToken returns a Client that sends another token. It shares the broker connections and the
 // verdict queries of the original, so a process needs only one call of New.

@@ -257,7 +257,7 @@ func FuzzGatewayFrames(f *testing.F) {
 	f.Add(slices.Concat(encodeFrame(frame.TypeWitnesses, nil), encodeFrame(frame.TypeReset, nil)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket, _ := net.Pipe()
-		conn := newConn(socket, nil, nil, Info{})
+		conn := newConn(socket, nil, &monitor{}, Info{})
 		_ = conn.handleFrames(input)
 		if buffered := conn.window.Buffered(); buffered > frame.InitialCredit || buffered > 0 && !conn.isOpened {
 			t.Fatalf("%d bytes are buffered with isOpened %t", buffered, conn.isOpened)

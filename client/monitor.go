@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -47,9 +48,17 @@ type monitor struct {
 	options  Options
 	verifier *pki.Verifier
 	brokers  *brokerPool
+	// rotation lets a session that is older than the cluster's CA verify a verdict.
+	rotation atomic.Pointer[rotationAuthorities]
 
 	mutex   sync.Mutex
 	watches map[uint64]*watch // by incarnation
+}
+
+// rotationAuthorities are the last Witnesses.VerdictCaPem of any gateway.
+type rotationAuthorities struct {
+	caPEM    string
+	verifier *pki.Verifier
 }
 
 // watch exists, with one goroutine, while an incarnation has silent sessions.
@@ -131,6 +140,16 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, clien
 
 func newMonitor(options Options, verifier *pki.Verifier, brokers *brokerPool) *monitor {
 	return &monitor{options: options, verifier: verifier, brokers: brokers, watches: map[uint64]*watch{}}
+}
+
+// setRotationAuthorities ignores a caPEM without certificates.
+func (monitor *monitor) setRotationAuthorities(caPEM []byte) {
+	if current := monitor.rotation.Load(); len(caPEM) == 0 || (current != nil && current.caPEM == string(caPEM)) {
+		return
+	}
+	if verifier, err := pki.NewVerifier(caPEM); err == nil {
+		monitor.rotation.Store(&rotationAuthorities{caPEM: string(caPEM), verifier: verifier})
+	}
 }
 
 // add is called by conn's receiving goroutine after silenceThreshold without a frame.
@@ -241,6 +260,9 @@ func (monitor *monitor) recordAnswer(state *evidence, incarnation uint64, receiv
 	}
 	if received.Verdict != nil {
 		verdict, err := monitor.verifier.VerifyVerdict(received.Verdict)
+		if rotation := monitor.rotation.Load(); err != nil && rotation != nil {
+			verdict, err = rotation.verifier.VerifyVerdict(received.Verdict)
+		}
 		state.isDead = err == nil && verdict.Incarnation == incarnation
 	}
 	return state.isDead

@@ -118,6 +118,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 			var witnesses ovgatev1.Witnesses
 			if err = proto.Unmarshal(received.Payload, &witnesses); err == nil {
 				conn.gatewayWitnesses = internEndpoints(witnesses.Endpoints)
+				conn.monitor.setRotationAuthorities(witnesses.VerdictCaPem)
 			}
 		}
 		if err != nil {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/enrollment"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 
@@ -26,7 +26,7 @@ func (d *Deployment) createCredentials() error {
 	if err != nil {
 		return err
 	}
-	token, err := os.ReadFile(filepath.Join(directory, control.OperatorTokenFile))
+	token, err := os.ReadFile(filepath.Join(directory, enrollment.OperatorTokenFile))
 	if err != nil {
 		return err
 	}
@@ -39,5 +39,5 @@ func (d *Deployment) getBinary(name string) string { return filepath.Join(d.Bina
 func (d *Deployment) getClientConfigFile() string  { return d.getPath("client.yaml") }
 
 func (d *Deployment) getCredentialsDirectory(nodeName string) string {
-	return control.CredentialsDirectory(d.getPath("credentials"), nodeName)
+	return enrollment.CredentialsDirectory(d.getPath("credentials"), nodeName)
 }

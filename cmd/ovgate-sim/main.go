@@ -1,4 +1,8 @@
 // Command ovgate-sim runs a whole ovgate cluster on one machine, with stand-ins for hypervisors and VMs.
+//
+// The directive repeats go.mod's, which `go install PACKAGE@VERSION` ignores.
+//
+//go:debug multipathtcp=0
 package main
 
 import (

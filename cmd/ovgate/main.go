@@ -1,4 +1,8 @@
 // Command ovgate opens sessions to VMs and manages an ovgate cluster.
+//
+// The directive repeats go.mod's, which `go install PACKAGE@VERSION` ignores.
+//
+//go:debug multipathtcp=0
 package main
 
 import (

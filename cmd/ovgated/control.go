@@ -13,11 +13,11 @@ func newControlCommand() *cobra.Command {
 		Use:   "control",
 		Short: "Run a control node: store, directory, broker and API",
 		Example: `  # A trial with one control node
-  ovgated control --credentials cluster/nodes/control-0 --data-dir data --cluster-listen 10.0.0.1:7444
+  ovgated control --credentials cluster/nodes/control-0 --data-dir data --cluster-listen 192.0.2.11:7444
 
   # One of three
-  ovgated control --credentials /etc/ovgate/credentials --cluster-listen 10.0.0.1:7444 \
-    --members control-0=10.0.0.1:7445,control-1=10.0.0.2:7445,control-2=10.0.0.3:7445`,
+  ovgated control --credentials /etc/ovgate/credentials --cluster-listen 192.0.2.11:7444 \
+    --members control-0=192.0.2.11:7445,control-1=192.0.2.12:7445,control-2=192.0.2.13:7445`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return control.Run(command.Context(), config, control.Options{})

@@ -16,8 +16,8 @@ func newGatewayCommand() *cobra.Command {
 
 SIGTERM drains this process: it accepts no new session and exits after its last one.
 A second signal ends it at once, which resets its sessions.`,
-		Example: "  ovgated gateway --credentials /etc/ovgate/credentials --cluster-listen 192.0.2.21:7500 \\\n" +
-			"    --controls 192.0.2.11:7445,192.0.2.12:7445,192.0.2.13:7445",
+		Example: "  ovgated gateway --credentials /etc/ovgate/credentials --cluster-listen 192.0.2.21:7450 \\\n" +
+			"    --controls 192.0.2.11:7444,192.0.2.12:7444,192.0.2.13:7444",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return gateway.Run(command.Context(), config, gateway.Options{})

@@ -18,7 +18,7 @@ func newHostCommand() *cobra.Command {
 The subcommands give the running agent QEMU processes to follow. Another hypervisor attaches TAP
 devices and reports migrations through --api-socket. Sessions wait while the agent restarts.`,
 		Example: "  ovgated host --credentials /etc/ovgate/credentials --tunnel-listen 192.0.2.31 \\\n" +
-			"    --controls 192.0.2.11:7445,192.0.2.12:7445,192.0.2.13:7445",
+			"    --controls 192.0.2.11:7444,192.0.2.12:7444,192.0.2.13:7444",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			agent, err := host.Start(command.Context(), config, host.Options{})

@@ -6,52 +6,55 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/enrollment"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 
 func newInitCommand() *cobra.Command {
-	config := control.InitConfig{Controls: []string{"control-0"}}
+	config := enrollment.Config{Controls: []string{"control-0"}}
 	command := &cobra.Command{
 		Use:     "init",
 		Short:   "Write a new cluster's CA, node credentials and first operator token",
 		Example: "  ovgated init --dir cluster --controls control-0,control-1,control-2 --gateways gateway-0,gateway-1 --hosts host-0,host-1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if _, err := control.Initialize(config); err != nil {
+			if _, err := enrollment.Initialize(config); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(command.OutOrStdout(), "CA for clients:    %s\nCA key (secret):   %s\noperator token:    %s\nnode credentials:  %s\n",
 				filepath.Join(config.Directory, pki.CAFile), filepath.Join(config.Directory, pki.CAKeyFile),
-				filepath.Join(config.Directory, control.OperatorTokenFile), control.CredentialsDirectory(config.Directory, "NAME"))
+				filepath.Join(config.Directory, enrollment.OperatorTokenFile), enrollment.CredentialsDirectory(config.Directory, "NAME"))
 			return err
 		},
 	}
-	addNodeFlags(command, &config)
+	config.AddFlags(command.Flags())
 	return command
 }
 
-func newEnrollCommand() *cobra.Command {
-	var config control.InitConfig
+func newCACommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "enroll",
-		Short: "Issue or renew node credentials from a cluster's CA",
-		Long: `Issue or renew node credentials from the CA that "ovgated init" wrote.
-
-Copy DIR/nodes/NAME to the node. A running daemon reloads it within seconds.`,
-		Example: "  ovgated enroll --dir cluster --hosts host-2,host-3",
-		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return control.Enroll(config) },
+		Use:   "ca",
+		Short: "Replace a cluster's CA",
+		Long: `Replace a cluster's CA in three steps: add, activate and retire. Each rewrites the credentials
+in DIR/nodes, and may be repeated. Copy them to every node before the next step.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	addNodeFlags(command, &config)
-	command.MarkFlagsOneRequired("controls", "gateways", "hosts")
+	directory := command.PersistentFlags().String("dir", enrollment.DefaultDirectory, "cluster `directory`, which holds the CA's key")
+	addStep := func(name, description string, run func(string) error, nextStep string) {
+		command.AddCommand(&cobra.Command{
+			Use: name, Short: description, Example: "  ovgated ca " + name + " --dir cluster", Args: cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				if err := run(*directory); err != nil {
+					return err
+				}
+				_, err := fmt.Fprintf(command.OutOrStdout(), "copy %s to every node%s\n", enrollment.CredentialsDirectory(*directory, "NAME"), nextStep)
+				return err
+			},
+		})
+	}
+	addStep("add", "Step 1: create a second CA, and trust both", enrollment.AddAuthority, `, and have users run "ovgate login", before "ovgated ca activate"`)
+	addStep("activate", "Step 2: issue all node certificates from the second CA", enrollment.ActivateAuthority, ` before "ovgated ca retire"`)
+	addStep("retire", "Step 3: stop trusting the first CA", enrollment.RetireAuthorities, "")
 	return command
-}
-
-func addNodeFlags(command *cobra.Command, config *control.InitConfig) {
-	flags := command.Flags()
-	flags.StringVar(&config.Directory, "dir", "ovgate-cluster", "cluster `directory`, which holds the CA's key")
-	flags.StringSliceVar(&config.Controls, "controls", config.Controls, "`names` of control nodes")
-	flags.StringSliceVar(&config.Gateways, "gateways", nil, "`names` of gateway nodes")
-	flags.StringSliceVar(&config.Hosts, "hosts", nil, "`names` of hosts")
 }

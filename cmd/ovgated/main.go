@@ -1,4 +1,8 @@
 // Command ovgated runs the ovgate daemons: control nodes, gateways and host agents.
+//
+// The directive repeats go.mod's, which `go install PACKAGE@VERSION` ignores.
+//
+//go:debug multipathtcp=0
 package main
 
 import (
@@ -21,7 +25,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newInitCommand(), newEnrollCommand(), newControlCommand(), newRestoreCommand(), newGatewayCommand(), newHostCommand())
+	root.AddCommand(newInitCommand(), newCACommand(), newControlCommand(), newRestoreCommand(), newGatewayCommand(), newHostCommand())
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -29,7 +29,7 @@ or service/NAME. LOCAL_PORT defaults to PORT, and 0 picks a free one. The first 
 is "listening on 127.0.0.1:N".
 
 A session that is refused or reset resets its local connection. Each new session uses the token
-that is in the configuration file at that time.`,
+and the CA that are in the configuration file at that time.`,
 		Example: `  ovgate forward db-1 5432
   ovgate forward service/web 8080:80`,
 		Args:              expectArguments("TARGET", "[LOCAL_PORT:]PORT"),
@@ -60,7 +60,7 @@ func (app *application) runForward(ctx context.Context, target client.Target, lo
 	if err != nil {
 		return err
 	}
-	defer dialer.Close()
+	defer func() { dialer.Close() }()
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(localPort)})
 	if err != nil {
 		return newFailure(codeLocal, fmt.Sprintf("choose another local port, or 0:%d for a free one", target.Port), "%v", err)
@@ -84,7 +84,7 @@ func (app *application) runForward(ctx context.Context, target client.Target, lo
 		}
 		// While the file is being replaced or is invalid, the last valid token stays in use.
 		if config, err := app.loadConfig(); err == nil {
-			dialer = dialer.WithToken(config.Token)
+			dialer = app.refreshClient(dialer, config)
 		}
 		sessionDialer := dialer
 		sessions.Go(func() {
@@ -94,6 +94,17 @@ func (app *application) runForward(ctx context.Context, target client.Target, lo
 			}
 		})
 	}
+}
+
+// refreshClient returns a client with the token and the CA of config.
+func (app *application) refreshClient(dialer *client.Client, config client.Config) *client.Client {
+	if config.CA != dialer.CA() {
+		if replacement, err := client.New(config, app.getClientOptions()); err == nil {
+			dialer.Close()
+			return replacement
+		}
+	}
+	return dialer.WithToken(config.Token)
 }
 
 func forwardConnection(ctx context.Context, dialer *client.Client, target client.Target, local *net.TCPConn) error {

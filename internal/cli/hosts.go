@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -20,11 +19,8 @@ func listHosts(ctx context.Context, app *application) ([]*ovgatev1.Host, error) 
 }
 
 func (app *application) newHostCommand() *cobra.Command {
-	remove := newDeleteCommand(app, "host", "Remove the registration of a host that has no VMs", "host-7", listHosts, func(ctx context.Context, name string) (proto.Message, error) {
-		return callAdmin(ctx, app, adminClient.DeleteHost, &ovgatev1.DeleteHostRequest{Name: name})
-	})
 	list := newListCommand(app, "host", listHosts, "name", "endpoint", "vm_count", "gateway_count", "version")
-	return newParentCommand("host", "List, reboot and remove hosts", list, app.newWaitRebootSafeCommand(), remove)
+	return newParentCommand("host", "List and reboot hosts", list, app.newWaitRebootSafeCommand())
 }
 
 func (app *application) newWaitRebootSafeCommand() *cobra.Command {

@@ -78,7 +78,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`IP:PORT` for clients: the API over TCP, and verdict queries over UDP")
 	flags.StringVar(&config.Advertise, "advertise", config.Advertise,
 		"`HOST:PORT` at which clients reach --listen (default: --listen, with the IP of --cluster-listen in place of 0.0.0.0)")
-	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "`IP:PORT` for gateways and hosts, TCP and UDP, such as 10.0.0.1:7444")
+	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "`IP:PORT` for gateways and hosts, TCP and UDP, such as 192.0.2.11:7444")
 	flags.StringSliceVar(&config.Members, "members", config.Members,
 		fmt.Sprintf("`NAME=IP:PORT` of the store of every control node (default: this node alone, on port %d)", defaultStorePort))
 	flags.StringSliceVar(&config.AssumeLost, "assume-lost", config.AssumeLost, "`names` of lost members, for which a cold start does not wait")
@@ -104,7 +104,7 @@ func (config *Config) parseSettings() (settings, error) {
 	require(config.Credentials != "", "credentials", "", `the node's directory from "ovgated init"`)
 	require(parsed.listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port, such as 0.0.0.0:7443")
 	require(clusterAddress.Is4() && !clusterAddress.IsUnspecified(), "cluster-listen", config.ClusterListen,
-		"the IPv4 address and port at which other nodes reach this one, such as 10.0.0.1:7444")
+		"the IPv4 address and port at which other nodes reach this one, such as 192.0.2.11:7444")
 	require(config.Advertise == "" || daemon.IsHostPort(config.Advertise), "advertise", config.Advertise, "HOST:PORT")
 	require(len(config.IngressRanges) > 0, "ingress-range", "", "at least one prefix")
 	validator.RequireElements(func(text string) bool {

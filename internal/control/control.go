@@ -25,6 +25,7 @@ import (
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/enrollment"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -44,7 +45,7 @@ type node struct {
 	bootstrap   *ovgatev1.StoredToken
 	registry    *prometheus.Registry
 
-	self   *ovgatev1.StoredNode
+	self   *ovgatev1.Registration
 	mesh   *mesh.Mesh
 	mirror *mirror.Mirror
 	hub    *feed.Hub
@@ -56,6 +57,8 @@ type node struct {
 	// waitReason says why the store is not open. It is nil once it is.
 	waitReason   atomic.Pointer[string]
 	isRegistered atomic.Bool
+	// isRenewalPending is set until the store has the registration with the current certificate.
+	isRenewalPending atomic.Bool
 
 	janitorMutex sync.Mutex // taken before the mirror's lock
 	janitor      *directory.Janitor
@@ -73,7 +76,7 @@ func newNode(config Config, options Options) (*node, error) {
 	if n.credentials, err = pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_CONTROL); err != nil {
 		return nil, daemon.WrapSettingError("credentials", err)
 	}
-	if n.bootstrap, err = loadBootstrapToken(config.Credentials); err != nil {
+	if n.bootstrap, err = enrollment.LoadBootstrapToken(config.Credentials); err != nil {
 		return nil, err
 	}
 	if n.storeConfig, err = config.newStoreConfig(n.credentials.Name, parsed.clusterListen.Addr()); err != nil {
@@ -117,7 +120,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	}
 	defer monitoring.Close()
 
-	group.Go(func() { n.credentials.Watch(ctx, config.Credentials) })
+	group.Go(func() { n.credentials.Watch(ctx, config.Credentials, n.renewRegistration) })
 	group.Go(func() { n.mesh.Run(ctx) })
 	group.Go(n.mesh.Serve)
 	group.Go(func() { n.mesh.ServeVerdictQueries(public.udp) })
@@ -150,13 +153,14 @@ func (n *node) createComponents(public, cluster listeners) error {
 	if advertised.Addr().IsUnspecified() {
 		advertised = netip.AddrPortFrom(n.clusterListen.Addr(), advertised.Port())
 	}
-	n.self = &ovgatev1.StoredNode{Registration: identity.NewRegistration(n.credentials.Identity, cluster.udp.Endpoint())}
-	n.self.Registration.ClientEndpoint = cmp.Or(n.config.Advertise, advertised.String())
-	if n.self.Signed, err = n.credentials.Sign(n.self.Registration); err != nil {
+	n.self = identity.NewRegistration(n.credentials.Identity, cluster.udp.Endpoint())
+	n.self.ClientEndpoint = cmp.Or(n.config.Advertise, advertised.String())
+	signed, err := n.credentials.Sign(n.self)
+	if err != nil {
 		return err
 	}
 	n.mesh, err = mesh.New(mesh.Config{
-		Identity: identity, Credentials: n.credentials, Registration: n.self.Signed, Socket: cluster.udp,
+		Identity: identity, Credentials: n.credentials, Registration: signed, Socket: cluster.udp,
 		Callbacks: mesh.Callbacks{
 			Verdict: n.handleVerdict, Message: n.rebootQueries.HandleMessage,
 			Dropped: n.newReasonCounter("ovgate_control_dropped_datagrams_total", "Dropped control messages."),
@@ -173,6 +177,9 @@ func (n *node) runStore(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return nil
 			}
+			if errors.Is(err, store.ErrAuthoritiesChanged) {
+				continue
+			}
 			return err
 		}
 		n.waitReason.Store(nil)
@@ -181,7 +188,11 @@ func (n *node) runStore(ctx context.Context) error {
 			return source.Close()
 		}
 		n.storeConfig.OnWait("the store's member has stopped")
-		n.logger.Error("opening the store again", "error", errors.Join(source.Err(), source.Close()))
+		if err = errors.Join(source.Err(), source.Close()); errors.Is(err, store.ErrAuthoritiesChanged) {
+			n.logger.Info("opening the store again", "reason", err)
+			continue
+		}
+		n.logger.Error("opening the store again", "error", err)
 		wait.Sleep(ctx, time.Second)
 	}
 }

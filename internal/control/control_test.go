@@ -18,6 +18,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/enrollment"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -149,7 +150,7 @@ func TestRolesAndTenantIsolation(t *testing.T) {
 	requireCode(t, "empty overlay", getError(admin.CreateOverlay(ctx, &ovgatev1.CreateOverlayRequest{})), connect.CodeInvalidArgument)
 	requireCode(t, "empty service", getError(admin.CreateService(ctx, &ovgatev1.CreateServiceRequest{})), connect.CodeInvalidArgument)
 	requireCode(t, "tenant with an overlay", getError(operator.DeleteTenant(ctx, &ovgatev1.DeleteTenantRequest{Name: "red"})), connect.CodeFailedPrecondition)
-	requireCode(t, "host with a VM", getError(operator.DeleteHost(ctx, &ovgatev1.DeleteHostRequest{Name: "host-0"})), connect.CodeFailedPrecondition)
+	requireCode(t, "host with a VM", getError(operator.RemoveNode(ctx, &ovgatev1.RemoveNodeRequest{Name: "host-0"})), connect.CodeFailedPrecondition)
 	if deleted, err := admin.DeleteVMs(ctx, &ovgatev1.DeleteVMsRequest{Ids: []string{redVM.Id}}); err != nil || deleted.DeletedCount != 0 {
 		t.Errorf("deletion of another tenant's VM returned %v, %v", deleted, err)
 	}
@@ -346,14 +347,14 @@ func TestBackupAndRestore(t *testing.T) {
 
 func TestInitializeRefusesBadNamesAndAnExistingCluster(t *testing.T) {
 	directory := t.TempDir()
-	for _, config := range []InitConfig{{Hosts: []string{"../outside"}}, {Controls: []string{"same"}, Hosts: []string{"same"}}} {
+	for _, config := range []enrollment.Config{{Hosts: []string{"../outside"}}, {Controls: []string{"same"}, Hosts: []string{"same"}}} {
 		config.Directory = directory
-		if _, err := Initialize(config); err == nil {
+		if _, err := enrollment.Initialize(config); err == nil {
 			t.Errorf("%+v was accepted", config)
 		}
 	}
-	requireSuccess(t, getError(Initialize(InitConfig{Directory: directory})))
-	if _, err := Initialize(InitConfig{Directory: directory}); err == nil {
+	requireSuccess(t, getError(enrollment.Initialize(enrollment.Config{Directory: directory})))
+	if _, err := enrollment.Initialize(enrollment.Config{Directory: directory}); err == nil {
 		t.Error("an existing CA was overwritten")
 	}
 }

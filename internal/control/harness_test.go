@@ -18,6 +18,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/enrollment"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -63,7 +64,7 @@ func waitUntil(t testing.TB, description string, check func() error) {
 }
 
 func startCluster(t testing.TB, controlCount int, configure func(*Config)) *testCluster {
-	initConfig := InitConfig{Directory: t.TempDir()}
+	initConfig := enrollment.Config{Directory: t.TempDir()}
 	var members []string
 	for index := range controlCount {
 		initConfig.Controls = append(initConfig.Controls, fmt.Sprint("control-", index))
@@ -71,7 +72,7 @@ func startCluster(t testing.TB, controlCount int, configure func(*Config)) *test
 	}
 	cluster := &testCluster{t: t, stoppers: make([]func(), controlCount)}
 	var err error
-	cluster.operatorToken, err = Initialize(initConfig)
+	cluster.operatorToken, err = enrollment.Initialize(initConfig)
 	requireSuccess(t, err)
 	cluster.authority, err = pki.LoadAuthority(initConfig.Directory)
 	requireSuccess(t, err)
@@ -81,7 +82,7 @@ func startCluster(t testing.TB, controlCount int, configure func(*Config)) *test
 	t.Cleanup(cluster.transport.CloseIdleConnections)
 	for index, name := range initConfig.Controls {
 		config := DefaultConfig()
-		config.Credentials, config.Members = CredentialsDirectory(initConfig.Directory, name), members
+		config.Credentials, config.Members = enrollment.CredentialsDirectory(initConfig.Directory, name), members
 		config.DataDirectory = filepath.Join(initConfig.Directory, name)
 		config.Listen, config.ClusterListen, config.MetricsListen = storetest.ReserveAddress(t), storetest.ReserveAddress(t), storetest.ReserveAddress(t)
 		if configure != nil {

@@ -80,6 +80,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
 	}
 	adminServer := &admin.Server{
+		RequiredNodes: n.listRequiredNodes(), Sign: n.credentials.Sign,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
@@ -107,7 +108,7 @@ func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	mux.Handle(ovgatev1connect.NewFeedServiceHandler(service, options))
 	tlsConfig := n.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST)
 	n.serveHTTP(ctx, &http.Server{
-		Handler: addPeerIdentity(mux), ReadHeaderTimeout: requestReadTimeout,
+		Handler: n.authenticatePeer(mux), ReadHeaderTimeout: requestReadTimeout,
 		// Pings end the streams of a subscriber whose machine is lost.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
 	}, tls.NewListener(listener, tlsConfig))

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -44,7 +45,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
 	group.Go(func() {
 		repeatTask(ctx, janitorInterval, nil, func() {
-			if err := errors.Join(n.adoptRunningGateways(ctx), n.removeExpired(ctx)); err != nil {
+			if err := errors.Join(n.adoptRunningGateways(ctx), n.removeExpired(ctx), n.renewSignatures(ctx)); err != nil {
 				n.logger.Debug("store maintenance postponed", "error", err)
 			}
 		})
@@ -63,7 +64,7 @@ func repeatTask(ctx context.Context, interval time.Duration, trigger wait.Signal
 
 func (n *node) registerSelf(ctx context.Context) error {
 	err := n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
-		transaction.RegisterNode(n.self)
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: n.self, Signed: n.mesh.GetRegistration()})
 		return transaction.Bootstrap(n.bootstrap)
 	})
 	if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && ctx.Err() == nil {
@@ -78,6 +79,9 @@ func (n *node) publishChanges(changes []directory.Change) {
 	for _, change := range changes {
 		if described, ok := change.DescribeForFeed(); ok {
 			published = append(published, described)
+		}
+		if revocation := change.Current.Record.GetRevocation(); revocation != nil {
+			n.mesh.Revoke(revocation)
 		}
 		if change.Current.Record.GetNode() != nil || change.Previous.Record.GetNode() != nil || change.Current.Record.GetGateway() != nil {
 			n.peersChanged.Notify()
@@ -107,7 +111,7 @@ func (n *node) updateMesh(previousHosts map[string]*ovgatev1.StoredNode) (hosts 
 		}
 	}
 	for _, stored := range slices.AppendSeq(nodes, maps.Values(hosts)) {
-		if n.mesh.GetPeer(model.IncarnationID(stored.Registration.Incarnation)) != nil {
+		if peer := n.mesh.GetPeer(model.IncarnationID(stored.Registration.Incarnation)); peer != nil && bytes.Equal(peer.GetSigned().Certificate, stored.Signed.Certificate) {
 			continue
 		}
 		if _, err := n.mesh.AddRegistration(stored.Signed); err != nil {
@@ -149,7 +153,7 @@ func (n *node) adoptRunningGateways(ctx context.Context) error {
 		peers = slices.DeleteFunc(peers, func(peer *mesh.Peer) bool { return state.Gateways[peer.Incarnation] != nil })
 	})
 	return n.mirror.Catalog.WriteEach(ctx, len(peers), func(transaction *directory.Transaction, index int) error {
-		transaction.AdoptGateway(peers[index].Registration, peers[index].Signed)
+		transaction.AdoptGateway(peers[index].Registration, peers[index].GetSigned())
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"net/netip"
@@ -24,18 +25,26 @@ type nodeService struct{ *node }
 
 type peerKey struct{}
 
-// addPeerIdentity puts the subject of the verified client certificate into each request's context.
-func addPeerIdentity(next http.Handler) http.Handler {
+// authenticatePeer puts the client certificate into each request's context. It checks the certificate
+// again, because a connection can outlive its validity. The peer's next one has its current certificate.
+func (n *node) authenticatePeer(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		identity := pki.GetIdentity(request.TLS.PeerCertificates[0])
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, identity)))
+		certificate := request.TLS.PeerCertificates[0]
+		if _, err := n.credentials.CheckCertificate(certificate.Raw); err != nil {
+			writer.Header().Set("Connection", "close")
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the peer is gone.
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, certificate)))
 	})
 }
 
-func getPeer(ctx context.Context) pki.Identity {
-	identity, _ := ctx.Value(peerKey{}).(pki.Identity) // addPeerIdentity has set it.
-	return identity
+func getPeerCertificate(ctx context.Context) *x509.Certificate {
+	certificate, _ := ctx.Value(peerKey{}).(*x509.Certificate) // authenticatePeer has set it.
+	return certificate
 }
+
+func getPeer(ctx context.Context) pki.Identity { return pki.GetIdentity(getPeerCertificate(ctx)) }
 
 func requirePeerRole(ctx context.Context, role ovgatev1.Role) error {
 	if peer := getPeer(ctx); peer.Role != role {
@@ -157,5 +166,19 @@ func (service nodeService) ReportVerdict(ctx context.Context, request *ovgatev1.
 }
 
 func (service nodeService) Subscribe(ctx context.Context, stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) error {
-	return service.hub.Serve(ctx, getPeer(ctx).Role, service.mirror, stream)
+	return service.hub.Serve(ctx, getPeer(ctx).Role, subscriberQuorum{service.mirror, service.credentials, getPeerCertificate(ctx)}, stream)
+}
+
+// subscriberQuorum also ends a stream at the first heartbeat at which its subscriber's certificate is not valid.
+type subscriberQuorum struct {
+	feed.Quorum
+	credentials *pki.Credentials
+	certificate *x509.Certificate
+}
+
+func (quorum subscriberQuorum) CheckQuorum() (time.Duration, error) {
+	if _, err := quorum.credentials.CheckCertificate(quorum.certificate.Raw); err != nil {
+		return 0, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return quorum.Quorum.CheckQuorum()
 }

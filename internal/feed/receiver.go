@@ -76,6 +76,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		callHandler(receiver.handler.Registration, body.Node.Registration)
 	case *ovgatev1.FeedRecord_Verdict:
 		callHandler(receiver.handler.Verdict, body.Verdict)
+	case *ovgatev1.FeedRecord_Revocation:
+		callHandler(receiver.handler.Revocation, body.Revocation)
 	case *ovgatev1.FeedRecord_HostRemoval:
 		delete(receiver.hosts, body.HostRemoval)
 		callHandler(receiver.handler.HostRemoval, body.HostRemoval)

@@ -43,6 +43,7 @@ type Handler struct {
 	// Registration receives live gateways and control nodes. A gateway also receives hosts.
 	Registration func(*ovgatev1.Signed)
 	Verdict      func(*ovgatev1.Signed)
+	Revocation   func(*ovgatev1.Revocation)
 	// SnapshotApplied does not wait for location records that the Interceptor holds.
 	SnapshotApplied func()
 

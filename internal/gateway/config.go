@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
+	"strconv"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -40,6 +42,7 @@ type Config struct {
 	Listen        string        `yaml:"listen"`
 	Advertise     string        `yaml:"advertise"`
 	ClusterListen string        `yaml:"cluster-listen"`
+	PortOffset    int           `yaml:"port-offset"`
 	Engine        string        `yaml:"engine"`
 	Loops         int           `yaml:"loops"`
 	MTU           int           `yaml:"mtu"`
@@ -60,7 +63,7 @@ type Options struct {
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
 	return Config{
-		Listen:        "0.0.0.0:7444",
+		Listen:        "0.0.0.0:7446",
 		Engine:        "native",
 		MTU:           1500,
 		HostTimeout:   5 * time.Minute,
@@ -76,6 +79,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`IP:PORT` for clients: TLS on TCP, verdict queries on UDP")
 	flags.StringVar(&config.Advertise, "advertise", config.Advertise, "`HOST[:PORT]` at which clients reach --listen (default: its IP address, or that of --cluster-listen)")
 	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "underlay `IP:PORT` for other nodes, on TCP and UDP; tunnel data uses the next --loops UDP ports")
+	flags.IntVar(&config.PortOffset, "port-offset", config.PortOffset, "`number` added to every nonzero port of this process, so that several share one configuration file")
 	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg: native or netstack")
 	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
@@ -102,6 +106,22 @@ func (config *Config) validate() error {
 	require(config.MaxSessions > 0 && config.MaxSessions <= relay.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", relay.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
 	return validator.Err()
+}
+
+// applyPortOffset shifts the port of each endpoint setting that has one other than 0.
+func (config *Config) applyPortOffset() error {
+	for _, endpoint := range []*string{&config.Listen, &config.Advertise, &config.ClusterListen, &config.MetricsListen} {
+		host, portText, _ := net.SplitHostPort(*endpoint)
+		port, _ := strconv.Atoi(portText)
+		if port == 0 {
+			continue
+		}
+		if config.PortOffset < 0 || config.PortOffset > math.MaxUint16-port {
+			return fmt.Errorf("port-offset is %d, expected 0 to %d for %s", config.PortOffset, math.MaxUint16-port, *endpoint)
+		}
+		*endpoint = net.JoinHostPort(host, strconv.Itoa(port+config.PortOffset))
+	}
+	return nil
 }
 
 // GetLoopCount returns the number of event loops that config selects.

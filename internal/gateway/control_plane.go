@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -22,6 +23,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 				slog.Warn("verdict from the feed refused", "error", err)
 			}
 		},
+		Revocation: func(revocation *ovgatev1.Revocation) { inc.mesh.Revoke(revocation) },
 		HostRemoval: func(name string) {
 			if host := inc.mesh.GetHost(name); host != nil {
 				inc.mesh.RemovePeer(host.Incarnation)
@@ -41,6 +43,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 			inc.gate.setReady()
 			inc.peers.changed.Notify()
 			inc.reporter.Trigger()
+			daemon.NotifyReady()
 		},
 	}
 }

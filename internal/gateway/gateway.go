@@ -47,6 +47,9 @@ func Run(ctx context.Context, config Config, options Options) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	if err := config.applyPortOffset(); err != nil {
+		return err
+	}
 	credentials, err := pki.LoadCredentials(config.Credentials, ovgatev1.Role_ROLE_GATEWAY)
 	if err != nil {
 		return daemon.WrapSettingError("credentials", err)
@@ -79,7 +82,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	defer p.controls.Close()
 	watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatching()
-	go credentials.Watch(watchContext, config.Credentials)
+	go credentials.Watch(watchContext, config.Credentials, nil)
 
 	slog.Info("gateway starting", "name", credentials.Name, "engine", config.Engine, "loop_count", p.loopCount, "metrics", monitoring.Addr)
 	return repeatIncarnations(ctx, p.runIncarnation)

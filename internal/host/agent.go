@@ -49,7 +49,6 @@ type Agent struct {
 	innerMTU     int
 	logger       *slog.Logger
 	metrics      *metrics
-	registration *ovgatev1.Signed
 	socket       *tunnel.Socket
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
@@ -60,7 +59,7 @@ type Agent struct {
 
 	announcerSignal, reporterSignal, resetterSignal wait.Signal
 	isRegistered, hasSnapshot                       atomic.Bool
-	// needsRegistration is set at the start and after each later snapshot of the feed.
+	// needsRegistration is set at the start, after each later snapshot of the feed, and for a new certificate.
 	needsRegistration atomic.Bool
 
 	stop       context.CancelFunc
@@ -162,7 +161,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	}
 	agent.goroutines.Go(agent.receivePackets)
 	agent.goroutines.Go(func() { agent.followDirectory(ctx, controls) })
-	agent.goroutines.Go(func() { credentials.Watch(ctx, config.Credentials) })
+	agent.goroutines.Go(func() { credentials.Watch(ctx, config.Credentials, agent.renewRegistration) })
 	for _, run := range []func(context.Context){agent.mesh.Run, agent.runAnnouncer, agent.runResetter, agent.deliverResets, agent.runSweeper, agent.runStateWriter} {
 		agent.goroutines.Go(func() { run(ctx) })
 	}
@@ -175,13 +174,14 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials) error {
 	if err != nil {
 		return err
 	}
-	if agent.registration, err = credentials.Sign(identity.NewRegistration(credentials.Identity, agent.self.Endpoint)); err != nil {
+	registration, err := credentials.Sign(identity.NewRegistration(credentials.Identity, agent.self.Endpoint))
+	if err != nil {
 		return err
 	}
 	agent.mesh, err = mesh.New(mesh.Config{
 		Identity:     identity,
 		Credentials:  credentials,
-		Registration: agent.registration,
+		Registration: registration,
 		Socket:       agent.socket,
 		Callbacks: mesh.Callbacks{
 			PeerAdded: agent.handlePeer,

@@ -45,6 +45,15 @@ func (agent *Agent) followDirectory(ctx context.Context, controls *feed.Client) 
 	}
 }
 
+// renewRegistration follows a reload of the credentials.
+func (agent *Agent) renewRegistration() {
+	if err := agent.mesh.RenewRegistration(); err != nil {
+		agent.logger.Error("registration not renewed", "error", err)
+	}
+	agent.needsRegistration.Store(true)
+	agent.reporterSignal.Notify()
+}
+
 // reporter has one request in flight. The locations that are issued meanwhile form the next one.
 type reporter struct {
 	agent    *Agent
@@ -57,7 +66,7 @@ type reporter struct {
 func (reporter *reporter) report(ctx context.Context) (next time.Time, err error) {
 	agent := reporter.agent
 	if agent.needsRegistration.Swap(false) {
-		if err := reporter.controls.RegisterHost(ctx, agent.registration); err != nil {
+		if err := reporter.controls.RegisterHost(ctx, agent.mesh.GetRegistration()); err != nil {
 			agent.needsRegistration.Store(true)
 			return next, err
 		}

@@ -87,7 +87,7 @@ func (agent *Agent) isDeadAddress(address [4]byte) bool {
 func (agent *Agent) encodeGateways() *ovgatev1.GatewayDocuments {
 	documents := &ovgatev1.GatewayDocuments{}
 	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
-		documents.Registrations = append(documents.Registrations, peer.Signed)
+		documents.Registrations = append(documents.Registrations, peer.GetSigned())
 	}
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
@@ -120,6 +120,7 @@ func (agent *Agent) newFeedHandler() feed.Handler {
 		Verdict: func(signed *ovgatev1.Signed) {
 			agent.addGateways(&ovgatev1.GatewayDocuments{Verdicts: []*ovgatev1.Signed{signed}})
 		},
+		Revocation:      agent.mesh.Revoke,
 		SnapshotApplied: agent.handleSnapshot,
 	}
 }

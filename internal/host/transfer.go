@@ -34,7 +34,7 @@ func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host
 		Vm:                 encodeVM(vm),
 		Epoch:              uint64(epoch),
 		Source:             encodeHost(agent.self),
-		SourceRegistration: agent.registration,
+		SourceRegistration: agent.mesh.GetRegistration(),
 		Destination:        encodeHost(destination),
 		Gateways:           agent.encodeGateways(),
 		Connections:        connections,

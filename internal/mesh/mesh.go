@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -67,8 +68,7 @@ type Mesh struct {
 	socket       *tunnel.Socket
 	callbacks    Callbacks
 	startTime    time.Time
-	hello        []byte
-	helloRequest []byte
+	registration atomic.Pointer[ovgatev1.Signed]
 	helloInput   *rate.Limiter
 	helloOutput  *rate.Limiter
 
@@ -95,16 +95,10 @@ func New(config Config) (*Mesh, error) {
 		verdicts:    map[model.IncarnationID]*storedVerdict{},
 		candidates:  map[netip.AddrPort]*candidate{},
 	}
-	encodeHello := func(replyRequested bool) ([]byte, error) {
-		prefix := append(tunnel.AppendControlHeader(nil), protocolVersion, kindHello)
-		return proto.MarshalOptions{}.MarshalAppend(prefix, &ovgatev1.Hello{Registration: config.Registration, ReplyRequested: replyRequested})
+	if _, err := config.Credentials.VerifyRegistration(config.Registration); err != nil {
+		return nil, fmt.Errorf("join the mesh: %w", err)
 	}
-	var helloErr, requestErr error
-	mesh.hello, helloErr = encodeHello(false)
-	mesh.helloRequest, requestErr = encodeHello(true)
-	if err := errors.Join(helloErr, requestErr); err != nil {
-		return nil, fmt.Errorf("encode hello: %w", err)
-	}
+	mesh.registration.Store(config.Registration)
 	return mesh, nil
 }
 
@@ -169,7 +163,20 @@ func (mesh *Mesh) SendTo(endpoint netip.AddrPort, message *ovgatev1.MeshMessage)
 // Introduce starts an exchange of registrations with the node at endpoint.
 func (mesh *Mesh) Introduce(endpoint netip.AddrPort) {
 	if mesh.helloOutput.Allow() {
-		mesh.socket.Send(endpoint, mesh.helloRequest)
+		mesh.sendHello(endpoint, true)
+	}
+}
+
+func (mesh *Mesh) encodeHello(replyRequested bool) ([]byte, error) {
+	prefix := append(tunnel.AppendControlHeader(nil), protocolVersion, kindHello)
+	return proto.MarshalOptions{}.MarshalAppend(prefix, &ovgatev1.Hello{Registration: mesh.GetRegistration(), ReplyRequested: replyRequested})
+}
+
+func (mesh *Mesh) sendHello(endpoint netip.AddrPort, replyRequested bool) {
+	if datagram, err := mesh.encodeHello(replyRequested); err != nil {
+		slog.Warn("hello not sent", "endpoint", endpoint, "error", err)
+	} else {
+		mesh.socket.Send(endpoint, datagram)
 	}
 }
 
@@ -210,7 +217,7 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 		return
 	}
 	if hello.ReplyRequested {
-		mesh.socket.Send(source, mesh.hello)
+		mesh.sendHello(source, false)
 	}
 	if pending := mesh.getCandidate(source, peer.Incarnation); pending != nil {
 		mesh.Send(peer, newChallenge(pending.nonce, 0))

@@ -138,7 +138,7 @@ func TestReplayOfAPredecessorKeepsThePeer(t *testing.T) {
 	newMessage := network.queue[0]
 	network.deliverAll()
 
-	for _, payload := range [][]byte{host.hello[tunnel.ControlHeaderSize:], oldMessage.payload, restarted.hello[tunnel.ControlHeaderSize:], newMessage.payload} {
+	for _, payload := range [][]byte{host.getHelloPayload(t), oldMessage.payload, restarted.getHelloPayload(t), newMessage.payload} {
 		gateway.Handle(oldMessage.source, payload)
 		if peer := gateway.GetHost("h"); peer.Incarnation != restarted.identity.Incarnation || !gateway.IsHeard(peer) {
 			t.Errorf("after a replay the host has incarnation %s, expected %s, which is heard", peer.Incarnation, restarted.identity.Incarnation)
@@ -205,7 +205,7 @@ func TestForgedMessagesAreDropped(t *testing.T) {
 		host.Handle(datagram.source, datagram.payload)
 	}
 	foreign := newTestNetwork(t).start(ovgatev1.Role_ROLE_GATEWAY, "g", "127.0.0.1:0")
-	host.Handle(foreign.socket.Endpoint(), foreign.hello[tunnel.ControlHeaderSize:])
+	host.Handle(foreign.socket.Endpoint(), foreign.getHelloPayload(t))
 	expected := []string{"control_bad_mac", "control_wrong_source", "control_replayed", "control_replayed", "control_hello_refused"}
 	if host.messageCount != 2 || !slices.Equal(host.drops, expected) {
 		t.Errorf("%d messages and drops %v, expected 2 and %v", host.messageCount, host.drops, expected)
@@ -226,11 +226,19 @@ func TestVerdictIsFinalAndReachesItsSubject(t *testing.T) {
 	}
 }
 
+func (node *testNode) getHelloPayload(t testing.TB) []byte {
+	datagram, err := node.encodeHello(false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return datagram[tunnel.ControlHeaderSize:]
+}
+
 func FuzzHandle(f *testing.F) {
 	network, gateway, host := startPair(f)
 	gateway.sendProbe(host)
 	f.Add(network.queue[0].payload)
-	f.Add(gateway.hello[tunnel.ControlHeaderSize:])
+	f.Add(gateway.getHelloPayload(f))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		network.queue, host.drops = nil, nil
 		host.Handle(gateway.socket.Endpoint(), payload)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -42,7 +43,7 @@ func (identity *Identity) NewRegistration(node pki.Identity, endpoint netip.Addr
 	}
 }
 
-// Peer is another incarnation with a verified registration. It is immutable.
+// Peer is another incarnation with a verified registration. Its exported fields are immutable.
 type Peer struct {
 	Role        ovgatev1.Role
 	Name        string
@@ -53,11 +54,14 @@ type Peer struct {
 	IngressAddress netip.Addr
 	DataEndpoints  []netip.AddrPort
 	Registration   *ovgatev1.Registration
-	Signed         *ovgatev1.Signed
 
+	signed atomic.Pointer[ovgatev1.Signed]
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }
+
+// GetSigned returns the registration with its newest known signature.
+func (peer *Peer) GetSigned() *ovgatev1.Signed { return peer.signed.Load() }
 
 // GetDataEndpoint returns the endpoint at which a gateway receives the packets for its TCP port.
 func (peer *Peer) GetDataEndpoint(gatewayPort uint16) netip.AddrPort {
@@ -74,8 +78,8 @@ func (mesh *Mesh) newPeer(signed *ovgatev1.Signed) (*Peer, error) {
 		Name:         registration.Name,
 		Incarnation:  model.IncarnationID(registration.Incarnation),
 		Registration: registration,
-		Signed:       signed,
 	}
+	peer.signed.Store(signed)
 	if peer.Endpoint, err = netip.ParseAddrPort(registration.Endpoint); err != nil {
 		return nil, fmt.Errorf("registration of %q: endpoint: %w", peer.Name, err)
 	}

@@ -74,6 +74,7 @@ func (table *peerTable) remove(peer *Peer) {
 
 // AddRegistration verifies a registration from the feed or a handoff and adds its peer. It returns
 // nil without an error for the local incarnation, a dead one, and one whose successor is heard.
+// For a known incarnation, the local one too, it keeps the signature with the newer certificate.
 func (mesh *Mesh) AddRegistration(signed *ovgatev1.Signed) (*Peer, error) {
 	return mesh.addRegistration(signed, netip.AddrPort{})
 }
@@ -86,7 +87,10 @@ func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort
 		return nil, fmt.Errorf("decode registration: %w", err)
 	}
 	if known := mesh.GetPeer(model.IncarnationID(unverified.Incarnation)); known != nil {
-		return known, nil
+		return known, mesh.replaceSignature(&known.signed, signed)
+	}
+	if model.IncarnationID(unverified.Incarnation) == mesh.identity.Incarnation {
+		return nil, mesh.replaceSignature(&mesh.registration, signed)
 	}
 	if pending := mesh.getCandidate(source, model.IncarnationID(unverified.Incarnation)); pending != nil {
 		return pending.Peer, nil
@@ -108,7 +112,7 @@ func (mesh *Mesh) addRegistration(signed *ovgatev1.Signed, source netip.AddrPort
 func (mesh *Mesh) insertPeer(peer *Peer, isFromPeer bool) (current *Peer, isNew bool) {
 	mesh.mutex.Lock()
 	defer mesh.mutex.Unlock()
-	if _, isDead := mesh.verdicts[peer.Incarnation]; isDead || peer.Incarnation == mesh.identity.Incarnation {
+	if _, isDead := mesh.verdicts[peer.Incarnation]; isDead || mesh.isRevoked(peer) {
 		return nil, false
 	}
 	if known := mesh.peers.byIncarnation[peer.Incarnation]; known != nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,10 +66,10 @@ func NewAuthority() (*Authority, error) {
 	return parseAuthority(certificate, key)
 }
 
-// LoadAuthority reads the files that Authority.Save wrote. CAFile may hold further trusted
-// certificates after the authority's own.
+// LoadAuthority reads the files that Authority.Save wrote. During a rotation, CAFile holds further
+// trusted certificates.
 func LoadAuthority(directory string) (*Authority, error) {
-	certificate, err := os.ReadFile(filepath.Join(directory, CAFile))
+	certificates, err := os.ReadFile(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}
@@ -76,18 +77,22 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}
-	return parseAuthority(certificate, key)
+	return parseAuthority(certificates, key)
 }
 
-func parseAuthority(certificate, key []byte) (*Authority, error) {
-	keyPair, err := tls.X509KeyPair(certificate, key)
-	if err != nil {
-		return nil, fmt.Errorf("parse certificate authority: %w", err)
+// parseAuthority selects the one of certificates that belongs to key.
+func parseAuthority(certificates, key []byte) (*Authority, error) {
+	err := errors.New("no PEM certificate found")
+	for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+		var keyPair tls.Certificate
+		if keyPair, err = tls.X509KeyPair(pem.EncodeToMemory(block), key); err == nil {
+			return &Authority{keyPair: keyPair, files: Files{CA: certificates, Key: key}}, nil
+		}
 	}
-	return &Authority{keyPair: keyPair, files: Files{CA: certificate, Key: key}}, nil
+	return nil, fmt.Errorf("parse certificate authority: %w", err)
 }
 
-// CertificatePEM returns the certificate that nodes and clients must trust.
+// CertificatePEM returns the certificates that nodes and clients must trust.
 func (authority *Authority) CertificatePEM() []byte { return authority.files.CA }
 
 // Save writes CAFile and CAKeyFile into directory.

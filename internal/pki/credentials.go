@@ -78,15 +78,18 @@ func readFiles(directory string) (Files, error) {
 }
 
 // Watch reloads directory whenever its files change, until ctx ends. Invalid files are logged
-// and leave the current credentials in use.
-func (credentials *Credentials) Watch(ctx context.Context, directory string) {
+// and leave the current credentials in use. onReload, which may be nil, follows each change.
+func (credentials *Credentials) Watch(ctx context.Context, directory string, onReload func()) {
 	for ticks := time.Tick(reloadInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+			previous := credentials.current.Load()
 			if err := credentials.Reload(directory); err != nil {
 				slog.Error("keeping the current credentials", "error", err)
+			} else if credentials.current.Load() != previous && onReload != nil {
+				onReload()
 			}
 		}
 	}
@@ -106,7 +109,7 @@ func (credentials *Credentials) Reload(directory string) error {
 	}
 	credentials.trust.Store(loaded.trust.Load())
 	credentials.current.Store(loaded.current.Load())
-	slog.Info("credentials reloaded", "expires_at", credentials.ExpiresAt())
+	slog.Info("credentials reloaded", "issuer", loaded.current.Load().keyPair.Leaf.Issuer.CommonName, "expires_at", credentials.ExpiresAt())
 	return nil
 }
 

@@ -23,6 +23,15 @@ func (credentials *Credentials) Sign(document proto.Message) (*ovgatev1.Signed, 
 	}, nil
 }
 
+// SignAgain returns the content of signed with the node's current signature, and decodes it into
+// document. The caller must have verified signed earlier.
+func (credentials *Credentials) SignAgain(signed *ovgatev1.Signed, document proto.Message) (*ovgatev1.Signed, error) {
+	if err := proto.Unmarshal(signed.Payload, document); err != nil {
+		return nil, fmt.Errorf("sign %s again: %w", proto.MessageName(document), err)
+	}
+	return credentials.Sign(document)
+}
+
 // Verify checks that a trusted node with one of the given roles signed a document of the same
 // type as document, and decodes it into document.
 func (verifier *Verifier) Verify(signed *ovgatev1.Signed, document proto.Message, roles ...ovgatev1.Role) (Identity, error) {

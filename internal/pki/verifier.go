@@ -18,6 +18,9 @@ import (
 // maxCachedSigners bounds the cache of verified certificates. A full cache is emptied.
 const maxCachedSigners = 16384
 
+// ErrRevoked reports the certificate of a removed node.
+var ErrRevoked = errors.New("it was revoked when the node was removed")
+
 // Identity is the subject of a node certificate.
 type Identity struct {
 	Role ovgatev1.Role
@@ -37,6 +40,10 @@ func GetIdentity(certificate *x509.Certificate) Identity {
 // It is safe for concurrent use.
 type Verifier struct {
 	trust atomic.Pointer[trustStore]
+
+	revocationMutex sync.RWMutex
+	// revokedBefore holds, by node name, the issue time from which a certificate is valid again.
+	revokedBefore map[string]time.Time
 }
 
 type trustStore struct {
@@ -49,6 +56,7 @@ type trustStore struct {
 type signer struct {
 	Identity
 	key       ed25519.PublicKey
+	issuedAt  time.Time
 	expiresAt time.Time
 }
 
@@ -58,7 +66,7 @@ func NewVerifier(caPEM []byte) (*Verifier, error) {
 	if !roots.AppendCertsFromPEM(caPEM) {
 		return nil, errors.New("parse CA: no PEM certificate found")
 	}
-	verifier := &Verifier{}
+	verifier := &Verifier{revokedBefore: map[string]time.Time{}}
 	verifier.trust.Store(&trustStore{roots: roots, signers: map[string]signer{}})
 	return verifier, nil
 }
@@ -93,7 +101,35 @@ func (verifier *Verifier) verifyRole(der []byte, roles []ovgatev1.Role) (signer,
 	return found, err
 }
 
+// Revoke refuses the certificates that revocation names, for the lifetime of the Verifier.
+func (verifier *Verifier) Revoke(revocation *ovgatev1.Revocation) {
+	verifier.revocationMutex.Lock()
+	defer verifier.revocationMutex.Unlock()
+	if limit := time.Unix(revocation.IssuedBeforeUnix, 0); limit.After(verifier.revokedBefore[revocation.Name]) {
+		verifier.revokedBefore[revocation.Name] = limit
+	}
+}
+
+// CheckCertificate returns the issue time of a DER certificate, or the reason why it is not valid now.
+func (verifier *Verifier) CheckCertificate(der []byte) (issuedAt time.Time, err error) {
+	found, err := verifier.verifyCertificate(der)
+	return found.issuedAt, err
+}
+
 func (verifier *Verifier) verifyCertificate(der []byte) (signer, error) {
+	found, err := verifier.verifyIssuer(der)
+	if err != nil {
+		return signer{}, err
+	}
+	verifier.revocationMutex.RLock()
+	defer verifier.revocationMutex.RUnlock()
+	if found.issuedAt.Before(verifier.revokedBefore[found.Name]) {
+		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, ErrRevoked)
+	}
+	return found, nil
+}
+
+func (verifier *Verifier) verifyIssuer(der []byte) (signer, error) {
 	trust := verifier.trust.Load()
 	trust.mutex.RLock()
 	found, ok := trust.signers[string(der)]
@@ -105,7 +141,7 @@ func (verifier *Verifier) verifyCertificate(der []byte) (signer, error) {
 	if err != nil {
 		return signer{}, fmt.Errorf("verify certificate: %w", err)
 	}
-	found = signer{Identity: GetIdentity(certificate), expiresAt: certificate.NotAfter}
+	found = signer{Identity: GetIdentity(certificate), issuedAt: certificate.NotBefore.Add(backdating), expiresAt: certificate.NotAfter}
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: trust.roots}); err != nil {
 		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, err)
 	}

@@ -24,6 +24,8 @@ type node struct {
 	terminate  func(error)
 	httpServer *http.Server
 	peerClient *peerClient
+	// authorities is the content of the CA file at startup.
+	authorities []byte
 	// stored is the replica found at startup, or nil if there was no readable
 	// one. Its files stay unchanged, because etcd runs on a copy.
 	stored       *storedReplica
@@ -45,11 +47,12 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err := config.validateEmbedded(); err != nil {
 		return nil, err
 	}
+	authorities, _ := os.ReadFile(config.TLS.CAFile) // newListenerTLSConfig reports an unreadable file.
 	tlsConfig, err := newListenerTLSConfig(config)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{config: config, terminate: terminate}
+	n := &node{config: config, terminate: terminate, authorities: authorities}
 	if n.peerClient, err = newPeerClient(config); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,9 @@ var (
 	// ErrClosed reports that Close has been called.
 	ErrClosed = errors.New("store is closed")
 
+	// ErrAuthoritiesChanged reports that the embedded member must be opened again to use a changed CA file.
+	ErrAuthoritiesChanged = errors.New("the CA file has changed")
+
 	errSchemaVersionInvalid = errors.New("stored schema version is not a decimal number")
 )
 
@@ -77,6 +80,7 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 	if len(config.ExternalEndpoints) > 0 {
 		s.client, err = connectExternal(config)
 	} else if s.node, err = startNode(config, s.terminate); err == nil {
+		s.node.serving.Go(func() { s.node.watchAuthorities(s.lifetime) })
 		s.client, err = s.node.join(ctx, waiter)
 	}
 	if err != nil {

@@ -1,14 +1,21 @@
 package store
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"os"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/pki"
 )
+
+const authorityPollInterval = time.Second
 
 // newPeerTLSInfo configures connections between members. etcd reads the
 // certificate and key files at each handshake, so renewal needs no restart.
@@ -40,4 +47,46 @@ func newListenerTLSConfig(nodeConfig Config) (*tls.Config, error) {
 		return nil
 	}
 	return config, nil
+}
+
+// watchAuthorities ends the Store when the CA file has changed, because etcd reads it only at startup.
+// A running member continues while another is unreachable, since its restart could then wait for that one.
+func (n *node) watchAuthorities(lifetime context.Context) {
+	for ticks, hasWarned := time.Tick(authorityPollInterval), false; ; {
+		select {
+		case <-lifetime.Done():
+			return
+		case <-ticks:
+		}
+		authorities, err := os.ReadFile(n.config.TLS.CAFile)
+		if err != nil || bytes.Equal(authorities, n.authorities) {
+			continue
+		}
+		// An incomplete copy of the files must not stop a working member.
+		if _, err = pki.NewVerifier(authorities); err == nil {
+			_, err = newListenerTLSConfig(n.config)
+		}
+		if err == nil && n.etcd.Load() != nil {
+			err = n.checkPeersListen(lifetime)
+		}
+		if err == nil {
+			n.terminate(ErrAuthoritiesChanged)
+		} else if !hasWarned {
+			hasWarned = true
+			n.config.Logger.Warn("the store does not use the changed CA file yet", "error", err)
+		}
+	}
+}
+
+// checkPeersListen uses plain TCP, because the stale CA may be the reason why TLS fails.
+func (n *node) checkPeersListen(ctx context.Context) error {
+	dialer := net.Dialer{Timeout: statusTimeout}
+	for _, peer := range n.config.peers() {
+		connection, err := dialer.DialContext(ctx, "tcp", peer.Address)
+		if err != nil {
+			return fmt.Errorf("reach member %s: %w", peer.Name, err)
+		}
+		connection.Close()
+	}
+	return nil
 }

@@ -224,7 +224,7 @@ func TestKeyRotationAndExpiry(t *testing.T) {
 	expiry := time.Now().Add(broker.TicketLifetime)
 	test.requireResult("first use", used.Endpoint, used.Ticket, opened)
 
-	if _, err := harness.Run(test.NewCommand(harness.GetBinary(t, "ovgated"), "enroll", "--dir", filepath.Join(test.Directory, "credentials"),
+	if _, err := harness.Run(test.NewCommand(harness.GetBinary(t, "ovgate"), "node", "enroll", "--dir", filepath.Join(test.Directory, "credentials"),
 		"--controls=control-0", "--gateways=gateway-0,gateway-1", "--hosts=host-0,host-1")); err != nil {
 		t.Fatal(err)
 	}

@@ -2812,27 +2812,27 @@ func (x *CheckHostRebootResponse) GetAwaitedGateways() []string {
 	return nil
 }
 
-type DeleteHostRequest struct {
+type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DeleteHostRequest) Reset() {
-	*x = DeleteHostRequest{}
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
 	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DeleteHostRequest) String() string {
+func (x *RemoveNodeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DeleteHostRequest) ProtoMessage() {}
+func (*RemoveNodeRequest) ProtoMessage() {}
 
-func (x *DeleteHostRequest) ProtoReflect() protoreflect.Message {
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2844,38 +2844,38 @@ func (x *DeleteHostRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DeleteHostRequest.ProtoReflect.Descriptor instead.
-func (*DeleteHostRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
-func (x *DeleteHostRequest) GetName() string {
+func (x *RemoveNodeRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-type DeleteHostResponse struct {
+type RemoveNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DeleteHostResponse) Reset() {
-	*x = DeleteHostResponse{}
+func (x *RemoveNodeResponse) Reset() {
+	*x = RemoveNodeResponse{}
 	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DeleteHostResponse) String() string {
+func (x *RemoveNodeResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DeleteHostResponse) ProtoMessage() {}
+func (*RemoveNodeResponse) ProtoMessage() {}
 
-func (x *DeleteHostResponse) ProtoReflect() protoreflect.Message {
+func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2887,8 +2887,8 @@ func (x *DeleteHostResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DeleteHostResponse.ProtoReflect.Descriptor instead.
-func (*DeleteHostResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
+func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
@@ -3618,9 +3618,9 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x0eagent_answered\x18\x02 \x01(\bR\ragentAnswered\x12\x19\n" +
 	"\bvm_count\x18\x03 \x01(\rR\avmCount\x12)\n" +
 	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\"'\n" +
-	"\x11DeleteHostRequest\x12\x12\n" +
+	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteHostResponse\"\xfa\x03\n" +
+	"\x12RemoveNodeResponse\"\xfa\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x0e\n" +
@@ -3692,7 +3692,7 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\tListHosts\x12\x1b.ovgate.v1.ListHostsRequest\x1a\x1c.ovgate.v1.ListHostsResponse\x12X\n" +
 	"\x0fCheckHostReboot\x12!.ovgate.v1.CheckHostRebootRequest\x1a\".ovgate.v1.CheckHostRebootResponse\x12I\n" +
 	"\n" +
-	"DeleteHost\x12\x1c.ovgate.v1.DeleteHostRequest\x1a\x1d.ovgate.v1.DeleteHostResponse\x12O\n" +
+	"RemoveNode\x12\x1c.ovgate.v1.RemoveNodeRequest\x1a\x1d.ovgate.v1.RemoveNodeResponse\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12?\n" +
 	"\x06Backup\x12\x18.ovgate.v1.BackupRequest\x1a\x19.ovgate.v1.BackupResponse0\x01B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
@@ -3765,8 +3765,8 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*ListHostsResponse)(nil),             // 51: ovgate.v1.ListHostsResponse
 	(*CheckHostRebootRequest)(nil),        // 52: ovgate.v1.CheckHostRebootRequest
 	(*CheckHostRebootResponse)(nil),       // 53: ovgate.v1.CheckHostRebootResponse
-	(*DeleteHostRequest)(nil),             // 54: ovgate.v1.DeleteHostRequest
-	(*DeleteHostResponse)(nil),            // 55: ovgate.v1.DeleteHostResponse
+	(*RemoveNodeRequest)(nil),             // 54: ovgate.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),            // 55: ovgate.v1.RemoveNodeResponse
 	(*Session)(nil),                       // 56: ovgate.v1.Session
 	(*SessionLeg)(nil),                    // 57: ovgate.v1.SessionLeg
 	(*ListSessionsRequest)(nil),           // 58: ovgate.v1.ListSessionsRequest
@@ -3829,7 +3829,7 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	47, // 46: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
 	50, // 47: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
 	52, // 48: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
-	54, // 49: ovgate.v1.AdminService.DeleteHost:input_type -> ovgate.v1.DeleteHostRequest
+	54, // 49: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
 	58, // 50: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
 	60, // 51: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
 	62, // 52: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
@@ -3856,7 +3856,7 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	48, // 73: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
 	51, // 74: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
 	53, // 75: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
-	55, // 76: ovgate.v1.AdminService.DeleteHost:output_type -> ovgate.v1.DeleteHostResponse
+	55, // 76: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
 	59, // 77: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
 	61, // 78: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
 	63, // 79: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse

@@ -272,6 +272,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Location
 	//	*FeedRecord_Overlay
 	//	*FeedRecord_Drain
+	//	*FeedRecord_Revocation
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -368,6 +369,15 @@ func (x *FeedRecord) GetDrain() *Drain {
 	return nil
 }
 
+func (x *FeedRecord) GetRevocation() *Revocation {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return nil
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -398,6 +408,10 @@ type FeedRecord_Drain struct {
 	Drain *Drain `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
 }
 
+type FeedRecord_Revocation struct {
+	Revocation *Revocation `protobuf:"bytes,15,opt,name=revocation,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -409,6 +423,8 @@ func (*FeedRecord_Location) isFeedRecord_Body() {}
 func (*FeedRecord_Overlay) isFeedRecord_Body() {}
 
 func (*FeedRecord_Drain) isFeedRecord_Body() {}
+
+func (*FeedRecord_Revocation) isFeedRecord_Body() {}
 
 // NodeRecord is the current registration of a host, a control node or a live gateway incarnation.
 type NodeRecord struct {
@@ -579,7 +595,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xa8\x02\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xe1\x02\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -587,7 +603,10 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\fhost_removal\x18\x03 \x01(\tH\x00R\vhostRemoval\x121\n" +
 	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationH\x00R\blocation\x124\n" +
 	"\aoverlay\x18\x05 \x01(\v2\x18.ovgate.v1.OverlayRecordH\x00R\aoverlay\x12(\n" +
-	"\x05drain\x18\x06 \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drainB\x06\n" +
+	"\x05drain\x18\x06 \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x127\n" +
+	"\n" +
+	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
+	"revocationB\x06\n" +
 	"\x04body\"|\n" +
 	"\n" +
 	"NodeRecord\x12#\n" +
@@ -628,7 +647,8 @@ var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*Signed)(nil),         // 7: ovgate.v1.Signed
 	(*Location)(nil),       // 8: ovgate.v1.Location
 	(*Drain)(nil),          // 9: ovgate.v1.Drain
-	(Role)(0),              // 10: ovgate.v1.Role
+	(*Revocation)(nil),     // 10: ovgate.v1.Revocation
+	(Role)(0),              // 11: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
@@ -639,15 +659,16 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	8,  // 5: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
 	6,  // 6: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
 	9,  // 7: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
-	10, // 8: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	7,  // 9: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 10: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 11: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
+	11, // 9: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	7,  // 10: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 11: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	1,  // 12: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -664,6 +685,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Location)(nil),
 		(*FeedRecord_Overlay)(nil),
 		(*FeedRecord_Drain)(nil),
+		(*FeedRecord_Revocation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

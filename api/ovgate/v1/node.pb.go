@@ -190,6 +190,60 @@ func (*RegisterHostResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
+// Revocation invalidates the certificates of a node that an operator has removed.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Certificates that were issued at this time or later are valid, so the node can be enrolled again.
+	IssuedBeforeUnix int64 `protobuf:"varint,2,opt,name=issued_before_unix,json=issuedBeforeUnix,proto3" json:"issued_before_unix,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetIssuedBeforeUnix() int64 {
+	if x != nil {
+		return x.IssuedBeforeUnix
+	}
+	return 0
+}
+
 // Drain is an operator's drain state of a gateway node.
 type Drain struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +259,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[4]
+	mi := &file_ovgate_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +271,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[4]
+	mi := &file_ovgate_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +284,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Drain) GetGateway() string {
@@ -290,7 +344,7 @@ type ReportGatewayRequest struct {
 
 func (x *ReportGatewayRequest) Reset() {
 	*x = ReportGatewayRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[5]
+	mi := &file_ovgate_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +356,7 @@ func (x *ReportGatewayRequest) String() string {
 func (*ReportGatewayRequest) ProtoMessage() {}
 
 func (x *ReportGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[5]
+	mi := &file_ovgate_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +369,7 @@ func (x *ReportGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayRequest.ProtoReflect.Descriptor instead.
 func (*ReportGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportGatewayRequest) GetIncarnation() uint64 {
@@ -412,7 +466,7 @@ type HeardHosts struct {
 
 func (x *HeardHosts) Reset() {
 	*x = HeardHosts{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	mi := &file_ovgate_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +478,7 @@ func (x *HeardHosts) String() string {
 func (*HeardHosts) ProtoMessage() {}
 
 func (x *HeardHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	mi := &file_ovgate_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +491,7 @@ func (x *HeardHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeardHosts.ProtoReflect.Descriptor instead.
 func (*HeardHosts) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeardHosts) GetNames() []string {
@@ -457,7 +511,7 @@ type ReportGatewayResponse struct {
 
 func (x *ReportGatewayResponse) Reset() {
 	*x = ReportGatewayResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	mi := &file_ovgate_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +523,7 @@ func (x *ReportGatewayResponse) String() string {
 func (*ReportGatewayResponse) ProtoMessage() {}
 
 func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	mi := &file_ovgate_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +536,7 @@ func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayResponse.ProtoReflect.Descriptor instead.
 func (*ReportGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportGatewayResponse) GetHeardHostsVersion() uint64 {
@@ -501,7 +555,7 @@ type ReportLocationsRequest struct {
 
 func (x *ReportLocationsRequest) Reset() {
 	*x = ReportLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[8]
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +567,7 @@ func (x *ReportLocationsRequest) String() string {
 func (*ReportLocationsRequest) ProtoMessage() {}
 
 func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[8]
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +580,7 @@ func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportLocationsRequest) GetLocations() []*Location {
@@ -548,7 +602,7 @@ type ReportLocationsResponse struct {
 
 func (x *ReportLocationsResponse) Reset() {
 	*x = ReportLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +614,7 @@ func (x *ReportLocationsResponse) String() string {
 func (*ReportLocationsResponse) ProtoMessage() {}
 
 func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +627,7 @@ func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportLocationsResponse) GetNewer() []*Location {
@@ -599,7 +653,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +665,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +678,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -644,7 +698,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +710,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +723,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -688,7 +742,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +754,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +767,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -731,7 +785,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +797,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +810,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 type CountHostRoutesRequest struct {
@@ -768,7 +822,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +834,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +847,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -812,7 +866,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +878,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +891,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -858,7 +912,11 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"L\n" +
 	"\x13RegisterHostRequest\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x16\n" +
-	"\x14RegisterHostResponse\"\x83\x01\n" +
+	"\x14RegisterHostResponse\"N\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\"\x83\x01\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
@@ -924,59 +982,60 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),  // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
 	(*RegisterHostRequest)(nil),     // 2: ovgate.v1.RegisterHostRequest
 	(*RegisterHostResponse)(nil),    // 3: ovgate.v1.RegisterHostResponse
-	(*Drain)(nil),                   // 4: ovgate.v1.Drain
-	(*ReportGatewayRequest)(nil),    // 5: ovgate.v1.ReportGatewayRequest
-	(*HeardHosts)(nil),              // 6: ovgate.v1.HeardHosts
-	(*ReportGatewayResponse)(nil),   // 7: ovgate.v1.ReportGatewayResponse
-	(*ReportLocationsRequest)(nil),  // 8: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil), // 9: ovgate.v1.ReportLocationsResponse
-	(*LookupLocationsRequest)(nil),  // 10: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil), // 11: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),    // 12: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),   // 13: ovgate.v1.ReportVerdictResponse
-	(*CountHostRoutesRequest)(nil),  // 14: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil), // 15: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),            // 16: ovgate.v1.Registration
-	(*Signed)(nil),                  // 17: ovgate.v1.Signed
-	(*Location)(nil),                // 18: ovgate.v1.Location
-	(*ListSessionsRequest)(nil),     // 19: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),    // 20: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),    // 21: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),   // 22: ovgate.v1.DeleteSessionResponse
+	(*Revocation)(nil),              // 4: ovgate.v1.Revocation
+	(*Drain)(nil),                   // 5: ovgate.v1.Drain
+	(*ReportGatewayRequest)(nil),    // 6: ovgate.v1.ReportGatewayRequest
+	(*HeardHosts)(nil),              // 7: ovgate.v1.HeardHosts
+	(*ReportGatewayResponse)(nil),   // 8: ovgate.v1.ReportGatewayResponse
+	(*ReportLocationsRequest)(nil),  // 9: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil), // 10: ovgate.v1.ReportLocationsResponse
+	(*LookupLocationsRequest)(nil),  // 11: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil), // 12: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),    // 13: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),   // 14: ovgate.v1.ReportVerdictResponse
+	(*CountHostRoutesRequest)(nil),  // 15: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil), // 16: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),            // 17: ovgate.v1.Registration
+	(*Signed)(nil),                  // 18: ovgate.v1.Signed
+	(*Location)(nil),                // 19: ovgate.v1.Location
+	(*ListSessionsRequest)(nil),     // 20: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),    // 21: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),    // 22: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),   // 23: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	16, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	17, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	17, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
-	6,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	18, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	18, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	18, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	17, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	17, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	18, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	18, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	7,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
+	19, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	19, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	19, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	18, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
 	0,  // 8: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
 	2,  // 9: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 10: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	8,  // 11: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	10, // 12: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	12, // 13: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	19, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	20, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	14, // 16: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	6,  // 10: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 11: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 12: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	13, // 13: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	20, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	21, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	15, // 16: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
 	1,  // 17: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
 	3,  // 18: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	7,  // 19: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	9,  // 20: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	11, // 21: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	13, // 22: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	21, // 23: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	22, // 24: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	15, // 25: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	8,  // 19: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 20: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 21: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	14, // 22: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	22, // 23: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	23, // 24: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	16, // 25: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
 	17, // [17:26] is the sub-list for method output_type
 	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -997,7 +1056,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -35,6 +35,7 @@ type Record struct {
 	//	*Record_Node
 	//	*Record_Gateway
 	//	*Record_Drain
+	//	*Record_Revocation
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -160,6 +161,15 @@ func (x *Record) GetDrain() *Drain {
 	return nil
 }
 
+func (x *Record) GetRevocation() *Revocation {
+	if x != nil {
+		if x, ok := x.Body.(*Record_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -209,6 +219,10 @@ type Record_Drain struct {
 	Drain *Drain `protobuf:"bytes,9,opt,name=drain,proto3,oneof"`
 }
 
+type Record_Revocation struct {
+	Revocation *Revocation `protobuf:"bytes,15,opt,name=revocation,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -226,6 +240,8 @@ func (*Record_Node) isRecord_Body() {}
 func (*Record_Gateway) isRecord_Body() {}
 
 func (*Record_Drain) isRecord_Body() {}
+
+func (*Record_Revocation) isRecord_Body() {}
 
 type StoredToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +442,7 @@ type StoredGateway struct {
 	Verdict      *Signed       `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Set once the quarantine of the ingress address has ended.
 	Released bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
-	// Orders the incarnations of one node.
+	// Orders the incarnations of one node. Zero once the node is removed.
 	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -501,7 +517,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xdd\x03\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\x96\x04\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -511,7 +527,10 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\aservice\x18\x06 \x01(\v2\x12.ovgate.v1.ServiceH\x00R\aservice\x12+\n" +
 	"\x04node\x18\a \x01(\v2\x15.ovgate.v1.StoredNodeH\x00R\x04node\x124\n" +
 	"\agateway\x18\b \x01(\v2\x18.ovgate.v1.StoredGatewayH\x00R\agateway\x12(\n" +
-	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x12%\n" +
+	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x127\n" +
+	"\n" +
+	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
+	"revocation\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"Z\n" +
@@ -563,9 +582,10 @@ var file_ovgate_v1_record_proto_goTypes = []any{
 	(*Location)(nil),      // 7: ovgate.v1.Location
 	(*Service)(nil),       // 8: ovgate.v1.Service
 	(*Drain)(nil),         // 9: ovgate.v1.Drain
-	(*Token)(nil),         // 10: ovgate.v1.Token
-	(*Registration)(nil),  // 11: ovgate.v1.Registration
-	(*Signed)(nil),        // 12: ovgate.v1.Signed
+	(*Revocation)(nil),    // 10: ovgate.v1.Revocation
+	(*Token)(nil),         // 11: ovgate.v1.Token
+	(*Registration)(nil),  // 12: ovgate.v1.Registration
+	(*Signed)(nil),        // 13: ovgate.v1.Signed
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
 	5,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
@@ -577,18 +597,19 @@ var file_ovgate_v1_record_proto_depIdxs = []int32{
 	3,  // 6: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
 	4,  // 7: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
 	9,  // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	10, // 9: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	7,  // 10: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	11, // 11: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	12, // 12: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	11, // 13: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	12, // 14: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	12, // 15: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	11, // 10: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	7,  // 11: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	12, // 12: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	13, // 13: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	12, // 14: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	13, // 15: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	13, // 16: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -609,6 +630,7 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_Node)(nil),
 		(*Record_Gateway)(nil),
 		(*Record_Drain)(nil),
+		(*Record_Revocation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

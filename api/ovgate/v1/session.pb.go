@@ -322,7 +322,10 @@ func (x *Opened) GetClientAddress() string {
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// UDP endpoints, as HOST:PORT.
-	Endpoints     []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// While the CA is being replaced, the authorities under which a verdict may be signed, in PEM form.
+	// The client uses them for nothing else.
+	VerdictCaPem  []byte `protobuf:"bytes,2,opt,name=verdict_ca_pem,json=verdictCaPem,proto3" json:"verdict_ca_pem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +363,13 @@ func (*Witnesses) Descriptor() ([]byte, []int) {
 func (x *Witnesses) GetEndpoints() []string {
 	if x != nil {
 		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *Witnesses) GetVerdictCaPem() []byte {
+	if x != nil {
+		return x.VerdictCaPem
 	}
 	return nil
 }
@@ -464,9 +474,10 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x02vm\x18\x02 \x01(\tR\x02vm\x12\x13\n" +
 	"\x05vm_id\x18\x03 \x01(\fR\x04vmId\x12)\n" +
 	"\x10ingress_endpoint\x18\x04 \x01(\tR\x0fingressEndpoint\x12%\n" +
-	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\")\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"O\n" +
 	"\tWitnesses\x12\x1c\n" +
-	"\tendpoints\x18\x01 \x03(\tR\tendpoints\"\x9f\x01\n" +
+	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
+	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\"\x9f\x01\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +

@@ -106,10 +106,3 @@ func (server *Server) ListHosts(context.Context, *ovgatev1.ListHostsRequest) (*o
 	sorted := slices.SortedFunc(maps.Values(hosts), func(a, b *ovgatev1.Host) int { return cmp.Compare(a.Name, b.Name) })
 	return &ovgatev1.ListHostsResponse{Hosts: sorted}, nil
 }
-
-// DeleteHost implements AdminService.
-func (server *Server) DeleteHost(ctx context.Context, request *ovgatev1.DeleteHostRequest) (*ovgatev1.DeleteHostResponse, error) {
-	return &ovgatev1.DeleteHostResponse{}, server.writeTenant(ctx, "", request.Name, func(transaction *directory.Transaction, _ string) error {
-		return transaction.DeleteHost(request.Name)
-	})
-}

@@ -53,6 +53,9 @@ type Server struct {
 	Mirror        *mirror.Mirror
 	Fleet         *broker.Fleet
 	IngressRanges []netip.Prefix
+	Sign          directory.SignFunc
+	// RequiredNodes names the control nodes that cannot be removed.
+	RequiredNodes []string
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
 	// GatewayClient reaches GatewayService over mutual TLS.

@@ -41,6 +41,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 			return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Verdict{Verdict: body.Gateway.Verdict}}
 		}
 		return newNodeRecord(body.Gateway.Registration, body.Gateway.Signed)
+	case *ovgatev1.Record_Revocation:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Revocation{Revocation: body.Revocation}}
 	case *ovgatev1.Record_Drain:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Drain{Drain: entry.getDrain()}}
 	}

@@ -100,3 +100,11 @@ func (transaction *Transaction) RecordVerdict(incarnation model.IncarnationID, v
 		transaction.setGateway(gateway)
 	}
 }
+
+// ReplaceSignatures stores the documents of renewed, which is a copy of the record previous with
+// other signatures. It does nothing if that record has changed since.
+func (transaction *Transaction) ReplaceSignatures(previous, renewed *ovgatev1.StoredGateway) {
+	if proto.Equal(transaction.Gateways[model.IncarnationID(previous.Registration.Incarnation)], previous) {
+		transaction.setGateway(renewed)
+	}
+}

@@ -19,16 +19,17 @@ const SchemaVersion = 1
 
 // Key prefixes. A tombstone has the key of its VM.
 const (
-	tenantKey    = "tenants/"
-	overlayKey   = "overlays/"
-	tokenKey     = "tokens/"
-	vmKey        = "vms/"
-	serviceKey   = "services/"
-	hostKey      = "hosts/"
-	controlKey   = "controls/"
-	gatewayKey   = "gateways/"
-	drainKey     = "drains/"
-	bootstrapKey = "bootstrap"
+	tenantKey     = "tenants/"
+	overlayKey    = "overlays/"
+	tokenKey      = "tokens/"
+	vmKey         = "vms/"
+	serviceKey    = "services/"
+	hostKey       = "hosts/"
+	controlKey    = "controls/"
+	gatewayKey    = "gateways/"
+	drainKey      = "drains/"
+	revocationKey = "revocations/"
+	bootstrapKey  = "bootstrap"
 )
 
 // Entry is the value of one key. The zero Entry stands for an absent key. Records are immutable.

@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/enrollment"
 )
 
 // CreateCredentials writes a CA, an operator token and the credentials of config's nodes to directory.
 func CreateCredentials(directory string, config Config) error {
 	names := config.ListNames()
-	_, err := control.Initialize(control.InitConfig{Directory: directory, Controls: names[RoleControl], Gateways: names[RoleGateway], Hosts: names[RoleHost]})
+	_, err := enrollment.Initialize(enrollment.Config{Directory: directory, Controls: names[RoleControl], Gateways: names[RoleGateway], Hosts: names[RoleHost]})
 	return err
 }
 
@@ -28,7 +28,7 @@ func (c *Cluster) installCredentials() (operatorToken string, err error) {
 	if err != nil {
 		return "", err
 	}
-	token, err := os.ReadFile(filepath.Join(directory, control.OperatorTokenFile))
+	token, err := os.ReadFile(filepath.Join(directory, enrollment.OperatorTokenFile))
 	if err != nil {
 		return "", fmt.Errorf("read the credentials, which `ovgate-sim credentials` creates: %w", err)
 	}

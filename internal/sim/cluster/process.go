@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/control"
+	"github.com/ovgate/ovgate/internal/enrollment"
 )
 
 // NodeCommand is the first argument of a node process. The state directory, the node's name and
@@ -145,7 +145,7 @@ func (c *Cluster) GetDaemonFlags(node Node, processIndex int) []string {
 	config := &c.state.Config
 	formatEndpoint := func(portOffset int) string { return node.getEndpoint(processIndex, portOffset).String() }
 	flags := []string{
-		"--credentials=" + control.CredentialsDirectory(c.getPath(credentialsDirectory), node.Name),
+		"--credentials=" + enrollment.CredentialsDirectory(c.getPath(credentialsDirectory), node.Name),
 		"--metrics-listen=" + formatEndpoint(metricsPortOffset),
 	}
 	dataFlag := "--data-dir=" + c.getPath(dataDirectory, node.Name)

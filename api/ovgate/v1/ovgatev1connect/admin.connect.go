@@ -96,8 +96,8 @@ const (
 	// AdminServiceCheckHostRebootProcedure is the fully-qualified name of the AdminService's
 	// CheckHostReboot RPC.
 	AdminServiceCheckHostRebootProcedure = "/ovgate.v1.AdminService/CheckHostReboot"
-	// AdminServiceDeleteHostProcedure is the fully-qualified name of the AdminService's DeleteHost RPC.
-	AdminServiceDeleteHostProcedure = "/ovgate.v1.AdminService/DeleteHost"
+	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
+	AdminServiceRemoveNodeProcedure = "/ovgate.v1.AdminService/RemoveNode"
 	// AdminServiceListSessionsProcedure is the fully-qualified name of the AdminService's ListSessions
 	// RPC.
 	AdminServiceListSessionsProcedure = "/ovgate.v1.AdminService/ListSessions"
@@ -138,8 +138,9 @@ type AdminServiceClient interface {
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// CheckHostReboot asks the host and every live gateway whether anything still depends on the host.
 	CheckHostReboot(context.Context, *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error)
-	// DeleteHost removes the registration of a host that has no VMs.
-	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
+	// RemoveNode forgets a node and revokes the certificates that it has so far. A host must have no
+	// VM, a gateway must be drained or dead, and a control node must not be a member of the store.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// Backup streams a consistent copy of the store, for "ovgated restore".
@@ -295,10 +296,10 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("CheckHostReboot")),
 			connect.WithClientOptions(opts...),
 		),
-		deleteHost: connect.NewClient[v1.DeleteHostRequest, v1.DeleteHostResponse](
+		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
 			httpClient,
-			baseURL+AdminServiceDeleteHostProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("DeleteHost")),
+			baseURL+AdminServiceRemoveNodeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 			connect.WithClientOptions(opts...),
 		),
 		listSessions: connect.NewClient[v1.ListSessionsRequest, v1.ListSessionsResponse](
@@ -347,7 +348,7 @@ type adminServiceClient struct {
 	listLeases            *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	checkHostReboot       *connect.Client[v1.CheckHostRebootRequest, v1.CheckHostRebootResponse]
-	deleteHost            *connect.Client[v1.DeleteHostRequest, v1.DeleteHostResponse]
+	removeNode            *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	listSessions          *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	deleteSession         *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
 	backup                *connect.Client[v1.BackupRequest, v1.BackupResponse]
@@ -560,9 +561,9 @@ func (c *adminServiceClient) CheckHostReboot(ctx context.Context, req *v1.CheckH
 	return nil, err
 }
 
-// DeleteHost calls ovgate.v1.AdminService.DeleteHost.
-func (c *adminServiceClient) DeleteHost(ctx context.Context, req *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {
-	response, err := c.deleteHost.CallUnary(ctx, connect.NewRequest(req))
+// RemoveNode calls ovgate.v1.AdminService.RemoveNode.
+func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	response, err := c.removeNode.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -622,8 +623,9 @@ type AdminServiceHandler interface {
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// CheckHostReboot asks the host and every live gateway whether anything still depends on the host.
 	CheckHostReboot(context.Context, *v1.CheckHostRebootRequest) (*v1.CheckHostRebootResponse, error)
-	// DeleteHost removes the registration of a host that has no VMs.
-	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error)
+	// RemoveNode forgets a node and revokes the certificates that it has so far. A host must have no
+	// VM, a gateway must be drained or dead, and a control node must not be a member of the store.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// Backup streams a consistent copy of the store, for "ovgated restore".
@@ -775,10 +777,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("CheckHostReboot")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceDeleteHostHandler := connect.NewUnaryHandlerSimple(
-		AdminServiceDeleteHostProcedure,
-		svc.DeleteHost,
-		connect.WithSchema(adminServiceMethods.ByName("DeleteHost")),
+	adminServiceRemoveNodeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRemoveNodeProcedure,
+		svc.RemoveNode,
+		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListSessionsHandler := connect.NewUnaryHandlerSimple(
@@ -847,8 +849,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListHostsHandler.ServeHTTP(w, r)
 		case AdminServiceCheckHostRebootProcedure:
 			adminServiceCheckHostRebootHandler.ServeHTTP(w, r)
-		case AdminServiceDeleteHostProcedure:
-			adminServiceDeleteHostHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveNodeProcedure:
+			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
 		case AdminServiceListSessionsProcedure:
 			adminServiceListSessionsHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteSessionProcedure:
@@ -956,8 +958,8 @@ func (UnimplementedAdminServiceHandler) CheckHostReboot(context.Context, *v1.Che
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.CheckHostReboot is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.DeleteHostResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.DeleteHost is not implemented"))
+func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.RemoveNode is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error) {

@@ -41,7 +41,7 @@ const (
 type FeedServiceClient interface {
 	// Subscribe sends a snapshot that the quorum has confirmed, and then every change. Records are
 	// numbered consecutively from 1 within the stream. A host receives only the registrations of
-	// gateways and control nodes, and verdicts. The stream ends when the control node loses quorum.
+	// gateways and control nodes, verdicts and revocations. The stream ends when the control node loses quorum.
 	Subscribe(context.Context) (*connect.BidiStreamForClientSimple[v1.FeedRequest, v1.FeedResponse], error)
 }
 
@@ -79,7 +79,7 @@ func (c *feedServiceClient) Subscribe(ctx context.Context) (*connect.BidiStreamF
 type FeedServiceHandler interface {
 	// Subscribe sends a snapshot that the quorum has confirmed, and then every change. Records are
 	// numbered consecutively from 1 within the stream. A host receives only the registrations of
-	// gateways and control nodes, and verdicts. The stream ends when the control node loses quorum.
+	// gateways and control nodes, verdicts and revocations. The stream ends when the control node loses quorum.
 	Subscribe(context.Context, *connect.BidiStream[v1.FeedRequest, v1.FeedResponse]) error
 }
 

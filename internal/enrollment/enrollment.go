@@ -1,4 +1,6 @@
-package control
+// Package enrollment maintains a cluster directory: the CA, the first operator token and the
+// credentials of the nodes. It works offline.
+package enrollment
 
 import (
 	"errors"
@@ -8,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const (
@@ -22,10 +26,21 @@ const (
 	bootstrapTokenFile = "bootstrap-token.json"
 )
 
-// InitConfig names a cluster directory and the nodes that get credentials in it.
-type InitConfig struct {
+// Config names a cluster directory and the nodes that get credentials in it.
+type Config struct {
 	Directory                 string
 	Controls, Gateways, Hosts []string
+}
+
+// DefaultDirectory is the cluster directory of a command without --dir.
+const DefaultDirectory = "ovgate-cluster"
+
+// AddFlags defines the flags for config, with its current Controls as the default.
+func (config *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.Directory, "dir", DefaultDirectory, "cluster `directory`, which holds the CA's key")
+	flags.StringSliceVar(&config.Controls, "controls", config.Controls, "`names` of control nodes")
+	flags.StringSliceVar(&config.Gateways, "gateways", nil, "`names` of gateway nodes")
+	flags.StringSliceVar(&config.Hosts, "hosts", nil, "`names` of hosts")
 }
 
 // CredentialsDirectory returns the credentials of the named node within a cluster directory.
@@ -35,7 +50,7 @@ func CredentialsDirectory(clusterDirectory, name string) string {
 
 // Initialize creates a cluster directory with a new CA, the first operator token, which it
 // returns, and the credentials of the nodes. It never overwrites a CA.
-func Initialize(config InitConfig) (operatorToken string, err error) {
+func Initialize(config Config) (operatorToken string, err error) {
 	if err := errors.Join(config.validateNames(), checkAbsent(filepath.Join(config.Directory, pki.CAKeyFile))); err != nil {
 		return "", err
 	}
@@ -62,7 +77,7 @@ func Initialize(config InitConfig) (operatorToken string, err error) {
 
 // Enroll issues credentials from the CA of an existing cluster directory. A node that has some gets
 // a new key and certificate, which is how they are rotated.
-func Enroll(config InitConfig) error {
+func Enroll(config Config) error {
 	if err := config.validateNames(); err != nil {
 		return err
 	}
@@ -70,9 +85,18 @@ func Enroll(config InitConfig) error {
 	if err != nil {
 		return err
 	}
-	for role, names := range map[ovgatev1.Role][]string{
+	namesByRole := map[ovgatev1.Role][]string{
 		ovgatev1.Role_ROLE_CONTROL: config.Controls, ovgatev1.Role_ROLE_GATEWAY: config.Gateways, ovgatev1.Role_ROLE_HOST: config.Hosts,
-	} {
+	}
+	for role, names := range namesByRole {
+		for _, name := range names {
+			if previous, err := readRole(config.Directory, name); err == nil && previous != role {
+				return fmt.Errorf("node %q has the role %s, expected %s: choose another name, or delete %s",
+					name, wire.FormatRole(previous), wire.FormatRole(role), CredentialsDirectory(config.Directory, name))
+			}
+		}
+	}
+	for role, names := range namesByRole {
 		for _, name := range names {
 			files, err := authority.Issue(role, name)
 			if err != nil {
@@ -95,7 +119,7 @@ func Enroll(config InitConfig) error {
 	return nil
 }
 
-func (config InitConfig) validateNames() error {
+func (config Config) validateNames() error {
 	if config.Directory == "" {
 		return errors.New("dir is empty, expected the cluster directory")
 	}
@@ -115,7 +139,7 @@ func (config InitConfig) validateNames() error {
 func checkAbsent(path string) error {
 	_, err := os.Lstat(path)
 	if err == nil {
-		return fmt.Errorf(`%s already exists: use "ovgated enroll" to add nodes to that cluster`, path)
+		return fmt.Errorf(`%s already exists: use "ovgate node enroll" to add nodes to that cluster`, path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -123,7 +147,8 @@ func checkAbsent(path string) error {
 	return err
 }
 
-func loadBootstrapToken(credentialsDirectory string) (*ovgatev1.StoredToken, error) {
+// LoadBootstrapToken reads the first operator token's hash from a control node's credentials.
+func LoadBootstrapToken(credentialsDirectory string) (*ovgatev1.StoredToken, error) {
 	path, stored := filepath.Join(credentialsDirectory, bootstrapTokenFile), &ovgatev1.StoredToken{}
 	encoded, err := os.ReadFile(path)
 	if err != nil {

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+// renewRegistration follows a reload of the credentials.
+func (n *node) renewRegistration() {
+	if err := n.mesh.RenewRegistration(); err != nil {
+		n.logger.Error("registration not renewed", "error", err)
+	}
+	n.isRenewalPending.Store(true)
+}
+
+// renewSignatures keeps the stored documents verifiable after their signer's certificate has been
+// replaced, has been revoked or has expired.
+func (n *node) renewSignatures(ctx context.Context) error {
+	if n.isRenewalPending.Swap(false) {
+		if err := n.registerSelf(ctx); err != nil {
+			n.isRenewalPending.Store(true)
+			return err
+		}
+	}
+	var gateways []*ovgatev1.StoredGateway
+	currentCertificates := map[string]bool{}
+	n.mirror.Read(func(state *directory.State) {
+		gateways = slices.Collect(maps.Values(state.Gateways))
+		for _, control := range state.Controls {
+			currentCertificates[string(control.Signed.Certificate)] = true
+		}
+	})
+	// Until every control node sees this certificate as current, they would replace its signatures in turn.
+	if !currentCertificates[string(n.mesh.GetRegistration().Certificate)] {
+		return nil
+	}
+	gateways = slices.DeleteFunc(gateways, func(gateway *ovgatev1.StoredGateway) bool {
+		if gateway.Verdict != nil {
+			return n.hasValidCertificate(gateway.Verdict)
+		}
+		return currentCertificates[string(gateway.Signed.Certificate)] && n.hasValidCertificate(gateway.Signed)
+	})
+	if len(gateways) == 0 || !n.hasValidCertificate(n.mesh.GetRegistration()) {
+		return nil
+	}
+	return n.mirror.Catalog.WriteEach(ctx, len(gateways), func(transaction *directory.Transaction, index int) (err error) {
+		renewed := proto.CloneOf(gateways[index])
+		if renewed.Verdict != nil {
+			renewed.Verdict, err = n.credentials.SignAgain(renewed.Verdict, &ovgatev1.Verdict{})
+		} else {
+			renewed.Signed, err = n.credentials.Sign(renewed.Registration)
+		}
+		if err == nil {
+			transaction.ReplaceSignatures(gateways[index], renewed)
+		}
+		return err
+	})
+}
+
+func (n *node) hasValidCertificate(signed *ovgatev1.Signed) bool {
+	_, err := n.credentials.CheckCertificate(signed.Certificate)
+	return err == nil
+}
+
+// listRequiredNodes returns the control nodes whose certificates must not be revoked.
+func (n *node) listRequiredNodes() []string {
+	names := []string{n.credentials.Name}
+	for _, member := range n.storeConfig.Members {
+		names = append(names, member.Name)
+	}
+	return names
+}
