@@ -115,7 +115,7 @@ func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListSe
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		for _, service := range state.Services {
 			if directory.MatchesFilter(tenant, service.Tenant) {
-				response.Services = append(response.Services, service)
+				response.Services = append(response.Services, getCaller(ctx).DescribeService(service))
 			}
 		}
 	})

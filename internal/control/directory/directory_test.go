@@ -66,6 +66,14 @@ func TestOverlayValidation(t *testing.T) {
 	}
 }
 
+func TestLimitedTokenSeesOnlyItsBackends(t *testing.T) {
+	service := &ovgatev1.Service{Backends: []string{"db", "web"}}
+	limited, unlimited := Caller{&ovgatev1.Token{Vms: []string{"web"}}}.DescribeService(service), Caller{&ovgatev1.Token{}}.DescribeService(service)
+	if !slices.Equal(limited.Backends, []string{"web"}) || !slices.Equal(unlimited.Backends, []string{"db", "web"}) {
+		t.Errorf("the tokens see %v and %v, expected web and both", limited.Backends, unlimited.Backends)
+	}
+}
+
 func TestSmallSubnetsAreFullyUsable(t *testing.T) {
 	for cidr, expected := range map[string][]byte{
 		"10.0.0.8/29": {10, 11, 12, 13, 14, 9}, "10.0.0.8/30": {10, 9}, "10.0.0.8/31": {9, 8}, "10.0.0.8/32": {8},

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -24,6 +25,13 @@ func (state *State) GetBackend(service *ovgatev1.Service, name string) *ovgatev1
 		return vm
 	}
 	return nil
+}
+
+// DescribeService returns service without the backends that the caller may not see.
+func (caller Caller) DescribeService(service *ovgatev1.Service) *ovgatev1.Service {
+	described := proto.CloneOf(service)
+	described.Backends = slices.DeleteFunc(described.Backends, func(name string) bool { return !caller.AllowsVM(name) })
+	return described
 }
 
 // ValidatePort checks a TCP port number.
@@ -80,8 +88,7 @@ func (transaction *Transaction) setBackends(service *ovgatev1.Service, added, re
 		return nil, NewError(connect.CodeInvalidArgument, "service %q would have %d backends, expected at most %d", service.Name, len(backends), maxListLength)
 	}
 	service = &ovgatev1.Service{Name: service.Name, Tenant: service.Tenant, Overlay: service.Overlay, Port: service.Port, Backends: backends}
-	transaction.setRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
-	return service, nil
+	return service, transaction.setTenantRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
 }
 
 // DeleteService removes a service of tenant. Its open sessions continue.

@@ -72,6 +72,7 @@ type State struct {
 	vmsByAddress    map[overlayAddress]*ovgatev1.StoredVM
 	vmsByProviderID map[string]*ovgatev1.StoredVM
 	vmCountByVNI    map[uint32]int
+	quotaUsage      map[string]int // bytes by tenant
 	tokensByHint    map[string]*ovgatev1.StoredToken
 }
 
@@ -95,6 +96,7 @@ func NewState() *State {
 		vmsByAddress:    map[overlayAddress]*ovgatev1.StoredVM{},
 		vmsByProviderID: map[string]*ovgatev1.StoredVM{},
 		vmCountByVNI:    map[uint32]int{},
+		quotaUsage:      map[string]int{},
 		tokensByHint:    map[string]*ovgatev1.StoredToken{},
 	}
 }
@@ -123,6 +125,7 @@ func (state *State) SetEntry(key string, entry Entry) Entry {
 
 // updateIndexes ignores the record types of later versions.
 func (state *State) updateIndexes(entry Entry, add bool) {
+	state.updateQuotaUsage(entry.Record, add)
 	switch body := entry.Record.GetBody().(type) {
 	case *ovgatev1.Record_Tenant:
 		updateIndex(state.Tenants, body.Tenant.Name, body.Tenant, add)

@@ -87,8 +87,7 @@ func (transaction *Transaction) CreateOverlay(tenant string, request *ovgatev1.O
 		return nil, err
 	}
 	overlay := &ovgatev1.Overlay{Name: request.Name, Tenant: tenant, Cidr: prefix.String(), Vni: vni}
-	transaction.setRecord(formatOverlayKey(vni), &ovgatev1.Record{Body: &ovgatev1.Record_Overlay{Overlay: overlay}, AdmissionHint: admission.NewHint()})
-	return overlay, nil
+	return overlay, transaction.setTenantRecord(formatOverlayKey(vni), &ovgatev1.Record{Body: &ovgatev1.Record_Overlay{Overlay: overlay}, AdmissionHint: admission.NewHint()})
 }
 
 func (state *State) checkIngressOverlap(prefix netip.Prefix, ingressRanges []netip.Prefix) error {

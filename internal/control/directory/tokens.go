@@ -64,8 +64,7 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 			return err
 		}
 	}
-	transaction.setRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
-	return nil
+	return transaction.setTenantRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
 }
 
 // Bootstrap adds the first operator token, once in the life of the store, so that its revocation lasts.
