@@ -96,6 +96,10 @@ linters:
             - "!$test"
           deny:
             - {pkg: go.etcd.io, desc: only the store and its mirror use etcd}
+        store:
+          files: ["!**/internal/control/**", "!**/internal/store/**", "!$test"]
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/store, desc: only control nodes open the store}
         simulator:
           files: ["!**/internal/sim/**", "!**/cmd/ovgate-sim/**", "!**/test/**", "!**/bench/**", "!$test"]
           deny:

@@ -61,14 +61,9 @@ func (document *Document) Errorf(field, format string, arguments ...any) error {
 	return &Error{document.file, document.lines[ancestor], field, fmt.Sprintf(format, arguments...)}
 }
 
-// Load decodes the file at path into target, which must be a pointer.
+// LoadDocument decodes the file at path into target, which must be a pointer.
 // If the file does not exist, the error matches fs.ErrNotExist.
-func Load(path string, target any) error {
-	_, err := LoadDocument(path, target)
-	return err
-}
-
-// LoadDocument is Load, and also returns the positions of the fields.
+// It returns the positions of the fields.
 func LoadDocument(path string, target any) (*Document, error) {
 	data, err := ReadFile(path)
 	if err != nil {
@@ -77,7 +72,7 @@ func LoadDocument(path string, target any) (*Document, error) {
 	return DecodeDocument(path, data, target)
 }
 
-// ReadFile reads the file at path, up to the first byte beyond MaxFileBytes, which Decode refuses.
+// ReadFile reads the file at path, up to the first byte beyond MaxFileBytes, which DecodeDocument refuses.
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -87,13 +82,8 @@ func ReadFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
 }
 
-// Decode decodes data into target, which must be a pointer. Errors use name as the file name.
-func Decode(name string, data []byte, target any) error {
-	_, err := DecodeDocument(name, data, target)
-	return err
-}
-
-// DecodeDocument is Decode, and also returns the positions of the fields.
+// DecodeDocument decodes data into target, which must be a pointer. Errors use name as the file name.
+// It returns the positions of the fields.
 func DecodeDocument(name string, data []byte, target any) (*Document, error) {
 	if len(data) > MaxFileBytes {
 		return nil, &Error{File: name, Message: fmt.Sprintf("file is larger than %d bytes", MaxFileBytes)}
@@ -145,8 +135,8 @@ func completeError(mistake *Error, data []byte) {
 	}
 }
 
-// DecodeNode decodes node with the checks of Decode. It is for UnmarshalYAML methods, whose *Error
-// Decode completes with the file name and the path to node.
+// DecodeNode decodes node with the checks of DecodeDocument. It is for UnmarshalYAML methods, whose *Error
+// DecodeDocument completes with the file name and the path to node.
 func DecodeNode(node *yaml.Node, target any) error {
 	return decodeChecked(&Document{lines: map[string]int{}}, node, target)
 }

@@ -61,7 +61,7 @@ func TestSavedFormsLoadTheSame(t *testing.T) {
 			t.Fatal(err)
 		}
 		config := testConfig{Count: 7}
-		if err := Load(path, &config); err != nil || !reflect.DeepEqual(config, expected) {
+		if _, err := LoadDocument(path, &config); err != nil || !reflect.DeepEqual(config, expected) {
 			t.Errorf("%s: got %+v and error %v, expected %+v", name, config, err, expected)
 		}
 	}
@@ -92,7 +92,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"peers:\n\t- name: a\n", "c.yaml:2: found character that cannot start any token (line 2 is indented with a tab"},
 		{strings.Repeat("#", MaxFileBytes+1), "c.yaml: file is larger than"},
 	} {
-		err := Decode("c.yaml", []byte(test.text), &testConfig{})
+		_, err := DecodeDocument("c.yaml", []byte(test.text), &testConfig{})
 		if err == nil || !strings.HasPrefix(err.Error(), test.expected) {
 			t.Errorf("%.40q: got error %v, expected prefix %q", test.text, err, test.expected)
 		}
@@ -101,13 +101,13 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 
 func TestEmptyFileKeepsDefaults(t *testing.T) {
 	config := testConfig{Count: 7}
-	if err := Decode("c.yaml", []byte("# Only a comment.\n"), &config); err != nil || config.Count != 7 {
+	if _, err := DecodeDocument("c.yaml", []byte("# Only a comment.\n"), &config); err != nil || config.Count != 7 {
 		t.Errorf("got count %d and error %v, expected 7", config.Count, err)
 	}
 }
 
 func TestMissingFileMatchesErrNotExist(t *testing.T) {
-	if err := Load(filepath.Join(t.TempDir(), "absent.yaml"), &testConfig{}); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := LoadDocument(filepath.Join(t.TempDir(), "absent.yaml"), &testConfig{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got error %v, expected fs.ErrNotExist", err)
 	}
 }
@@ -127,7 +127,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte(validText))
 	f.Add([]byte("limits: &a {<<: [*a]}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		err := Decode("c.yaml", data, &testConfig{})
+		_, err := DecodeDocument("c.yaml", data, &testConfig{})
 		if fileError, ok := errors.AsType[*Error](err); err != nil && (!ok || fileError.File != "c.yaml") {
 			t.Errorf("got error %v, expected an *Error that names c.yaml", err)
 		}

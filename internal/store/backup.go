@@ -54,12 +54,6 @@ func encodeBackup(output io.Writer, listing Update) error {
 	return compressor.Close()
 }
 
-// VerifyBackup reads input to its end and reports whether it is a complete backup.
-func VerifyBackup(input io.Reader) error {
-	_, _, err := decodeBackup(input)
-	return err
-}
-
 func decodeBackup(input io.Reader) (revision int64, records []backupRecord, err error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -101,16 +100,14 @@ type Config struct {
 	Name string
 	// DataDirectory is owned by the store. It may be missing, empty or old.
 	DataDirectory string
-	// Members lists 1, 3 or 5 control nodes, the same on every node.
+	// Members lists 1, 3 or 5 control nodes, the same on every node. This node listens on
+	// its own address, which, if it is an IP address, is also the source of its connections.
 	Members []Member
-	// ListenAddress defaults to the address of this node in Members. A specific
-	// IP address in it is also the source of connections to the other members.
-	ListenAddress string
 	// TLS holds this node's credentials or, with ExternalEndpoints, the
 	// optional client credentials for that cluster.
 	TLS TLSFiles
 	// ExternalEndpoints selects an external etcd cluster. Name, DataDirectory,
-	// Members, ListenAddress and AssumeLost are then ignored.
+	// Members and AssumeLost are then ignored.
 	ExternalEndpoints []string
 	// SchemaVersion is the version of the caller's record format, at least 1.
 	SchemaVersion uint64
@@ -164,12 +161,10 @@ func (c Config) self() Member {
 	return c.Members[slices.IndexFunc(c.Members, func(member Member) bool { return member.Name == c.Name })]
 }
 
-func (c Config) listenAddress() string { return cmp.Or(c.ListenAddress, c.self().Address) }
-
 // sourceHost returns the listener's IP address in the host form of host:port,
 // or "" if the listener has a wildcard address or a DNS name.
 func (c Config) sourceHost() string {
-	address, err := netip.ParseAddrPort(c.listenAddress())
+	address, err := netip.ParseAddrPort(c.self().Address)
 	if err != nil || address.Addr().IsUnspecified() {
 		return ""
 	}

@@ -67,7 +67,7 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err := n.loadStoredReplica(); err != nil {
 		return nil, err
 	}
-	address := config.listenAddress()
+	address := config.self().Address
 	listener, err := transport.NewListenerWithOpts(address, "http", transport.WithTimeout(0, peerIdleTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("listen for store peers on %s: %w", address, err)

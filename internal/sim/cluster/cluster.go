@@ -181,9 +181,6 @@ func (c *Cluster) Close() error {
 	return err
 }
 
-// Directory returns the absolute path of the state directory.
-func (c *Cluster) Directory() string { return c.directory }
-
 // Config returns the configuration with which the cluster was created.
 func (c *Cluster) Config() Config { return c.state.Config }
 
