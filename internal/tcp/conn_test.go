@@ -227,6 +227,17 @@ func TestBlindSegmentsAreChallenged(t *testing.T) {
 	}
 }
 
+// Two sequence numbers that are 2^31 apart each compare as less than the other.
+func TestSegmentOppositeToAZeroWindowIsRefused(t *testing.T) {
+	s := connect(t)
+	for offset := 0; offset < engine.InitialWindow; offset += 4096 {
+		s.inject(ack, offset, 0, make([]byte, 4096), nil)
+	}
+	s.expect("A 0+0 ack 65536")
+	s.inject(fin|ack, engine.InitialWindow-1<<31, 0, nil, nil)
+	s.expect("A 0+0 ack 65536")
+}
+
 func TestActiveCloseWithEarlyFin(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.CloseWrite()

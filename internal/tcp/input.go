@@ -55,8 +55,9 @@ func (c *Conn) handleReset(in *incoming) {
 // window, for the sake of its acknowledgment.
 func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
 	isOld := in.hasTimestamp && now < c.timestamps.validUntil && int32(in.timestamp-c.timestamps.recent) < 0
-	end := in.sequence.Add(seqnum.Size(len(in.payload)))
-	return !isOld && c.receive.next.LessThanEq(end) && in.sequence.LessThanEq(c.receive.edge) &&
+	// Both ends of the segment derive from one signed offset: modular comparisons are ambiguous at a distance of 2^31.
+	offset := int64(int32(in.sequence - c.receive.next))
+	return !isOld && offset+int64(len(in.payload)) >= 0 && offset <= int64(c.receive.next.Size(c.receive.edge)) &&
 		in.acknowledgment.InRange(c.send.unacknowledged-seqnum.Value(c.send.maxWindow), c.send.next+1)
 }
 
