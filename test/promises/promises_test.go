@@ -1,0 +1,69 @@
+// Package promises checks ovgate's promises from the outside: see README.md.
+package promises
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var (
+	seed            = flag.Uint64("seed", 1, "seed of the faults, migrations and sessions")
+	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
+	vmCount         = flag.Int("vms", 6, "number of VMs")
+	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
+	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories")
+)
+
+// fleetRules are the rules of which every fleet scenario has cases.
+var fleetRules = []string{
+	ruleBytes, ruleEOF, ruleSurvival, ruleStall, rulePackets, ruleVM, ruleTenant, ruleClientReset, ruleGuestReset,
+	ruleGuestEnd, ruleCoverage, ruleQuorum, ruleRefusal, ruleDrain, ruleAddress, ruleAPI,
+}
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 3 && os.Args[1] == guestCommand {
+		fmt.Fprintln(os.Stderr, runGuest(os.Args[2]))
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+func newScenario(name string) scenario {
+	s := scenario{seed: *seed, duration: *duration, vmCount: *vmCount, clientCount: *clientCount}
+	if *outputDirectory != "" {
+		s.historyFile = filepath.Join(*outputDirectory, fmt.Sprintf("%s-%d.json", name, *seed))
+	}
+	return s
+}
+
+// newFleetScenario has every fault but an agent's restart. Throughout the run, directory records
+// are late, reordered and repeated.
+func newFleetScenario() scenario {
+	s := newScenario("fleet")
+	s.setupCommand = strings.Fields("fault location-updates --delay 100ms --jitter 700ms --duplicate 0.5 --duplicate-delay 3s")
+	s.networkFaults = []string{networkReplay, networkLoss}
+	s.dataFaults = []string{
+		gatewayKill, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze, gatewayControlCut,
+		gatewayPeerCut, gatewayDrain, hostKill, hostFreeze, hostCut,
+	}
+	s.controlFaults = []string{controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage}
+	return s
+}
+
+func TestFleetKeepsPromises(t *testing.T) {
+	checkHistory(recordHistory(t, newFleetScenario())).report(t, append(fleetRules, ruleEpoch)...)
+}
+
+// TestRestartedAgentsKeepPromises runs each agent as `ovgated host`, which takes no injected faults.
+func TestRestartedAgentsKeepPromises(t *testing.T) {
+	s := newScenario("agents")
+	s.upFlags = []string{"--standalone-agents"}
+	// Three restarts cover an old, an empty and a current disk.
+	s.dataFaults = []string{hostAgentRestart, hostAgentRestart, hostAgentRestart, gatewayKill}
+	s.controlFaults = []string{controlOutage}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleAPI)
+}

@@ -1,0 +1,235 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+const (
+	gatewayCount = 3
+	// recoveryTimeout bounds the retries of an operator's command.
+	recoveryTimeout = 2 * time.Minute
+	// settleTime lets the guests see the end of the last sessions.
+	settleTime = 6 * time.Second
+)
+
+var tenants = []string{"red", "blue"}
+
+// scenario describes one run.
+type scenario struct {
+	// upFlags and setupCommand are for ovgate-sim.
+	upFlags, setupCommand []string
+	// One fault of each list can be in effect at the same time.
+	dataFaults, controlFaults, networkFaults []string
+	seed                                     uint64
+	// duration is the minimum. Each fault occurs at least once.
+	duration             time.Duration
+	vmCount, clientCount int
+	// sampleDirectory makes the run a soak, in which the first node of each role is never restarted.
+	sampleDirectory string
+	// historyFile, if set, keeps the history.
+	historyFile string
+}
+
+// run drives one cluster and records its history.
+type run struct {
+	scenario
+	hostDeaths
+	t        *testing.T
+	cluster  *harness.Cluster
+	operator *client.Client
+	history  *history
+
+	// These are constant after the setup.
+	slots            []*slot
+	tokens           map[string]string   // by tenant
+	nodeNames        map[string][]string // by role
+	diskTurns        map[string]*atomic.Int64
+	dataDirectories  map[string]string
+	gatewayAddresses map[string]bool
+
+	// hostMutex keeps the creation and deletion of VMs apart from host faults, during which the
+	// hypervisor stand-in cannot be asked.
+	hostMutex                sync.RWMutex
+	connectTimes             sync.Map
+	lastSessionID, lastValue atomic.Uint64
+}
+
+// recordHistory runs s on a new cluster.
+func recordHistory(t *testing.T, s scenario) *history {
+	if os.Geteuid() != 0 {
+		if os.Getenv("CI") == "true" {
+			t.Fatal("linux VMs and partitions need root")
+		}
+		t.Skip("linux VMs and partitions need root")
+	}
+	// The small range and the short quarantine make gateways reuse addresses within the run.
+	flags := append([]string{"--seed", fmt.Sprint(s.seed), "--hosts", "4", "--gateways", fmt.Sprint(gatewayCount), "--gateway-cores", "2", "--ingress-range", "198.19.240.0/28", "--control-flag=--ingress-quarantine=10s"}, s.upFlags...)
+	r := &run{scenario: s, t: t, cluster: harness.Start(t, flags...), history: &history{}, hostDeaths: hostDeaths{times: map[string]time.Time{}}}
+	r.operator = r.cluster.NewClient(client.Options{})
+	r.indexNodes()
+	r.createTenants()
+	r.saveDisks()
+	r.createVMs()
+	if s.setupCommand != nil {
+		r.cluster.RunSim(s.setupCommand...)
+	}
+	if t.Failed() {
+		t.FailNow()
+	}
+	r.runWorkload()
+	r.history.mutex.Lock()
+	defer r.history.mutex.Unlock()
+	// Guests still report while the cluster shuts down, so the checks read the saved copy.
+	path := cmp.Or(s.historyFile, filepath.Join(t.TempDir(), "history.json"))
+	r.reportError(r.history.saveFile(path))
+	result, err := loadHistory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func (r *run) indexNodes() {
+	r.nodeNames, r.diskTurns, r.dataDirectories, r.gatewayAddresses = map[string][]string{}, map[string]*atomic.Int64{}, map[string]string{}, map[string]bool{}
+	for _, node := range r.cluster.ListNodes() {
+		if node.ProcessIndex == 0 {
+			r.nodeNames[node.Role], r.diskTurns[node.Role] = append(r.nodeNames[node.Role], node.Name), &atomic.Int64{}
+			r.dataDirectories[node.Name], r.gatewayAddresses[node.Address] = node.DataDirectory, node.Role == "gateway"
+		}
+	}
+}
+
+// createTenants gives each tenant an overlay with the same prefix, and a member's token.
+func (r *run) createTenants() {
+	r.cluster.RunOvgate("tenant", "create", registerTenant)
+	r.tokens = map[string]string{}
+	for _, tenant := range tenants {
+		r.cluster.RunOvgate("tenant", "create", tenant)
+		_, err := r.operator.Admin().CreateOverlay(r.t.Context(), &ovgatev1.CreateOverlayRequest{Overlay: &ovgatev1.Overlay{Tenant: tenant, Name: "main", Cidr: "10.7.0.0/24"}})
+		r.reportError(err)
+		token, err := r.operator.Admin().CreateToken(r.t.Context(), &ovgatev1.CreateTokenRequest{Tenant: tenant, User: "developer", Role: "member"})
+		r.reportError(err)
+		r.tokens[tenant] = token.GetSecret()
+	}
+}
+
+func (r *run) createVMs() {
+	var creations sync.WaitGroup
+	for index := range r.vmCount {
+		s := &slot{tenant: tenants[index%len(tenants)], address: fmt.Sprint("10.7.0.", 10+index/len(tenants))}
+		r.slots = append(r.slots, s)
+		creations.Go(func() { r.reportError(r.createVM(s, r.nodeNames["host"][index%len(r.nodeNames["host"])])) })
+	}
+	creations.Wait()
+}
+
+func (r *run) runWorkload() {
+	var streamCount uint64
+	// Each goroutine draws from its own random stream.
+	start := func(group *sync.WaitGroup, task func(*rand.Rand)) {
+		streamCount++
+		random := rand.New(rand.NewPCG(r.seed, streamCount))
+		group.Go(func() { task(random) })
+	}
+	r.history.Run.Start = time.Now()
+	var load, injectors sync.WaitGroup
+	ctx, stopLoad := context.WithCancel(r.t.Context())
+	for _, s := range r.slots {
+		start(&load, func(random *rand.Rand) { r.runSlot(ctx, random, s) })
+	}
+	prompt, delayed := r.newSessionClient(0), r.newSessionClient(ticketDelay)
+	for index := range r.clientCount {
+		start(&load, func(random *rand.Rand) { r.runClient(ctx, random, index, prompt) })
+	}
+	for range 8 {
+		start(&load, func(random *rand.Rand) { r.runClient(ctx, random, 0, delayed) })
+	}
+	var controls []harness.ControlClient
+	for _, name := range r.nodeNames["control"] {
+		control, member := r.cluster.NewControlClient(name, ""), r.cluster.NewControlClient(name, r.tokens[tenants[0]])
+		controls = append(controls, control)
+		start(&load, func(random *rand.Rand) { r.runAPIClient(ctx, random, control) })
+		start(&load, func(random *rand.Rand) { r.probeBroker(ctx, random, name, tenants[0], member) })
+	}
+	load.Go(func() { r.watchEpochs(ctx) })
+	if r.sampleDirectory != "" {
+		load.Go(func() { r.recordSamples(ctx, r.sampleDirectory) })
+	}
+
+	// The other faults go on for as long as the data faults do.
+	dataContext, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	otherContext, stopOtherFaults := context.WithCancel(ctx)
+	start(&injectors, func(random *rand.Rand) {
+		defer stopOtherFaults()
+		r.runFaults(dataContext, random, r.dataFaults, time.Second)
+	})
+	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.controlFaults, 5*time.Second) })
+	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.networkFaults, 6*time.Second) })
+	injectors.Wait()
+	stopLoad()
+	load.Wait()
+	for _, control := range controls {
+		r.retryUntilSuccess(func() error {
+			if record := r.callAPI(control, apiRecord{Operation: operationList}); record.Result != resultOK {
+				return fmt.Errorf("the final listing is %s", record.Result)
+			}
+			return nil
+		})
+	}
+	time.Sleep(settleTime)
+	r.history.Run.End = time.Now()
+}
+
+func (r *run) drawNode(random *rand.Rand, role string) string {
+	return r.nodeNames[role][random.IntN(len(r.nodeNames[role]))]
+}
+
+func (r *run) isSpared(node string) bool {
+	return r.sampleDirectory != "" && strings.HasSuffix(node, "-0")
+}
+
+func (r *run) reportError(err error) {
+	if err != nil {
+		r.t.Error(err)
+	}
+}
+
+func (r *run) runSim(arguments ...string) (string, error) {
+	return harness.Run(r.cluster.NewSimCommand(arguments...))
+}
+
+// requireSim is Cluster.RunSim for any goroutine.
+func (r *run) requireSim(arguments ...string) string {
+	output, err := r.runSim(arguments...)
+	r.reportError(err)
+	return output
+}
+
+func (r *run) listProcesses() (processes []harness.Node) {
+	r.reportError(json.Unmarshal([]byte(r.requireSim("node", "list", "--output", "json")), &processes))
+	return processes
+}
+
+func (r *run) retryUntilSuccess(operation func() error) {
+	err := operation()
+	for deadline := time.Now().Add(recoveryTimeout); err != nil && time.Now().Before(deadline); err = operation() {
+		time.Sleep(200 * time.Millisecond)
+	}
+	r.reportError(err)
+}

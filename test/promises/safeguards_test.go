@@ -1,0 +1,107 @@
+package promises
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+var removesSafeguards = flag.Bool("safeguards", false, "run TestCheckDetectsRemovedSafeguards, which builds the programs and runs a fleet for each safeguard")
+
+// edit replaces text, which must occur once in a file under internal/.
+type edit struct{ file, text, replacement string }
+
+// safeguard has the edits that remove it, and a rule that must then fail.
+type safeguard struct {
+	rule  string
+	edits []edit
+}
+
+var safeguards = map[string]safeguard{
+	// A host delivers by VNI and address.
+	"vm_id_check": {rulePackets, []edit{{"host/inbound.go", "if target = agent.attachments[id]; target != nil {", `
+		for _, candidate := range agent.attachments {
+			if candidate.vm.VNI == inbound.vni && candidate.address == inbound.Destination {
+				target = candidate
+			}
+		}
+		if target != nil {`}}},
+	// Every node believes the location that arrives last.
+	"epoch_comparison": {ruleEpoch, []edit{{"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"}}},
+	// Only the gateways do.
+	"epoch_comparison_at_gateways": {ruleEpoch, []edit{
+		{"gateway/locator/table.go", "if !location.Supersedes(e.location) {", "if location == e.location || e.location.State == model.StateDeleted {"},
+		{"gateway/relay/route.go", "kind == locator.Moved && location.Supersedes(r.location)", "kind == locator.Moved"},
+	}},
+	// A gateway has the right route, but an ordinary TCP. The edits also remove the two measures
+	// that would hide that: the cap on the retransmission timeout, and the host's buffer.
+	"resume_retransmission": {ruleStall, []edit{
+		{"gateway/relay/route.go", "leg.conn.Pause()", ""},
+		{"tcp/conn.go", "if !c.isPaused {\n\t\tc.pausedAt = now", "if !c.isPaused {\n\t\treturn"},
+		{"tcp/timers.go", "min(timeout<<s.backoff, engine.MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*engine.MaxRetransmissionTimeout)"},
+		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound)", "action == placement.ActionBuffer"},
+	}},
+	"verdict":     {ruleClientReset, []edit{{"liveness/monitor.go", "return nil, true", "return nil, false"}}},
+	"drain_check": {ruleDrain, []edit{{"gateway/gate.go", "case g.status.isDraining():", "case g.status.isTerminating:"}}},
+}
+
+// TestCheckDetectsRemovedSafeguards runs TestFleetKeepsPromises on altered programs, and expects it to fail.
+func TestCheckDetectsRemovedSafeguards(t *testing.T) {
+	if !*removesSafeguards {
+		t.Skip("needs -safeguards")
+	}
+	for name, removed := range safeguards {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestFleetKeepsPromises$", "-seed", fmt.Sprint(*seed), "-vms=12", "-clients=64")
+			command.Env = append(os.Environ(), "OVGATE_TEST_BIN="+buildWithout(t, removed))
+			output, _ := command.CombinedOutput()
+			var summary string
+			for line := range strings.Lines(string(output)) {
+				if strings.Contains(line, " violations of ") {
+					summary += line
+				}
+			}
+			if !strings.Contains(summary, removed.rule) {
+				t.Fatalf("the check found no violation of %q:\n%s", removed.rule, output)
+			}
+			t.Logf("the check found:\n%s", summary)
+		})
+	}
+}
+
+// buildWithout returns a directory with the programs, built without the safeguard.
+func buildWithout(t *testing.T, removed safeguard) string {
+	root, directory := harness.GetRepositoryRoot(t), t.TempDir()
+	replacements := map[string]string{}
+	for index, change := range removed.edits {
+		path := filepath.Join(root, "internal", change.file)
+		original, err := os.ReadFile(path)
+		if strings.Count(string(original), change.text) != 1 {
+			t.Fatalf("%s does not contain %q exactly once: %v", path, change.text, err)
+		}
+		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+		if err := os.WriteFile(replacements[path], []byte(strings.Replace(string(original), change.text, change.replacement, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", directory+"/", "./cmd/...")
+	build.Dir = root
+	if _, err := harness.Run(build); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}

@@ -1,0 +1,135 @@
+package promises
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var soakDirectory = flag.String("soak", "", "existing `directory` that TestSoak fills and TestSoakRecord reads")
+
+const (
+	soakHistoryFile = "history.json"
+	// The run is divided into windowCount windows. The first is the warm-up, and the second the reference.
+	windowCount     = 6
+	maxGrowthFactor = 1.25
+	// retention is the hour for which deletions and verdicts are kept, and a minute for their removal.
+	retention = 61 * time.Minute
+)
+
+// flatGauges maps each gauge that must not grow to the absolute change that counts as noise.
+var flatGauges = map[string]float64{
+	"go_goroutines":                 10,
+	"go_memstats_next_gc_bytes":     2 << 20, // proportional to the live heap
+	"process_resident_memory_bytes": 8 << 20,
+	"process_open_fds":              10,
+	"ovgate_host_location_records":  10,
+	"ovgate_host_connections":       50,
+	"store_database_bytes":          1 << 20,
+}
+
+// TestSoak records a run in which control-0, gateway-0 and host-0 are never restarted, so that a leak accumulates.
+func TestSoak(t *testing.T) {
+	if *soakDirectory == "" {
+		t.Skip("needs -soak DIRECTORY")
+	}
+	s := newFleetScenario()
+	s.sampleDirectory, s.historyFile = *soakDirectory, filepath.Join(*soakDirectory, soakHistoryFile)
+	recordHistory(t, s)
+}
+
+func TestSoakRecord(t *testing.T) {
+	if *soakDirectory == "" {
+		t.Skip("needs -soak DIRECTORY")
+	}
+	samples := loadSamples(t)
+	t.Run("gauges", func(t *testing.T) {
+		for _, node := range []string{"control-0", "gateway-0", "host-0"} {
+			checkGauges(t, samples[node])
+		}
+	})
+	h, err := loadHistory(filepath.Join(*soakDirectory, soakHistoryFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Run("retention", func(t *testing.T) { checkRetention(t, h, samples["control-0"]) })
+	t.Run("promises", func(t *testing.T) { checkHistory(h).report(t, fleetRules...) })
+}
+
+func loadSamples(t *testing.T) map[string][]sample {
+	file, err := os.Open(filepath.Join(*soakDirectory, samplesFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	samples := map[string][]sample{}
+	for decoder := json.NewDecoder(file); ; {
+		var next sample
+		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+			return samples
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		samples[next.Node] = append(samples[next.Node], next)
+	}
+}
+
+func checkGauges(t *testing.T, samples []sample) {
+	if len(samples) < windowCount {
+		t.Fatalf("a node has %d samples, expected at least %d", len(samples), windowCount)
+	}
+	first, last := samples[0], samples[len(samples)-1]
+	if first.PID != last.PID {
+		t.Errorf("%s was restarted", first.Node)
+	}
+	t.Logf("%s, medians of %d windows in %s:", first.Node, windowCount, last.Time.Sub(first.Time).Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(last.Values)) {
+		noise, isFlat := flatGauges[name]
+		if !isFlat && name != "data_directory_bytes" && !strings.HasPrefix(name, "ovgate_control_records") {
+			continue
+		}
+		var medians [windowCount]float64
+		for index := range medians {
+			var values []float64
+			for _, s := range samples[index*len(samples)/windowCount : (index+1)*len(samples)/windowCount] {
+				values = append(values, s.Values[name])
+			}
+			slices.Sort(values)
+			medians[index] = values[len(values)/2]
+		}
+		t.Logf("  %-42s %10.0f", name, medians)
+		if limit := medians[1]*maxGrowthFactor + noise; isFlat && medians[windowCount-1] > limit {
+			t.Errorf("%s of %s grew to %.0f, expected at most %.0f", name, first.Node, medians[windowCount-1], limit)
+		}
+	}
+}
+
+// checkRetention compares the records of deleted VMs and dead gateways with the events of the last hour.
+func checkRetention(t *testing.T, h *history, samples []sample) {
+	last := samples[len(samples)-1]
+	period, removalCount := span{last.Time.Add(-retention), last.Time}, 0
+	for _, removal := range h.Removals {
+		if removal.Interval.overlaps(period) {
+			removalCount++
+		}
+	}
+	lossCount := len((&checker{history: h}).findFaults("", period, gatewayLosses...))
+	for name, limit := range map[string]int{
+		`ovgate_control_records{kind="tombstone"}`: removalCount,
+		`ovgate_control_records{kind="gateway"}`:   lossCount + gatewayCount,
+	} {
+		t.Logf("%s is %.0f, and at most %d are due", name, last.Values[name], limit)
+		if last.Values[name] > float64(limit) {
+			t.Errorf("%s is %.0f, expected at most %d", name, last.Values[name], limit)
+		}
+	}
+	t.Logf("the whole run removed %d VMs", len(h.Removals))
+}
