@@ -81,6 +81,7 @@ func (d *driver) runUntil(isDone func() bool) {
 		if time.Since(start) > testTimeout {
 			d.t.Fatalf("no result after %s: %d bytes received, %d acknowledged", testTimeout, len(d.received), d.acknowledged)
 		}
+		d.engine.RunTimers()
 		d.engine.Poll()
 		for _, data := range d.outgoing {
 			d.transmit(0, data, d.peer.deliver)

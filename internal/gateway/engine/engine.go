@@ -3,7 +3,7 @@
 // An engine only moves bytes. The loop checks each packet's identity, allocates ports, decides
 // when a VM is paused, sizes the windows and gives up on a guest. Each loop has its own Engine,
 // and calls it from one goroutine. An engine calls an Owner only on that goroutine, from inside
-// Conn.Input or Engine.Poll (and ReservePacket also from inside Conn.Abort). Inside such a
+// Conn.Input, Engine.RunTimers or Engine.Poll (and ReservePacket also from inside Conn.Abort). Inside such a
 // callback, the owner may call any method of any Conn except Input.
 package engine
 
@@ -52,8 +52,10 @@ type Factory func(Config) (Engine, error)
 type Engine interface {
 	// Connect creates a connection from localPort, which no unreleased Conn has. It starts paused.
 	Connect(localPort uint16, remote netip.AddrPort, owner Owner) (Conn, error)
-	// Poll runs the timers that are due and emits all pending packets. The loop calls it at the end
-	// of every iteration. It returns the time by which it must be called again, or zero for never.
+	// RunTimers handles the timers that are due. The loop calls it when it has read all input.
+	RunTimers()
+	// Poll emits all pending packets. The loop calls it at the end of every iteration.
+	// It returns the time at which RunTimers and Poll are due again, or zero for never.
 	Poll() (deadline time.Duration)
 	// Close frees the engine after all connections were released.
 	Close()

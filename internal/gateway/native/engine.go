@@ -42,9 +42,10 @@ func (e *nativeEngine) Connect(localPort uint16, remote netip.AddrPort, owner en
 	return c, nil
 }
 
+func (e *nativeEngine) RunTimers() { e.timers.Advance(e.config.Now()) }
+
 func (e *nativeEngine) Poll() time.Duration {
 	now := e.config.Now()
-	e.timers.Advance(now)
 	for index, c := range e.pending {
 		e.pending[index], c.isPending = nil, false
 		c.Flush(now)

@@ -133,6 +133,9 @@ func (e *netstackEngine) markReady(c *conn) {
 	e.config.Wake()
 }
 
+// RunTimers has nothing to do: gVisor's timers run on its own goroutines.
+func (e *netstackEngine) RunTimers() {}
+
 func (e *netstackEngine) Poll() time.Duration {
 	e.mutex.Lock()
 	ready := e.ready

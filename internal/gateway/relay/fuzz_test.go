@@ -80,6 +80,7 @@ func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string) { peer.endCount++ }
 func (peer *fuzzPeer) Connect(uint16, netip.AddrPort, engine.Owner) (engine.Conn, error) {
 	return peer, nil
 }
+func (*fuzzPeer) RunTimers()          {}
 func (*fuzzPeer) Poll() time.Duration { return 0 }
 func (*fuzzPeer) Close()              {}
 

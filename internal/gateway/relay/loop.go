@@ -35,8 +35,11 @@ const (
 	eventBatchSize   = 256
 	receiveBatchSize = 64
 	// receiveBatchLimit is the number of tunnel batches in one iteration, before clients get a turn.
-	receiveBatchLimit = 4
-	readBufferSize    = 128 << 10
+	// It covers the answers to eventBatchSize client events, so that new work cannot crowd them out.
+	receiveBatchLimit = 16
+	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the engine's timers.
+	maxTimerDelay  = time.Second
+	readBufferSize = 128 << 10
 	// strayResetRate bounds, per second, the answers to packets without a connection.
 	strayResetRate = 20000
 	// timerResolution spreads the heartbeats of many sessions over short iterations.
@@ -92,13 +95,14 @@ type Loop struct {
 	isClosed bool
 
 	// The remaining fields belong to the goroutine in Run.
-	now         time.Duration
-	isStopping  bool
-	engine      engine.Engine
-	receiver    *tunnel.Receiver
-	sender      *tunnel.Sender
-	strayResets *rate.Limiter
-	counters    counters
+	now          time.Duration
+	lastTimerRun time.Duration
+	isStopping   bool
+	engine       engine.Engine
+	receiver     *tunnel.Receiver
+	sender       *tunnel.Sender
+	strayResets  *rate.Limiter
+	counters     counters
 
 	sessions map[*session]struct{}
 	// clients is indexed by descriptor.
@@ -225,7 +229,14 @@ func (loop *Loop) Run() {
 			// Sending first lets the guests work while the loop relays their earlier answers.
 			loop.engine.Poll()
 			loop.sender.Flush()
+			loop.now = time.Since(loop.config.StartTime)
 			hasDatagrams = loop.receiver.Poll(handleDatagram)
+		}
+		// The answer that a timer waits for may be among the unread datagrams. Retransmitting then
+		// would add work faster than an overloaded loop can read the acknowledgments.
+		if !hasDatagrams || loop.now-loop.lastTimerRun >= maxTimerDelay {
+			loop.lastTimerRun = loop.now
+			loop.engine.RunTimers()
 		}
 		deadline = loop.finishIteration()
 	}
