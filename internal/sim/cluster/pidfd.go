@@ -36,8 +36,12 @@ func readProcessStatus(pid int) (state, startTime string, err error) {
 	return fields[stateIndex], fields[startTimeIndex], nil
 }
 
-// readProcessRecord returns the zero record for a process that was never started.
+// readProcessRecord returns the zero record for a process that was never started, or whose
+// record a power loss has emptied.
 func readProcessRecord(path string) (processRecord, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return processRecord{}, nil
+	}
 	record, err := readJSON[processRecord](path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
