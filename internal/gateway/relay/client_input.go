@@ -70,7 +70,8 @@ func (s *session) decryptInput(ciphertext []byte) {
 		case err != nil && !errors.Is(err, errWouldBlock):
 			s.reset(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, "client leg: "+err.Error())
 		}
-		if err != nil || len(transport.input) == 0 {
+		// crypto/tls may hold further records when the input is used up.
+		if err != nil {
 			break
 		}
 	}

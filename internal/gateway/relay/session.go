@@ -121,7 +121,7 @@ func (s *session) start() {
 		return
 	}
 	s.connectToTarget()
-	s.decryptInput(leg.transport.input)
+	s.decryptInput(nil)
 }
 
 func (s *session) getTarget() *Target { return &s.request.Targets[0] }

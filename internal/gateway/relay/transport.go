@@ -14,8 +14,7 @@ import (
 const (
 	recordHeaderSize = 5
 	// maxRecordSize is the largest plaintext of a TLS record.
-	maxRecordSize     = 16 << 10
-	handshakeReadSize = 2048
+	maxRecordSize = 16 << 10
 )
 
 // wouldBlockError is a temporary net.Error, which crypto/tls does not record as a permanent failure.
@@ -36,6 +35,8 @@ type Transport struct {
 	output *[]byte
 
 	// crypto/tls keeps an input buffer as large as its largest read, so reads end with each record.
+	// Tracking starts at detach, which is a record boundary unless the client sent more after its
+	// Open frame. Only memory depends on that.
 	header          [recordHeaderSize]byte
 	headerSize      uint8
 	recordRemaining uint16
@@ -50,16 +51,11 @@ func (transport *Transport) SyscallConn() (syscall.RawConn, error) {
 }
 
 func (transport *Transport) Read(buffer []byte) (int, error) {
+	if transport.Conn != nil {
+		return transport.Conn.Read(buffer)
+	}
 	if len(transport.input) == 0 {
-		if transport.Conn == nil {
-			return 0, errWouldBlock
-		}
-		input := make([]byte, handshakeReadSize)
-		count, err := transport.Conn.Read(input)
-		if err != nil {
-			return 0, err
-		}
-		transport.input = input[:count]
+		return 0, errWouldBlock
 	}
 	count := transport.trackRecord(transport.input[:min(len(buffer), len(transport.input))])
 	copy(buffer, transport.input[:count])
