@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ovgate/ovgate/internal/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 
