@@ -56,7 +56,7 @@ type Config struct {
 // Broker implements BrokerService.
 type Broker struct {
 	config       Config
-	limiter      *tenantLimiter
+	limiter      *TenantLimiter
 	random       *rand.Rand
 	requestCount *prometheus.CounterVec
 	duration     prometheus.Histogram
@@ -71,7 +71,7 @@ func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
 func New(config Config) *Broker {
 	metrics := promauto.With(config.Metrics)
 	return &Broker{
-		config: config, limiter: newTenantLimiter(config.TenantTicketRate), random: rand.New(runtimeSource{}),
+		config: config, limiter: NewTenantLimiter(config.TenantTicketRate), random: rand.New(runtimeSource{}),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "ovgate_broker_requests_total", Help: "Ticket requests by result: issued or an error code.",
 		}, []string{"result"}),
@@ -154,7 +154,7 @@ func (broker *Broker) planAttempt(state *directory.State, current *attempt, now 
 	}
 	if isFirstEvaluation := current.caller.Token == nil; isFirstEvaluation {
 		current.caller = caller
-		if delay := broker.limiter.admitRequest(caller.Tenant, now); delay > 0 {
+		if delay := broker.limiter.AdmitRequest(caller.Tenant, now); delay > 0 {
 			message := fmt.Sprintf("the tenant exceeds %d connection attempts per second at this broker", broker.config.TenantTicketRate)
 			return &refusal{code: ovgatev1.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED, message: message, retryAfter: delay}
 		}

@@ -360,15 +360,15 @@ func TestOverloadIsRefusedPerTenant(t *testing.T) {
 }
 
 func TestRetriesAreSpacedAtThePermittedRate(t *testing.T) {
-	limiter, now := newTenantLimiter(2), time.Now()
+	limiter, now := NewTenantLimiter(2), time.Now()
 	var delays []time.Duration
 	for range 10 {
-		delays = append(delays, limiter.admitRequest("red", now)/time.Millisecond)
+		delays = append(delays, limiter.AdmitRequest("red", now)/time.Millisecond)
 	}
 	if expected := []time.Duration{0, 0, 0, 0, 100, 600, 1100, 1600, 2000, 2000}; !slices.Equal(delays, expected) {
 		t.Fatalf("delays in ms are %d, expected %d", delays, expected)
 	}
-	if limiter.admitRequest("blue", now.Add(time.Hour)); len(limiter.tenants) != 1 {
+	if limiter.AdmitRequest("blue", now.Add(time.Hour)); len(limiter.tenants) != 1 {
 		t.Fatalf("the limiter holds %d tenants, expected only the active one", len(limiter.tenants))
 	}
 }

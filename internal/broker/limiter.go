@@ -16,9 +16,9 @@ const (
 	sweepInterval = time.Minute
 )
 
-// tenantLimiter limits each tenant's rate of requests. Admission control shares the handshakes;
+// TenantLimiter limits each tenant's rate of requests. Admission control shares the handshakes;
 // this covers requests on connections that are already open.
-type tenantLimiter struct {
+type TenantLimiter struct {
 	ratePerSecond int
 
 	mutex   sync.Mutex
@@ -32,13 +32,14 @@ type tenantBucket struct {
 	lastRetryAt time.Time
 }
 
-func newTenantLimiter(ratePerSecond int) *tenantLimiter {
-	return &tenantLimiter{ratePerSecond: ratePerSecond, tenants: map[string]*tenantBucket{}}
+// NewTenantLimiter returns a TenantLimiter that is safe for concurrent use. ratePerSecond is positive.
+func NewTenantLimiter(ratePerSecond int) *TenantLimiter {
+	return &TenantLimiter{ratePerSecond: ratePerSecond, tenants: map[string]*tenantBucket{}}
 }
 
-// admitRequest returns zero, or the delay after which to retry. Consecutive refusals are spaced at
+// AdmitRequest returns zero, or the delay after which to retry. Consecutive refusals are spaced at
 // the permitted rate, so that the retries do not arrive together.
-func (limiter *tenantLimiter) admitRequest(tenant string, now time.Time) time.Duration {
+func (limiter *TenantLimiter) AdmitRequest(tenant string, now time.Time) time.Duration {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if now.Sub(limiter.sweptAt) > sweepInterval {

@@ -26,6 +26,9 @@ const (
 	// maxOperatorRequestBytes admits an import of several hundred thousand VMs.
 	maxOperatorRequestBytes = 128 << 20
 	maxTenantRequestBytes   = 4 << 20
+	// tenantRequestRate bounds, per second, one tenant's scans of the records and its writes. The
+	// store keeps every write until the next compaction, so the quota on records alone does not bound its size.
+	tenantRequestRate = 100
 )
 
 // requiredRoles holds the least role for each procedure that is not reserved to operators.
@@ -72,9 +75,12 @@ type callerKey struct{}
 func (server *Server) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
 	path, handler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxOperatorRequestBytes))...)
 	_, tenantHandler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxTenantRequestBytes))...)
-	errorWriter := connect.NewErrorWriter()
+	errorWriter, limiter := connect.NewErrorWriter(), broker.NewTenantLimiter(tenantRequestRate)
 	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := server.authorizeRequest(request)
+		if err == nil && caller.Role != directory.RoleOperator && limiter.AdmitRequest(caller.Tenant, time.Now()) > 0 {
+			err = directory.NewError(connect.CodeResourceExhausted, "tenant %q exceeds %d management requests per second at this control node", caller.Tenant, tenantRequestRate)
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err) // It fails only if the client has gone.
 			return
