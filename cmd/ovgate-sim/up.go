@@ -76,6 +76,7 @@ A node that dies is not restarted. The files of an earlier cluster in DIR are re
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "`count` of gateway nodes")
 	flags.IntVar(&config.HostCount, "hosts", 3, "`count` of hosts")
 	flags.Uint64Var(&config.Seed, "seed", 1, "`seed` of the fault injection")
+	flags.BoolVar(&config.PublishesServices, "publish", false, "enable published services, on loopback addresses and in the DNS zone "+cluster.DNSZone+" (needs root)")
 	detach := flags.Bool("detach", false, "return when all nodes are ready, and leave them running")
 	standalone := flags.Bool("standalone-agents", false, "run the ovgated beside this program as each host's agent (linux VMs only)")
 	timeout := flags.Duration("timeout", 5*time.Minute, "time limit for the nodes to become ready")

@@ -47,6 +47,8 @@ type Config struct {
 	IngressRanges     []string      `yaml:"ingress-range"`
 	IngressQuarantine time.Duration `yaml:"ingress-quarantine"`
 	TenantTicketRate  int           `yaml:"tenant-ticket-rate"`
+
+	PublicationConfig `yaml:",inline"`
 }
 
 // Options are the simulator's hooks. The zero value is production.
@@ -67,6 +69,7 @@ func DefaultConfig() Config {
 		IngressRanges: []string{model.DefaultIngressRange},
 		// It exceeds the default client timeout, after which no end of a session can be waiting.
 		IngressQuarantine: 15 * time.Minute,
+		PublicationConfig: defaultPublicationConfig,
 		TenantTicketRate:  10000,
 	}
 }
@@ -88,6 +91,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.EtcdKeyFile, "etcd-key-file", config.EtcdKeyFile, "`file` with the client key for the external etcd")
 	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "`prefixes` from which gateways lease their addresses, in order of preference")
 	flags.DurationVar(&config.IngressQuarantine, "ingress-quarantine", config.IngressQuarantine, "time for which a dead gateway's address is not leased again")
+	config.addPublicationFlags(flags)
 	flags.IntVar(&config.TenantTicketRate, "tenant-ticket-rate", config.TenantTicketRate, "ticket requests per second that this broker accepts from one tenant")
 }
 
@@ -95,6 +99,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 type settings struct {
 	listen, clusterListen netip.AddrPort
 	ingressRanges         []netip.Prefix
+	publicationPolicy     directory.PublicationPolicy
 }
 
 func (config *Config) parseSettings() (settings, error) {
@@ -114,6 +119,7 @@ func (config *Config) parseSettings() (settings, error) {
 	}, "ingress-range", config.IngressRanges, "a unicast IPv4 prefix without host bits, such as "+model.DefaultIngressRange)
 	require(config.IngressQuarantine > 0, "ingress-quarantine", config.IngressQuarantine.String(), "a positive duration")
 	require(config.TenantTicketRate > 0, "tenant-ticket-rate", fmt.Sprint(config.TenantTicketRate), "a positive number")
+	parsed.publicationPolicy = config.parsePublicationPolicy(&validator)
 	return parsed, validator.Err()
 }
 

@@ -62,6 +62,7 @@ type node struct {
 
 	janitorMutex sync.Mutex // taken before the mirror's lock
 	janitor      *directory.Janitor
+	portJanitor  directory.PortJanitor
 }
 
 func newNode(config Config, options Options) (*node, error) {
@@ -119,6 +120,9 @@ func Run(ctx context.Context, config Config, options Options) error {
 		return err
 	}
 	defer monitoring.Close()
+	if err := n.startNameServer(ctx, &group); err != nil {
+		return err
+	}
 
 	group.Go(func() { n.credentials.Watch(ctx, config.Credentials, n.renewRegistration) })
 	group.Go(func() { n.mesh.Run(ctx) })

@@ -82,7 +82,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	adminServer := &admin.Server{
 		RequiredNodes: n.listRequiredNodes(), Sign: n.credentials.Sign,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries,
-		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, GetReleaseTime: n.getReleaseTime,
+		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
 	}
 	mux := http.NewServeMux()

@@ -87,6 +87,7 @@ func (n *node) publishChanges(changes []directory.Change) {
 			n.peersChanged.Notify()
 		}
 	}
+	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribePublications(changes)...) })
 	n.hub.Publish(published...)
 }
 
@@ -168,7 +169,9 @@ func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID
 func (n *node) removeExpired(ctx context.Context) error {
 	var mutations []directory.Mutation
 	n.janitorMutex.Lock()
-	n.mirror.Read(func(state *directory.State) { mutations = n.janitor.FindExpired(state, time.Now()) })
+	n.mirror.Read(func(state *directory.State) {
+		mutations = append(n.janitor.FindExpired(state, time.Now()), n.portJanitor.FindExpired(state, n.config.PublicQuarantine, time.Now())...)
+	})
 	n.janitorMutex.Unlock()
 	return n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
 		return mutations[index](transaction)

@@ -88,16 +88,28 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 		receiver.maxOverlayRevision = max(receiver.maxOverlayRevision, body.Overlay.Revision)
 		callHandler(receiver.handler.Overlay, body.Overlay)
+	case *ovgatev1.FeedRecord_Publication:
+		port := body.Publication.Publication.GetPublicPort()
+		receiver.publicPorts[port] = receiver.number
+		if body.Publication.Deleted {
+			delete(receiver.publicPorts, port)
+		}
+		callHandler(receiver.handler.Publication, body.Publication)
 	case *ovgatev1.FeedRecord_Drain:
 		callHandler(receiver.handler.Drain, body.Drain)
 	}
 }
 
-// removeAbsentRecords reports the hosts and overlays that were deleted between two streams.
+// removeAbsentRecords reports the hosts, publications and overlays that were deleted between two streams.
 func (receiver *streamReceiver) removeAbsentRecords() {
 	for name, number := range receiver.hosts {
 		if number != receiver.number {
 			receiver.applyRecord(NewHostRemoval(name))
+		}
+	}
+	for port, number := range receiver.publicPorts {
+		if number != receiver.number {
+			receiver.applyRecord(NewPublicationDeletion(port))
 		}
 	}
 	for vni, number := range receiver.overlays {
@@ -115,4 +127,10 @@ func NewHostRemoval(name string) *ovgatev1.FeedRecord {
 // NewOverlayDeletion returns the record that deletes the overlay with the given VNI.
 func NewOverlayDeletion(vni uint32) *ovgatev1.FeedRecord {
 	return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Overlay{Overlay: &ovgatev1.OverlayRecord{Vni: vni, Deleted: true}}}
+}
+
+// NewPublicationDeletion returns the record that deletes the publication with the given public port.
+func NewPublicationDeletion(port uint32) *ovgatev1.FeedRecord {
+	record := &ovgatev1.PublicationRecord{Publication: &ovgatev1.Publication{PublicPort: port}, Deleted: true}
+	return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Publication{Publication: record}}
 }

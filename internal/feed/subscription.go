@@ -56,7 +56,8 @@ type Handler struct {
 	// OverlayRevisionChanged follows each increase of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
 	// Drain receives the state of every gateway node.
-	Drain func(*ovgatev1.Drain)
+	Drain       func(*ovgatev1.Drain)
+	Publication func(*ovgatev1.PublicationRecord)
 }
 
 // Subscription follows the feed of one control node at a time.
@@ -75,8 +76,9 @@ type Subscription struct {
 	controlOrigin atomic.Int64
 
 	// Owned by Run: what the handler holds, so that a snapshot can remove what it lacks.
-	hosts    map[string]uint64 // value: the last stream that had the record
-	overlays map[uint32]uint64
+	hosts       map[string]uint64 // value: the last stream that had the record
+	overlays    map[uint32]uint64
+	publicPorts map[uint32]uint64
 
 	// mutex serializes the handler and guards each stream's gapTracker.
 	mutex   sync.Mutex
@@ -90,7 +92,7 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 	}
 	subscription := &Subscription{
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
-		hosts: map[string]uint64{}, overlays: map[uint32]uint64{},
+		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, publicPorts: map[uint32]uint64{},
 	}
 	if handler.Location != nil {
 		subscription.timing = gatewayTiming

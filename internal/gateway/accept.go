@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -60,8 +58,7 @@ func (inc *incarnation) serveClient(conn *tls.Conn) {
 	request.Client = client
 	err := net.ErrClosed
 	if admission.Release(conn) {
-		loop := slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
-		err = loop.Start(request, conn, admission.Unwrap(conn).(*relay.Transport))
+		err = inc.selectLoop().Start(request, conn, admission.Unwrap(conn).(*relay.Transport))
 	}
 	if err != nil {
 		inc.gate.release()

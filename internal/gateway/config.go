@@ -17,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/gateway/native"
 	"github.com/ovgate/ovgate/internal/gateway/netstack"
+	"github.com/ovgate/ovgate/internal/gateway/public"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	ClientTimeout time.Duration `yaml:"client-timeout"`
 	MaxSessions   int           `yaml:"max-sessions"`
 	MemoryMiB     int           `yaml:"memory-mib"`
+
+	Public public.Settings `yaml:",inline"`
 }
 
 // Options are the simulator's hooks. The zero value is production.
@@ -70,6 +73,7 @@ func DefaultConfig() Config {
 		ClientTimeout: 10 * time.Minute,
 		MaxSessions:   relay.MaxSessionCount,
 		MemoryMiB:     16 << 10,
+		Public:        public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
 }
 
@@ -86,6 +90,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
 	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client")
 	flags.IntVar(&config.MaxSessions, "max-sessions", config.MaxSessions, "session limit; the descriptor limit and --memory-mib may lower it")
+	config.Public.AddFlags(flags)
 	flags.IntVar(&config.MemoryMiB, "memory-mib", config.MemoryMiB, "memory budget for sessions whose buffers are all full")
 }
 
@@ -105,6 +110,7 @@ func (config *Config) validate() error {
 	require(config.ClientTimeout >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
 	require(config.MaxSessions > 0 && config.MaxSessions <= relay.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", relay.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
+	config.Public.Validate(&validator)
 	return validator.Err()
 }
 

@@ -32,6 +32,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		Location:               func(location model.Location) { inc.locations.apply(location) },
 		Overlay:                inc.gate.applyOverlay,
 		OverlayRevisionChanged: inc.reporter.Trigger,
+		Publication:            inc.applyPublication,
 		Drain: func(drain *ovgatev1.Drain) {
 			if drain.Gateway == inc.registration.Name {
 				inc.gate.applyDrain(drain)
@@ -62,6 +63,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		OverlayRevision:     inc.subscription.OverlayRevision(),
 		HeardHostsVersion:   hosts.version,
 		HeardHosts:          hosts.message,
+		PublicPorts:         inc.getPublicPorts(),
 		StalledSessionCount: inc.stalledCount.Load(),
 	}
 }

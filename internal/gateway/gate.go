@@ -107,6 +107,23 @@ func (g *gate) admit(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 		return errTicketExpired
 	case isUsed:
 		return errTicketUsed
+	}
+	err := g.admitLocked(ticket)
+	if err == nil {
+		g.usedTickets[ticket.Id] = expiry
+	}
+	return err
+}
+
+// admitPublic is admit for the session of a published service, which description gives as an unsigned ticket.
+func (g *gate) admitPublic(description *ovgatev1.Ticket) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.admitLocked(description)
+}
+
+func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
+	switch {
 	case !g.status.isReady:
 		return errStarting
 	case g.status.isDraining():
@@ -119,7 +136,6 @@ func (g *gate) admit(ticket *ovgatev1.Ticket, uptime time.Duration) error {
 			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.Vni, ticket.Tenant)
 		}
 	}
-	g.usedTickets[ticket.Id] = expiry
 	g.status.sessionCount++
 	return nil
 }

@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 		options.DialContext = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source)}).DialContext
 	}
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
+	p.descriptorLimit -= min(config.Public.CountDescriptors(), p.descriptorLimit/2)
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
 
 	registry := daemon.NewRegistry(credentials.ExpiresAt)

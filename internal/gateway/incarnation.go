@@ -15,6 +15,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/public"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/mesh"
@@ -56,6 +57,8 @@ type incarnation struct {
 	locations    *locations
 	peers        peerViews
 	stalledCount atomic.Uint32
+	// public is nil without a public address.
+	public *public.Server
 }
 
 func (inc *incarnation) getTime() time.Duration { return time.Since(inc.startTime) }
@@ -93,6 +96,9 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	workers.Go(func() { inc.acceptClients(listeners.clients) })
 	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries) })
 	workers.Go(inc.mesh.Serve)
+	if inc.public != nil {
+		workers.Go(func() { inc.public.Run(ctx) })
+	}
 	for _, run := range []func(context.Context){inc.mesh.Run, inc.subscription.Run, inc.reporter.Run, inc.runLookups, inc.runMaintenance} {
 		workers.Go(func() { run(ctx) })
 	}
@@ -119,6 +125,7 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	}
 	request := identity.NewRegistration(p.credentials.Identity, listeners.mesh.Endpoint())
 	request.ClientEndpoint = listeners.getClientEndpoint(p.config.Advertise)
+	request.PublicAddress = p.config.Public.Address
 	for _, socket := range listeners.data {
 		request.DataPorts = append(request.DataPorts, uint32(socket.Endpoint().Port()))
 	}
@@ -142,6 +149,9 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	inc.subscription = feed.NewSubscription(p.controls, inc.newFeedHandler(), p.options.FeedInterceptor)
 	inc.mesh, err = mesh.New(mesh.Config{Identity: identity, Credentials: p.credentials, Registration: signed, Socket: listeners.mesh, Callbacks: inc.newMeshCallbacks()})
 	if err != nil {
+		return nil, err
+	}
+	if err := inc.createPublicServer(); err != nil {
 		return nil, err
 	}
 	return inc, inc.createLoops(listeners.data, ingressAddress, growthBudget)

@@ -77,7 +77,10 @@ func (l *locations) apply(location model.Location) (newest model.Location) {
 	return newest
 }
 
-func (inc *incarnation) handleHostMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	if sender.Role == ovgatev1.Role_ROLE_GATEWAY && inc.public != nil {
+		inc.public.HandleMessage(sender, message)
+	}
 	if sender.Role != ovgatev1.Role_ROLE_HOST {
 		return
 	}

@@ -62,7 +62,7 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 				inc.end(fmt.Errorf("%s hears another gateway with its ingress address", witness.Name))
 			}
 		},
-		Message: inc.handleHostMessage,
+		Message: inc.handlePeerMessage,
 		Dropped: inc.metrics.relay.CountDrop,
 	}
 }

@@ -1554,12 +1554,14 @@ func (x *DeleteVMsResponse) GetDeletedCount() uint32 {
 // Service is a pool of VMs of one overlay. Backends are VM names, so a backend stays
 // in the pool when it is cold-started under a new VM ID.
 type Service struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Overlay       string                 `protobuf:"bytes,3,opt,name=overlay,proto3" json:"overlay,omitempty"`
-	Port          uint32                 `protobuf:"varint,4,opt,name=port,proto3" json:"port,omitempty"`
-	Backends      []string               `protobuf:"bytes,5,rep,name=backends,proto3" json:"backends,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant   string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Overlay  string                 `protobuf:"bytes,3,opt,name=overlay,proto3" json:"overlay,omitempty"`
+	Port     uint32                 `protobuf:"varint,4,opt,name=port,proto3" json:"port,omitempty"`
+	Backends []string               `protobuf:"bytes,5,rep,name=backends,proto3" json:"backends,omitempty"`
+	// Absent unless the service is published. CreateService ignores it.
+	Publication   *Publication `protobuf:"bytes,6,opt,name=publication,proto3" json:"publication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1627,13 @@ func (x *Service) GetPort() uint32 {
 func (x *Service) GetBackends() []string {
 	if x != nil {
 		return x.Backends
+	}
+	return nil
+}
+
+func (x *Service) GetPublication() *Publication {
+	if x != nil {
+		return x.Publication
 	}
 	return nil
 }
@@ -1917,6 +1926,198 @@ func (x *UpdateServiceBackendsResponse) GetService() *Service {
 	return nil
 }
 
+type PublishServiceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Publication   *Publication           `protobuf:"bytes,3,opt,name=publication,proto3" json:"publication,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishServiceRequest) Reset() {
+	*x = PublishServiceRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishServiceRequest) ProtoMessage() {}
+
+func (x *PublishServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishServiceRequest.ProtoReflect.Descriptor instead.
+func (*PublishServiceRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *PublishServiceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PublishServiceRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PublishServiceRequest) GetPublication() *Publication {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
+type PublishServiceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishServiceResponse) Reset() {
+	*x = PublishServiceResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishServiceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishServiceResponse) ProtoMessage() {}
+
+func (x *PublishServiceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishServiceResponse.ProtoReflect.Descriptor instead.
+func (*PublishServiceResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *PublishServiceResponse) GetService() *Service {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+type UnpublishServiceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpublishServiceRequest) Reset() {
+	*x = UnpublishServiceRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpublishServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpublishServiceRequest) ProtoMessage() {}
+
+func (x *UnpublishServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpublishServiceRequest.ProtoReflect.Descriptor instead.
+func (*UnpublishServiceRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *UnpublishServiceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnpublishServiceRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type UnpublishServiceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpublishServiceResponse) Reset() {
+	*x = UnpublishServiceResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpublishServiceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpublishServiceResponse) ProtoMessage() {}
+
+func (x *UnpublishServiceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpublishServiceResponse.ProtoReflect.Descriptor instead.
+func (*UnpublishServiceResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{40}
+}
+
 type DeleteServiceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1927,7 +2128,7 @@ type DeleteServiceRequest struct {
 
 func (x *DeleteServiceRequest) Reset() {
 	*x = DeleteServiceRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2140,7 @@ func (x *DeleteServiceRequest) String() string {
 func (*DeleteServiceRequest) ProtoMessage() {}
 
 func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2153,7 @@ func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteServiceRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteServiceRequest) GetName() string {
@@ -1977,7 +2178,7 @@ type DeleteServiceResponse struct {
 
 func (x *DeleteServiceResponse) Reset() {
 	*x = DeleteServiceResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2190,7 @@ func (x *DeleteServiceResponse) String() string {
 func (*DeleteServiceResponse) ProtoMessage() {}
 
 func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2203,7 @@ func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteServiceResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 // Gateway is one incarnation of a gateway node.
@@ -2022,13 +2223,14 @@ type Gateway struct {
 	FeedLagMs           uint64 `protobuf:"varint,10,opt,name=feed_lag_ms,json=feedLagMs,proto3" json:"feed_lag_ms,omitempty"`
 	HeardHostCount      uint32 `protobuf:"varint,11,opt,name=heard_host_count,json=heardHostCount,proto3" json:"heard_host_count,omitempty"`
 	StalledSessionCount uint32 `protobuf:"varint,12,opt,name=stalled_session_count,json=stalledSessionCount,proto3" json:"stalled_session_count,omitempty"`
+	PublicAddress       string `protobuf:"bytes,13,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2242,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2255,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Gateway) GetName() string {
@@ -2140,6 +2342,13 @@ func (x *Gateway) GetStalledSessionCount() uint32 {
 	return 0
 }
 
+func (x *Gateway) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
 type ListGatewaysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2148,7 +2357,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2369,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2382,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type ListGatewaysResponse struct {
@@ -2186,7 +2395,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2407,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2420,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -2232,7 +2441,7 @@ type DrainGatewayRequest struct {
 
 func (x *DrainGatewayRequest) Reset() {
 	*x = DrainGatewayRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2453,7 @@ func (x *DrainGatewayRequest) String() string {
 func (*DrainGatewayRequest) ProtoMessage() {}
 
 func (x *DrainGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2466,7 @@ func (x *DrainGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGatewayRequest.ProtoReflect.Descriptor instead.
 func (*DrainGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainGatewayRequest) GetName() string {
@@ -2282,7 +2491,7 @@ type DrainGatewayResponse struct {
 
 func (x *DrainGatewayResponse) Reset() {
 	*x = DrainGatewayResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2503,7 @@ func (x *DrainGatewayResponse) String() string {
 func (*DrainGatewayResponse) ProtoMessage() {}
 
 func (x *DrainGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2516,7 @@ func (x *DrainGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGatewayResponse.ProtoReflect.Descriptor instead.
 func (*DrainGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type UndrainGatewayRequest struct {
@@ -2319,7 +2528,7 @@ type UndrainGatewayRequest struct {
 
 func (x *UndrainGatewayRequest) Reset() {
 	*x = UndrainGatewayRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2540,7 @@ func (x *UndrainGatewayRequest) String() string {
 func (*UndrainGatewayRequest) ProtoMessage() {}
 
 func (x *UndrainGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2553,7 @@ func (x *UndrainGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainGatewayRequest.ProtoReflect.Descriptor instead.
 func (*UndrainGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UndrainGatewayRequest) GetName() string {
@@ -2362,7 +2571,7 @@ type UndrainGatewayResponse struct {
 
 func (x *UndrainGatewayResponse) Reset() {
 	*x = UndrainGatewayResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2583,7 @@ func (x *UndrainGatewayResponse) String() string {
 func (*UndrainGatewayResponse) ProtoMessage() {}
 
 func (x *UndrainGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2596,7 @@ func (x *UndrainGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainGatewayResponse.ProtoReflect.Descriptor instead.
 func (*UndrainGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 // Lease is an ingress address that is held or in quarantine.
@@ -2404,7 +2613,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2625,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2638,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Lease) GetAddress() string {
@@ -2468,7 +2677,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2689,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2702,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type ListLeasesResponse struct {
@@ -2505,7 +2714,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2726,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2739,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -2554,7 +2763,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2775,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2788,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Host) GetName() string {
@@ -2625,7 +2834,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2846,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2859,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type ListHostsResponse struct {
@@ -2662,7 +2871,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2883,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2896,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -2706,7 +2915,7 @@ type CheckHostRebootRequest struct {
 
 func (x *CheckHostRebootRequest) Reset() {
 	*x = CheckHostRebootRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2927,7 @@ func (x *CheckHostRebootRequest) String() string {
 func (*CheckHostRebootRequest) ProtoMessage() {}
 
 func (x *CheckHostRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2940,7 @@ func (x *CheckHostRebootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHostRebootRequest.ProtoReflect.Descriptor instead.
 func (*CheckHostRebootRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CheckHostRebootRequest) GetName() string {
@@ -2756,7 +2965,7 @@ type CheckHostRebootResponse struct {
 
 func (x *CheckHostRebootResponse) Reset() {
 	*x = CheckHostRebootResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2977,7 @@ func (x *CheckHostRebootResponse) String() string {
 func (*CheckHostRebootResponse) ProtoMessage() {}
 
 func (x *CheckHostRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2990,7 @@ func (x *CheckHostRebootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHostRebootResponse.ProtoReflect.Descriptor instead.
 func (*CheckHostRebootResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CheckHostRebootResponse) GetRebootSafe() bool {
@@ -2821,7 +3030,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3042,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3055,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2864,7 +3073,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3085,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3098,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 type Session struct {
@@ -2920,7 +3129,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3141,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3154,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Session) GetId() string {
@@ -3081,7 +3290,7 @@ type SessionLeg struct {
 
 func (x *SessionLeg) Reset() {
 	*x = SessionLeg{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3302,7 @@ func (x *SessionLeg) String() string {
 func (*SessionLeg) ProtoMessage() {}
 
 func (x *SessionLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3315,7 @@ func (x *SessionLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLeg.ProtoReflect.Descriptor instead.
 func (*SessionLeg) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SessionLeg) GetByteCount() uint64 {
@@ -3159,7 +3368,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3380,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3393,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListSessionsRequest) GetTenant() string {
@@ -3240,7 +3449,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3461,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3474,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*Session {
@@ -3293,7 +3502,7 @@ type DeleteSessionRequest struct {
 
 func (x *DeleteSessionRequest) Reset() {
 	*x = DeleteSessionRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3514,7 @@ func (x *DeleteSessionRequest) String() string {
 func (*DeleteSessionRequest) ProtoMessage() {}
 
 func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3527,7 @@ func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSessionRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DeleteSessionRequest) GetId() string {
@@ -3343,7 +3552,7 @@ type DeleteSessionResponse struct {
 
 func (x *DeleteSessionResponse) Reset() {
 	*x = DeleteSessionResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3564,7 @@ func (x *DeleteSessionResponse) String() string {
 func (*DeleteSessionResponse) ProtoMessage() {}
 
 func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3577,7 @@ func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSessionResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type BackupRequest struct {
@@ -3379,7 +3588,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3600,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3613,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type BackupResponse struct {
@@ -3416,7 +3625,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3637,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3650,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -3455,7 +3664,7 @@ var File_ovgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15ovgate/v1/admin.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1c\n" +
+	"\x15ovgate/v1/admin.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1c\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
@@ -3542,13 +3751,14 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x10DeleteVMsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"8\n" +
 	"\x11DeleteVMsResponse\x12#\n" +
-	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\"\x7f\n" +
+	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\"\xb9\x01\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aoverlay\x18\x03 \x01(\tR\aoverlay\x12\x12\n" +
 	"\x04port\x18\x04 \x01(\rR\x04port\x12\x1a\n" +
-	"\bbackends\x18\x05 \x03(\tR\bbackends\"D\n" +
+	"\bbackends\x18\x05 \x03(\tR\bbackends\x128\n" +
+	"\vpublication\x18\x06 \x01(\v2\x16.ovgate.v1.PublicationR\vpublication\"D\n" +
 	"\x14CreateServiceRequest\x12,\n" +
 	"\aservice\x18\x01 \x01(\v2\x12.ovgate.v1.ServiceR\aservice\"E\n" +
 	"\x15CreateServiceResponse\x12,\n" +
@@ -3563,11 +3773,21 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x03add\x18\x03 \x03(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x04 \x03(\tR\x06remove\"M\n" +
 	"\x1dUpdateServiceBackendsResponse\x12,\n" +
-	"\aservice\x18\x01 \x01(\v2\x12.ovgate.v1.ServiceR\aservice\"B\n" +
+	"\aservice\x18\x01 \x01(\v2\x12.ovgate.v1.ServiceR\aservice\"}\n" +
+	"\x15PublishServiceRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x128\n" +
+	"\vpublication\x18\x03 \x01(\v2\x16.ovgate.v1.PublicationR\vpublication\"F\n" +
+	"\x16PublishServiceResponse\x12,\n" +
+	"\aservice\x18\x01 \x01(\v2\x12.ovgate.v1.ServiceR\aservice\"E\n" +
+	"\x17UnpublishServiceRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x1a\n" +
+	"\x18UnpublishServiceResponse\"B\n" +
 	"\x14DeleteServiceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x17\n" +
-	"\x15DeleteServiceResponse\"\xa7\x03\n" +
+	"\x15DeleteServiceResponse\"\xce\x03\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12'\n" +
@@ -3581,7 +3801,8 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\vfeed_lag_ms\x18\n" +
 	" \x01(\x04R\tfeedLagMs\x12(\n" +
 	"\x10heard_host_count\x18\v \x01(\rR\x0eheardHostCount\x122\n" +
-	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\"\x15\n" +
+	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12%\n" +
+	"\x0epublic_address\x18\r \x01(\tR\rpublicAddress\"\x15\n" +
 	"\x13ListGatewaysRequest\"F\n" +
 	"\x14ListGatewaysResponse\x12.\n" +
 	"\bgateways\x18\x01 \x03(\v2\x12.ovgate.v1.GatewayR\bgateways\"`\n" +
@@ -3664,7 +3885,7 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x15DeleteSessionResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xfa\x10\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xae\x12\n" +
 	"\fAdminService\x12O\n" +
 	"\fCreateTenant\x12\x1e.ovgate.v1.CreateTenantRequest\x1a\x1f.ovgate.v1.CreateTenantResponse\x12L\n" +
 	"\vListTenants\x12\x1d.ovgate.v1.ListTenantsRequest\x1a\x1e.ovgate.v1.ListTenantsResponse\x12O\n" +
@@ -3682,7 +3903,9 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\tDeleteVMs\x12\x1b.ovgate.v1.DeleteVMsRequest\x1a\x1c.ovgate.v1.DeleteVMsResponse\x12R\n" +
 	"\rCreateService\x12\x1f.ovgate.v1.CreateServiceRequest\x1a .ovgate.v1.CreateServiceResponse\x12O\n" +
 	"\fListServices\x12\x1e.ovgate.v1.ListServicesRequest\x1a\x1f.ovgate.v1.ListServicesResponse\x12j\n" +
-	"\x15UpdateServiceBackends\x12'.ovgate.v1.UpdateServiceBackendsRequest\x1a(.ovgate.v1.UpdateServiceBackendsResponse\x12R\n" +
+	"\x15UpdateServiceBackends\x12'.ovgate.v1.UpdateServiceBackendsRequest\x1a(.ovgate.v1.UpdateServiceBackendsResponse\x12U\n" +
+	"\x0ePublishService\x12 .ovgate.v1.PublishServiceRequest\x1a!.ovgate.v1.PublishServiceResponse\x12[\n" +
+	"\x10UnpublishService\x12\".ovgate.v1.UnpublishServiceRequest\x1a#.ovgate.v1.UnpublishServiceResponse\x12R\n" +
 	"\rDeleteService\x12\x1f.ovgate.v1.DeleteServiceRequest\x1a .ovgate.v1.DeleteServiceResponse\x12O\n" +
 	"\fListGateways\x12\x1e.ovgate.v1.ListGatewaysRequest\x1a\x1f.ovgate.v1.ListGatewaysResponse\x12O\n" +
 	"\fDrainGateway\x12\x1e.ovgate.v1.DrainGatewayRequest\x1a\x1f.ovgate.v1.DrainGatewayResponse\x12U\n" +
@@ -3709,7 +3932,7 @@ func file_ovgate_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_admin_proto_rawDescData
 }
 
-var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Tenant)(nil),                        // 0: ovgate.v1.Tenant
 	(*CreateTenantRequest)(nil),           // 1: ovgate.v1.CreateTenantRequest
@@ -3748,36 +3971,41 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*ListServicesResponse)(nil),          // 34: ovgate.v1.ListServicesResponse
 	(*UpdateServiceBackendsRequest)(nil),  // 35: ovgate.v1.UpdateServiceBackendsRequest
 	(*UpdateServiceBackendsResponse)(nil), // 36: ovgate.v1.UpdateServiceBackendsResponse
-	(*DeleteServiceRequest)(nil),          // 37: ovgate.v1.DeleteServiceRequest
-	(*DeleteServiceResponse)(nil),         // 38: ovgate.v1.DeleteServiceResponse
-	(*Gateway)(nil),                       // 39: ovgate.v1.Gateway
-	(*ListGatewaysRequest)(nil),           // 40: ovgate.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),          // 41: ovgate.v1.ListGatewaysResponse
-	(*DrainGatewayRequest)(nil),           // 42: ovgate.v1.DrainGatewayRequest
-	(*DrainGatewayResponse)(nil),          // 43: ovgate.v1.DrainGatewayResponse
-	(*UndrainGatewayRequest)(nil),         // 44: ovgate.v1.UndrainGatewayRequest
-	(*UndrainGatewayResponse)(nil),        // 45: ovgate.v1.UndrainGatewayResponse
-	(*Lease)(nil),                         // 46: ovgate.v1.Lease
-	(*ListLeasesRequest)(nil),             // 47: ovgate.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),            // 48: ovgate.v1.ListLeasesResponse
-	(*Host)(nil),                          // 49: ovgate.v1.Host
-	(*ListHostsRequest)(nil),              // 50: ovgate.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 51: ovgate.v1.ListHostsResponse
-	(*CheckHostRebootRequest)(nil),        // 52: ovgate.v1.CheckHostRebootRequest
-	(*CheckHostRebootResponse)(nil),       // 53: ovgate.v1.CheckHostRebootResponse
-	(*RemoveNodeRequest)(nil),             // 54: ovgate.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),            // 55: ovgate.v1.RemoveNodeResponse
-	(*Session)(nil),                       // 56: ovgate.v1.Session
-	(*SessionLeg)(nil),                    // 57: ovgate.v1.SessionLeg
-	(*ListSessionsRequest)(nil),           // 58: ovgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),          // 59: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionRequest)(nil),          // 60: ovgate.v1.DeleteSessionRequest
-	(*DeleteSessionResponse)(nil),         // 61: ovgate.v1.DeleteSessionResponse
-	(*BackupRequest)(nil),                 // 62: ovgate.v1.BackupRequest
-	(*BackupResponse)(nil),                // 63: ovgate.v1.BackupResponse
-	(*timestamppb.Timestamp)(nil),         // 64: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 65: google.protobuf.Duration
-	(State)(0),                            // 66: ovgate.v1.State
+	(*PublishServiceRequest)(nil),         // 37: ovgate.v1.PublishServiceRequest
+	(*PublishServiceResponse)(nil),        // 38: ovgate.v1.PublishServiceResponse
+	(*UnpublishServiceRequest)(nil),       // 39: ovgate.v1.UnpublishServiceRequest
+	(*UnpublishServiceResponse)(nil),      // 40: ovgate.v1.UnpublishServiceResponse
+	(*DeleteServiceRequest)(nil),          // 41: ovgate.v1.DeleteServiceRequest
+	(*DeleteServiceResponse)(nil),         // 42: ovgate.v1.DeleteServiceResponse
+	(*Gateway)(nil),                       // 43: ovgate.v1.Gateway
+	(*ListGatewaysRequest)(nil),           // 44: ovgate.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),          // 45: ovgate.v1.ListGatewaysResponse
+	(*DrainGatewayRequest)(nil),           // 46: ovgate.v1.DrainGatewayRequest
+	(*DrainGatewayResponse)(nil),          // 47: ovgate.v1.DrainGatewayResponse
+	(*UndrainGatewayRequest)(nil),         // 48: ovgate.v1.UndrainGatewayRequest
+	(*UndrainGatewayResponse)(nil),        // 49: ovgate.v1.UndrainGatewayResponse
+	(*Lease)(nil),                         // 50: ovgate.v1.Lease
+	(*ListLeasesRequest)(nil),             // 51: ovgate.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),            // 52: ovgate.v1.ListLeasesResponse
+	(*Host)(nil),                          // 53: ovgate.v1.Host
+	(*ListHostsRequest)(nil),              // 54: ovgate.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 55: ovgate.v1.ListHostsResponse
+	(*CheckHostRebootRequest)(nil),        // 56: ovgate.v1.CheckHostRebootRequest
+	(*CheckHostRebootResponse)(nil),       // 57: ovgate.v1.CheckHostRebootResponse
+	(*RemoveNodeRequest)(nil),             // 58: ovgate.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),            // 59: ovgate.v1.RemoveNodeResponse
+	(*Session)(nil),                       // 60: ovgate.v1.Session
+	(*SessionLeg)(nil),                    // 61: ovgate.v1.SessionLeg
+	(*ListSessionsRequest)(nil),           // 62: ovgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),          // 63: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionRequest)(nil),          // 64: ovgate.v1.DeleteSessionRequest
+	(*DeleteSessionResponse)(nil),         // 65: ovgate.v1.DeleteSessionResponse
+	(*BackupRequest)(nil),                 // 66: ovgate.v1.BackupRequest
+	(*BackupResponse)(nil),                // 67: ovgate.v1.BackupResponse
+	(*timestamppb.Timestamp)(nil),         // 68: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 69: google.protobuf.Duration
+	(State)(0),                            // 70: ovgate.v1.State
+	(*Publication)(nil),                   // 71: ovgate.v1.Publication
 }
 var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.CreateTenantResponse.tenant:type_name -> ovgate.v1.Tenant
@@ -3785,86 +4013,93 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: ovgate.v1.CreateOverlayRequest.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 3: ovgate.v1.CreateOverlayResponse.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 4: ovgate.v1.ListOverlaysResponse.overlays:type_name -> ovgate.v1.Overlay
-	64, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	65, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	68, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	69, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	14, // 7: ovgate.v1.CreateTokenResponse.token:type_name -> ovgate.v1.Token
 	14, // 8: ovgate.v1.ListTokensResponse.tokens:type_name -> ovgate.v1.Token
 	14, // 9: ovgate.v1.GetIdentityResponse.token:type_name -> ovgate.v1.Token
-	66, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
+	70, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
 	23, // 11: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
 	23, // 12: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
 	23, // 13: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
-	30, // 14: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
-	30, // 15: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
-	30, // 16: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
-	30, // 17: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
-	39, // 18: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
-	65, // 19: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
-	64, // 20: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
-	46, // 21: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
-	49, // 22: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
-	57, // 23: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
-	57, // 24: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
-	56, // 25: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
-	1,  // 26: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
-	3,  // 27: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
-	5,  // 28: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
-	8,  // 29: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
-	10, // 30: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
-	12, // 31: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
-	15, // 32: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
-	17, // 33: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
-	19, // 34: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
-	21, // 35: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
-	24, // 36: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
-	26, // 37: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
-	28, // 38: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
-	31, // 39: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
-	33, // 40: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
-	35, // 41: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
-	37, // 42: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
-	40, // 43: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
-	42, // 44: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
-	44, // 45: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
-	47, // 46: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
-	50, // 47: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
-	52, // 48: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
-	54, // 49: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
-	58, // 50: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	60, // 51: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	62, // 52: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
-	2,  // 53: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
-	4,  // 54: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
-	6,  // 55: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
-	9,  // 56: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
-	11, // 57: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
-	13, // 58: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
-	16, // 59: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
-	18, // 60: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
-	20, // 61: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
-	22, // 62: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
-	25, // 63: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
-	27, // 64: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
-	29, // 65: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
-	32, // 66: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
-	34, // 67: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
-	36, // 68: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
-	38, // 69: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
-	41, // 70: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
-	43, // 71: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
-	45, // 72: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
-	48, // 73: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
-	51, // 74: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
-	53, // 75: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
-	55, // 76: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
-	59, // 77: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	61, // 78: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	63, // 79: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
-	53, // [53:80] is the sub-list for method output_type
-	26, // [26:53] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	71, // 14: ovgate.v1.Service.publication:type_name -> ovgate.v1.Publication
+	30, // 15: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
+	30, // 16: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
+	30, // 17: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
+	30, // 18: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
+	71, // 19: ovgate.v1.PublishServiceRequest.publication:type_name -> ovgate.v1.Publication
+	30, // 20: ovgate.v1.PublishServiceResponse.service:type_name -> ovgate.v1.Service
+	43, // 21: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
+	69, // 22: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
+	68, // 23: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
+	50, // 24: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
+	53, // 25: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
+	61, // 26: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
+	61, // 27: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
+	60, // 28: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
+	1,  // 29: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
+	3,  // 30: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
+	5,  // 31: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
+	8,  // 32: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
+	10, // 33: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
+	12, // 34: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
+	15, // 35: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
+	17, // 36: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
+	19, // 37: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
+	21, // 38: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
+	24, // 39: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
+	26, // 40: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
+	28, // 41: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
+	31, // 42: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
+	33, // 43: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
+	35, // 44: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
+	37, // 45: ovgate.v1.AdminService.PublishService:input_type -> ovgate.v1.PublishServiceRequest
+	39, // 46: ovgate.v1.AdminService.UnpublishService:input_type -> ovgate.v1.UnpublishServiceRequest
+	41, // 47: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
+	44, // 48: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
+	46, // 49: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
+	48, // 50: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
+	51, // 51: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
+	54, // 52: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
+	56, // 53: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
+	58, // 54: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
+	62, // 55: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	64, // 56: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	66, // 57: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
+	2,  // 58: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
+	4,  // 59: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
+	6,  // 60: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
+	9,  // 61: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
+	11, // 62: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
+	13, // 63: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
+	16, // 64: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
+	18, // 65: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
+	20, // 66: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
+	22, // 67: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
+	25, // 68: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
+	27, // 69: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
+	29, // 70: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
+	32, // 71: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
+	34, // 72: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
+	36, // 73: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
+	38, // 74: ovgate.v1.AdminService.PublishService:output_type -> ovgate.v1.PublishServiceResponse
+	40, // 75: ovgate.v1.AdminService.UnpublishService:output_type -> ovgate.v1.UnpublishServiceResponse
+	42, // 76: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
+	45, // 77: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
+	47, // 78: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
+	49, // 79: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
+	52, // 80: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
+	55, // 81: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
+	57, // 82: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
+	59, // 83: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
+	63, // 84: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	65, // 85: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	67, // 86: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
+	58, // [58:87] is the sub-list for method output_type
+	29, // [29:58] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_admin_proto_init() }
@@ -3873,13 +4108,14 @@ func file_ovgate_v1_admin_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_publication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_admin_proto_rawDesc), len(file_ovgate_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -413,7 +413,9 @@ type Registration struct {
 	// gateway's TCP port p goes to data_ports[p % len(data_ports)].
 	DataPorts []uint32 `protobuf:"varint,8,rep,packed,name=data_ports,json=dataPorts,proto3" json:"data_ports,omitempty"`
 	// The program's version, for listings.
-	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// Gateways: the address on which published services listen, if there is one.
+	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Registration) GetDataPorts() []uint32 {
 func (x *Registration) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *Registration) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
 	}
 	return ""
 }
@@ -665,7 +674,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xaf\x02\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xd6\x02\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -677,7 +686,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0fingress_address\x18\a \x01(\tR\x0eingressAddress\x12\x1d\n" +
 	"\n" +
 	"data_ports\x18\b \x03(\rR\tdataPorts\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"\x88\x01\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
+	"\x0epublic_address\x18\n" +
+	" \x01(\tR\rpublicAddress\"\x88\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

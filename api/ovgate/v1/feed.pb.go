@@ -273,6 +273,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Overlay
 	//	*FeedRecord_Drain
 	//	*FeedRecord_Revocation
+	//	*FeedRecord_Publication
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,6 +379,15 @@ func (x *FeedRecord) GetRevocation() *Revocation {
 	return nil
 }
 
+func (x *FeedRecord) GetPublication() *PublicationRecord {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_Publication); ok {
+			return x.Publication
+		}
+	}
+	return nil
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -412,6 +422,10 @@ type FeedRecord_Revocation struct {
 	Revocation *Revocation `protobuf:"bytes,15,opt,name=revocation,proto3,oneof"`
 }
 
+type FeedRecord_Publication struct {
+	Publication *PublicationRecord `protobuf:"bytes,7,opt,name=publication,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -425,6 +439,8 @@ func (*FeedRecord_Overlay) isFeedRecord_Body() {}
 func (*FeedRecord_Drain) isFeedRecord_Body() {}
 
 func (*FeedRecord_Revocation) isFeedRecord_Body() {}
+
+func (*FeedRecord_Publication) isFeedRecord_Body() {}
 
 // NodeRecord is the current registration of a host, a control node or a live gateway incarnation.
 type NodeRecord struct {
@@ -578,7 +594,7 @@ var File_ovgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\x83\x01\n" +
+	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\x1a\x14ovgate/v1/node.proto\"\x83\x01\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12)\n" +
@@ -595,7 +611,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xe1\x02\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xa3\x03\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -606,7 +622,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\x05drain\x18\x06 \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x127\n" +
 	"\n" +
 	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
-	"revocationB\x06\n" +
+	"revocation\x12@\n" +
+	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublicationB\x06\n" +
 	"\x04body\"|\n" +
 	"\n" +
 	"NodeRecord\x12#\n" +
@@ -637,18 +654,19 @@ func file_ovgate_v1_feed_proto_rawDescGZIP() []byte {
 
 var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ovgate_v1_feed_proto_goTypes = []any{
-	(*FeedRequest)(nil),    // 0: ovgate.v1.FeedRequest
-	(*FeedResponse)(nil),   // 1: ovgate.v1.FeedResponse
-	(*NumberedRecord)(nil), // 2: ovgate.v1.NumberedRecord
-	(*FeedHeartbeat)(nil),  // 3: ovgate.v1.FeedHeartbeat
-	(*FeedRecord)(nil),     // 4: ovgate.v1.FeedRecord
-	(*NodeRecord)(nil),     // 5: ovgate.v1.NodeRecord
-	(*OverlayRecord)(nil),  // 6: ovgate.v1.OverlayRecord
-	(*Signed)(nil),         // 7: ovgate.v1.Signed
-	(*Location)(nil),       // 8: ovgate.v1.Location
-	(*Drain)(nil),          // 9: ovgate.v1.Drain
-	(*Revocation)(nil),     // 10: ovgate.v1.Revocation
-	(Role)(0),              // 11: ovgate.v1.Role
+	(*FeedRequest)(nil),       // 0: ovgate.v1.FeedRequest
+	(*FeedResponse)(nil),      // 1: ovgate.v1.FeedResponse
+	(*NumberedRecord)(nil),    // 2: ovgate.v1.NumberedRecord
+	(*FeedHeartbeat)(nil),     // 3: ovgate.v1.FeedHeartbeat
+	(*FeedRecord)(nil),        // 4: ovgate.v1.FeedRecord
+	(*NodeRecord)(nil),        // 5: ovgate.v1.NodeRecord
+	(*OverlayRecord)(nil),     // 6: ovgate.v1.OverlayRecord
+	(*Signed)(nil),            // 7: ovgate.v1.Signed
+	(*Location)(nil),          // 8: ovgate.v1.Location
+	(*Drain)(nil),             // 9: ovgate.v1.Drain
+	(*Revocation)(nil),        // 10: ovgate.v1.Revocation
+	(*PublicationRecord)(nil), // 11: ovgate.v1.PublicationRecord
+	(Role)(0),                 // 12: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
@@ -660,15 +678,16 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	6,  // 6: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
 	9,  // 7: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
 	10, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
-	11, // 9: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	7,  // 10: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 11: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 12: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 9: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
+	12, // 10: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	7,  // 11: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 12: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	1,  // 13: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -677,6 +696,7 @@ func file_ovgate_v1_feed_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_node_proto_init()
 	file_ovgate_v1_feed_proto_msgTypes[4].OneofWrappers = []any{
 		(*FeedRecord_Node)(nil),
@@ -686,6 +706,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Overlay)(nil),
 		(*FeedRecord_Drain)(nil),
 		(*FeedRecord_Revocation)(nil),
+		(*FeedRecord_Publication)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

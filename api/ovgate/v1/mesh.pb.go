@@ -95,6 +95,8 @@ type MeshMessage struct {
 	//	*MeshMessage_RebootReply
 	//	*MeshMessage_Challenge
 	//	*MeshMessage_AddressConflict
+	//	*MeshMessage_ConnectionUpdate
+	//	*MeshMessage_ConnectionAck
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,6 +256,24 @@ func (x *MeshMessage) GetAddressConflict() *AddressConflict {
 	return nil
 }
 
+func (x *MeshMessage) GetConnectionUpdate() *ConnectionUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_ConnectionUpdate); ok {
+			return x.ConnectionUpdate
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetConnectionAck() *ConnectionAck {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_ConnectionAck); ok {
+			return x.ConnectionAck
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -311,6 +331,14 @@ type MeshMessage_AddressConflict struct {
 	AddressConflict *AddressConflict `protobuf:"bytes,13,opt,name=address_conflict,json=addressConflict,proto3,oneof"`
 }
 
+type MeshMessage_ConnectionUpdate struct {
+	ConnectionUpdate *ConnectionUpdate `protobuf:"bytes,14,opt,name=connection_update,json=connectionUpdate,proto3,oneof"`
+}
+
+type MeshMessage_ConnectionAck struct {
+	ConnectionAck *ConnectionAck `protobuf:"bytes,15,opt,name=connection_ack,json=connectionAck,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -336,6 +364,10 @@ func (*MeshMessage_RebootReply) isMeshMessage_Body() {}
 func (*MeshMessage_Challenge) isMeshMessage_Body() {}
 
 func (*MeshMessage_AddressConflict) isMeshMessage_Body() {}
+
+func (*MeshMessage_ConnectionUpdate) isMeshMessage_Body() {}
+
+func (*MeshMessage_ConnectionAck) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -979,7 +1011,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc5\x06\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xd4\a\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -995,7 +1027,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	" \x01(\v2\x16.ovgate.v1.RebootQueryH\x00R\vrebootQuery\x12;\n" +
 	"\freboot_reply\x18\v \x01(\v2\x16.ovgate.v1.RebootReplyH\x00R\vrebootReply\x124\n" +
 	"\tchallenge\x18\f \x01(\v2\x14.ovgate.v1.ChallengeH\x00R\tchallenge\x12G\n" +
-	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflictB\x06\n" +
+	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflict\x12J\n" +
+	"\x11connection_update\x18\x0e \x01(\v2\x1b.ovgate.v1.ConnectionUpdateH\x00R\x10connectionUpdate\x12A\n" +
+	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAckB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1066,7 +1100,9 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*RebootQuery)(nil),         // 13: ovgate.v1.RebootQuery
 	(*RebootReply)(nil),         // 14: ovgate.v1.RebootReply
 	(*Signed)(nil),              // 15: ovgate.v1.Signed
-	(*Location)(nil),            // 16: ovgate.v1.Location
+	(*ConnectionUpdate)(nil),    // 16: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 17: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 18: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1082,15 +1118,17 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	14, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	15, // 13: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	16, // 14: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 15: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	16, // 16: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	17, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	15, // 15: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	18, // 16: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 17: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	18, // 18: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1099,6 +1137,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		return
 	}
 	file_ovgate_v1_common_proto_init()
+	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_mesh_proto_msgTypes[0].OneofWrappers = []any{
 		(*MeshMessage_Heartbeat)(nil),
 		(*MeshMessage_LocationUpdate)(nil),
@@ -1113,6 +1152,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_RebootReply)(nil),
 		(*MeshMessage_Challenge)(nil),
 		(*MeshMessage_AddressConflict)(nil),
+		(*MeshMessage_ConnectionUpdate)(nil),
+		(*MeshMessage_ConnectionAck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -338,8 +338,10 @@ type ReportGatewayRequest struct {
 	HeardHosts *HeardHosts `protobuf:"bytes,11,opt,name=heard_hosts,json=heardHosts,proto3" json:"heard_hosts,omitempty"`
 	// Sessions that wait for a paused VM or a silent host.
 	StalledSessionCount uint32 `protobuf:"varint,12,opt,name=stalled_session_count,json=stalledSessionCount,proto3" json:"stalled_session_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Bit p % 8 of byte p / 8 is set if the gateway listens on public port p.
+	PublicPorts   []byte `protobuf:"bytes,13,opt,name=public_ports,json=publicPorts,proto3" json:"public_ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
@@ -454,6 +456,13 @@ func (x *ReportGatewayRequest) GetStalledSessionCount() uint32 {
 		return x.StalledSessionCount
 	}
 	return 0
+}
+
+func (x *ReportGatewayRequest) GetPublicPorts() []byte {
+	if x != nil {
+		return x.PublicPorts
+	}
+	return nil
 }
 
 // HeardHosts lists the hosts that answer a gateway's heartbeats.
@@ -921,7 +930,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
-	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\"\xe5\x03\n" +
+	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\"\x88\x04\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -936,7 +945,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	" \x01(\x04R\x11heardHostsVersion\x126\n" +
 	"\vheard_hosts\x18\v \x01(\v2\x15.ovgate.v1.HeardHostsR\n" +
 	"heardHosts\x122\n" +
-	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\"\"\n" +
+	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12!\n" +
+	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +

@@ -42,7 +42,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 		registration, report := gateway.Record.Registration, gateway.Report
 		row := &ovgatev1.Gateway{
 			Name: registration.Name, Incarnation: model.IncarnationID(registration.Incarnation).String(), Version: registration.Version,
-			IngressAddress: registration.IngressAddress, ClientEndpoint: registration.ClientEndpoint,
+			IngressAddress: registration.IngressAddress, PublicAddress: registration.PublicAddress, ClientEndpoint: registration.ClientEndpoint,
 			State: gateway.GetState(now), Reason: string(gateway.CheckAvailability(now)),
 			SessionCount: report.GetSessionCount(), SessionCapacity: report.GetSessionCapacity(), StalledSessionCount: report.GetStalledSessionCount(),
 			FeedLagMs: report.GetFeedLagMs(), HeardHostCount: uint32(len(gateway.HeardHosts)),

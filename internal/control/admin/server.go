@@ -46,6 +46,8 @@ var requiredRoles = map[string]string{
 	ovgatev1connect.AdminServiceDeleteVMsProcedure:             directory.RoleAdmin,
 	ovgatev1connect.AdminServiceCreateServiceProcedure:         directory.RoleAdmin,
 	ovgatev1connect.AdminServiceUpdateServiceBackendsProcedure: directory.RoleAdmin,
+	ovgatev1connect.AdminServicePublishServiceProcedure:        directory.RoleAdmin,
+	ovgatev1connect.AdminServiceUnpublishServiceProcedure:      directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteServiceProcedure:         directory.RoleAdmin,
 	ovgatev1connect.AdminServiceListSessionsProcedure:          directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteSessionProcedure:         directory.RoleAdmin,
@@ -58,7 +60,8 @@ type Server struct {
 	IngressRanges []netip.Prefix
 	Sign          directory.SignFunc
 	// RequiredNodes names the control nodes that cannot be removed.
-	RequiredNodes []string
+	RequiredNodes     []string
+	PublicationPolicy directory.PublicationPolicy
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
 	// GatewayClient reaches GatewayService over mutual TLS.

@@ -87,7 +87,7 @@ func (transaction *Transaction) setBackends(service *ovgatev1.Service, added, re
 	if len(backends) > maxListLength {
 		return nil, NewError(connect.CodeInvalidArgument, "service %q would have %d backends, expected at most %d", service.Name, len(backends), maxListLength)
 	}
-	service = &ovgatev1.Service{Name: service.Name, Tenant: service.Tenant, Overlay: service.Overlay, Port: service.Port, Backends: backends}
+	service = &ovgatev1.Service{Name: service.Name, Tenant: service.Tenant, Overlay: service.Overlay, Port: service.Port, Backends: backends, Publication: service.Publication}
 	return service, transaction.setTenantRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
 }
 
@@ -95,6 +95,7 @@ func (transaction *Transaction) setBackends(service *ovgatev1.Service, added, re
 func (transaction *Transaction) DeleteService(tenant, name string) error {
 	service, err := transaction.ResolveService(tenant, name)
 	if err == nil {
+		transaction.releasePublicPort(service)
 		transaction.setRecord(formatServiceKey(service), nil)
 	}
 	return err

@@ -74,6 +74,7 @@ type State struct {
 	vmCountByVNI    map[uint32]int
 	quotaUsage      map[string]int // bytes by tenant
 	tokensByHint    map[string]*ovgatev1.StoredToken
+	publications    publicationIndex
 }
 
 // NewState returns a State without records.
@@ -98,6 +99,7 @@ func NewState() *State {
 		vmCountByVNI:    map[uint32]int{},
 		quotaUsage:      map[string]int{},
 		tokensByHint:    map[string]*ovgatev1.StoredToken{},
+		publications:    newPublicationIndex(),
 	}
 }
 
@@ -147,6 +149,9 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 	case *ovgatev1.Record_Service:
 		updateIndex(state.Services, formatServiceKey(body.Service), body.Service, add)
 		state.servicesByName.update(body.Service.Tenant, body.Service.Name, body.Service, add)
+		state.publications.updateService(body.Service, add)
+	case *ovgatev1.Record_ReleasedPort:
+		updateIndex(state.publications.released, body.ReleasedPort.Port, body.ReleasedPort, add)
 	case *ovgatev1.Record_Node:
 		nodes := state.Hosts
 		if body.Node.Registration.GetRole() == ovgatev1.Role_ROLE_CONTROL {

@@ -103,6 +103,14 @@ func (table *Table) CountRoutes(host string) (count int) {
 	return count
 }
 
+// GetLocation returns the newest known location, which is zero for an unknown VM.
+func (table *Table) GetLocation(vm model.VMID) (location model.Location) {
+	if e := table.entries[vm]; e != nil {
+		location = e.location
+	}
+	return location
+}
+
 // Apply merges a location from any path and returns the newest known one.
 func (table *Table) Apply(location model.Location, now time.Duration) model.Location {
 	e := table.entries[location.VM]

@@ -23,6 +23,10 @@ func (s *session) handleSocketEvents(events uint32) {
 			s.checkCompletion()
 		}
 	}
+	if leg.isPlain {
+		s.handlePlainEvents(events)
+		return
+	}
 	leg.hasHungUp = leg.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	if events&unix.EPOLLIN != 0 || leg.hasHungUp {
 		s.readClient()
@@ -35,12 +39,19 @@ func (s *session) readClient() {
 	if leg.descriptor < 0 {
 		return
 	}
+	if leg.isPlain {
+		if buffer = s.limitPlainRead(buffer); len(buffer) == 0 {
+			return
+		}
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(leg.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
 	leg.isReadable = false
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:
 		s.handleClientLoss(errno)
+	case count == 0 && leg.isPlain:
+		s.handlePlainFin()
 	case count == 0:
 		s.handleClientLoss(io.EOF)
 	default:
@@ -48,7 +59,11 @@ func (s *session) readClient() {
 		if leg.isReadable = int(count) == len(buffer) || leg.hasHungUp; leg.isReadable {
 			s.deferWork()
 		}
-		s.decryptInput(buffer[:count])
+		if leg.isPlain {
+			s.relayPlainInput(buffer[:count])
+		} else {
+			s.decryptInput(buffer[:count])
+		}
 	}
 }
 

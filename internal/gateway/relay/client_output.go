@@ -22,7 +22,7 @@ const (
 
 var errUnsentLimit = errors.New("the client does not read its connection")
 
-// clientLeg is the TLS connection of a session. It implements session.Client.
+// clientLeg is the client's connection. It implements session.Client for TLS, and plainLeg does for plain TCP.
 type clientLeg struct {
 	session *session
 	// descriptor is -1 once the socket is closed.
@@ -40,6 +40,9 @@ type clientLeg struct {
 	isFinishing bool
 	// isReadable is set while the edge-triggered socket may hold more input.
 	isReadable, hasHungUp bool
+	// isPlain means neither TLS nor frames. readCredit then is the number of bytes that the stream can take.
+	isPlain    bool
+	readCredit int32
 }
 
 // stagedOutput collects consecutive frames for one client, so that they share TLS records and one system call.
@@ -63,13 +66,23 @@ func (leg *clientLeg) stage() *stagedOutput {
 	return output
 }
 
+// stageFrame is stage for a frame without stream data, which a plain leg does not send.
+func (leg *clientLeg) stageFrame() *stagedOutput {
+	if leg.isPlain {
+		return nil
+	}
+	return leg.stage()
+}
+
 func (output *stagedOutput) flush() {
 	leg := output.leg
 	if leg == nil {
 		return
 	}
-	_, err := leg.tls.Write(output.plaintext)
-	if err == nil && leg.isFinishing {
+	var err error
+	if leg.isPlain {
+		output.plaintext, output.ciphertext = output.ciphertext, output.plaintext
+	} else if _, err = leg.tls.Write(output.plaintext); err == nil && leg.isFinishing {
 		err = leg.tls.CloseWrite()
 	}
 	if err != nil {
@@ -110,13 +123,13 @@ func (leg *clientLeg) SendCredit(increment int) {
 func (leg *clientLeg) IsBlocked() bool { return leg.unsent.Len() > 0 && !leg.session.isAbandoned }
 
 func (leg *clientLeg) sendEmptyFrame(frameType frame.Type) {
-	if output := leg.stage(); output != nil {
+	if output := leg.stageFrame(); output != nil {
 		output.plaintext = frame.AppendHeader(output.plaintext, frameType, 0)
 	}
 }
 
 func (leg *clientLeg) sendEncoded(encoded []byte) {
-	if output := leg.stage(); output != nil {
+	if output := leg.stageFrame(); output != nil {
 		output.plaintext = append(output.plaintext, encoded...)
 	}
 }

@@ -51,6 +51,8 @@ type Request struct {
 	Client                netip.AddrPort
 	// Targets is not empty. The session tries them in order.
 	Targets []Target
+	// Plain is set unless the client leg is TLS.
+	Plain *Plain
 }
 
 type sessionState uint8
@@ -108,7 +110,9 @@ func (loop *Loop) Start(request Request, conn *tls.Conn, transport *Transport) e
 func (s *session) start() {
 	loop, leg := s.loop, &s.client
 	s.startedAt, s.deadline, leg.lastSend = loop.now, loop.now+connectTimeout, loop.now
-	leg.transport.output = &loop.output.ciphertext
+	if !leg.isPlain {
+		leg.transport.output = &loop.output.ciphertext
+	}
 	if missing := leg.descriptor + 1 - len(loop.clients); missing > 0 {
 		loop.clients = append(loop.clients, make([]*session, missing)...)
 	}
@@ -121,7 +125,9 @@ func (s *session) start() {
 		return
 	}
 	s.connectToTarget()
-	s.decryptInput(nil)
+	if !leg.isPlain {
+		s.decryptInput(nil)
+	}
 }
 
 func (s *session) getTarget() *Target { return &s.request.Targets[0] }
@@ -151,6 +157,10 @@ func (s *session) open() {
 	target := *s.getTarget()
 	s.request.Targets = []Target{target}
 	s.state, s.deadline = stateOpen, 0
+	if s.client.isPlain {
+		s.openPlain()
+		return
+	}
 	s.stream.Open(&s.client, s.guest, s.loop.config.Budget, s.loop.now)
 	s.sendWitnesses()
 	s.client.sendMessage(frame.TypeOpened, &ovgatev1.Opened{
@@ -220,7 +230,12 @@ func (s *session) end(reason string) {
 	}
 	s.state, s.deadline = stateEnded, s.loop.now+s.loop.config.ClientTimeout
 	s.abortGuest()
-	s.client.finish()
+	if !s.client.isPlain {
+		s.client.finish()
+	} else if s.client.descriptor >= 0 {
+		s.closePlainIfDelivered()
+		return
+	}
 	s.removeIfClosed()
 }
 
@@ -241,7 +256,10 @@ func (s *session) closeClient() {
 func (s *session) isRemoved() bool { return s.state == stateEnded && s.client.descriptor < 0 }
 
 func (s *session) removeIfClosed() {
-	if s.isRemoved() {
+	if s.isRemoved() && s.client.isPlain {
+		s.request.Plain.Observer.OnEnd()
+	}
+	if _, isListed := s.loop.sessions[s]; isListed && s.isRemoved() {
 		delete(s.loop.sessions, s)
 		s.loop.sessionCount.Add(-1)
 		s.loop.config.Gateway.EndSession(s.summary, s.closeReason)
@@ -275,6 +293,8 @@ func (s *session) HandleTimer() {
 	case s.deadline != 0 && now >= s.deadline:
 		s.end(reasonClosed)
 		s.closeClient()
+	case s.client.isPlain:
+		s.maintainPlain()
 	}
 	if s.isRemoved() {
 		return

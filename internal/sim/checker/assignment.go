@@ -80,7 +80,8 @@ func (checker *checker) checkAddressReuse() {
 		addUse(lease)
 	}
 	for _, session := range checker.sessions {
-		if session.accept == nil || !session.isOpened() {
+		// The client of a published service does not learn the incarnation.
+		if session.accept == nil || !session.isOpened() || session.attempt.IsPublished {
 			continue
 		}
 		use := addUse(AddressLease{Address: session.accept.Peer.Addr(), Incarnation: session.attempt.Incarnation, Time: session.acceptTime})

@@ -38,6 +38,8 @@ type Config struct {
 	// StandaloneAgent is the path of ovgated. If it is set, each host runs `ovgated host` beside
 	// its hypervisor, and accepts only linux VMs.
 	StandaloneAgent string
+	// PublishesServices gives each gateway process a public loopback address, and each control node a name server.
+	PublishesServices bool `json:",omitempty"`
 	// Seed determines the random choices of the fault injection.
 	Seed uint64
 	// Traffic is the setup of the workload's guest application, if there is one.

@@ -155,6 +155,7 @@ func (c *Cluster) GetDaemonFlags(node Node, processIndex int) []string {
 		return append(flags, config.HostFlags...)
 	}
 	flags = append(flags, "--listen="+formatEndpoint(listenPortOffset), "--cluster-listen="+formatEndpoint(clusterPortOffset))
+	flags = append(flags, c.getPublicationFlags(node, processIndex)...)
 	if node.Role == RoleGateway {
 		return append(append(flags, controlsFlag), config.GatewayFlags...)
 	}

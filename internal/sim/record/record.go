@@ -129,6 +129,7 @@ type Attempt struct {
 	IsRetry       bool `json:",omitempty"`
 	ScheduledTime int64
 	CloseTime     int64 // Scheduled.
+	IsPublished   bool  `json:",omitempty"`
 	Tenant        string
 	Target        string        // A VM's name or service/NAME.
 	GatewayDials  []GatewayDial `json:",omitempty"`

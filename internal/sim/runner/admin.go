@@ -113,6 +113,9 @@ func (r *run) createService(ctx context.Context, overlay workload.Overlay, name 
 	_, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateService, &ovgatev1.CreateServiceRequest{
 		Service: &ovgatev1.Service{Name: name, Tenant: overlay.Tenant, Overlay: overlay.Name, Port: traffic.Port, Backends: backends},
 	})
+	if err == nil && r.workload.HasPublishedKind() {
+		err = r.publishService(ctx, overlay.Tenant, name)
+	}
 	return err
 }
 

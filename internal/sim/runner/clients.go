@@ -22,6 +22,7 @@ func (r *run) startClients(tokens map[string]string) error {
 		Setup: r.setup, Client: clientConfig, Tokens: tokens, Slots: planSlots(r.workload, r.plan),
 		SourcePrefix: r.cluster.ClientPrefix(), DescriptorLimit: r.layout.descriptorLimit,
 	}
+	config.Public = r.describePublicNetwork()
 	if r.share != nil {
 		config.SourcePrefix = netip.Prefix{}
 		config.MachineIndex, config.MachineCount = r.share.getClientShare()
@@ -83,7 +84,7 @@ func planSlots(definition *workload.Workload, plan *workload.Plan) []traffic.Slo
 func sortKindsForPinning(kinds []workload.Kind) []int {
 	getPreference := func(index int) float64 {
 		switch kind := kinds[index]; {
-		case kind.IngressType == workload.IngressLoadBalanced:
+		case kind.IngressType.NamesService():
 			return 0
 		case kind.LifetimeS.IsSet():
 			return kind.LifetimeS.Expectation()

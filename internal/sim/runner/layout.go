@@ -43,7 +43,7 @@ type layout struct {
 
 // prepareLayout checks that this machine can run definition, and applies its descriptor limit.
 func prepareLayout(definition *workload.Workload, machineCount int) (result layout, err error) {
-	if err := checkFaultSupport(definition.Faults); err != nil {
+	if err := cmp.Or(checkFaultSupport(definition.Faults), checkPublicationSupport(definition, machineCount)); err != nil {
 		return result, err
 	}
 	if result.memoryBytes, err = usage.ReadMachineMemoryBytes(); err != nil {
@@ -58,7 +58,7 @@ func prepareLayout(definition *workload.Workload, machineCount int) (result layo
 	if result.descriptorLimit, err = applyDescriptorLimit(definition.Resources.FileDescriptorsPerProcess); err != nil {
 		return result, err
 	}
-	result.gatewayProcessCount = computeGatewayProcessCount(definition, max(gateway.ComputeSessionCapacity(result.descriptorLimit), 1))
+	result.gatewayProcessCount = computeGatewayProcessCount(definition, max(gateway.ComputeSessionCapacity(result.descriptorLimit-countPublicListeners(definition)), 1))
 	if result.gatewayProcessCount > cluster.MaxGatewayProcessCount {
 		return result, &unsupportedError{"resources.file_descriptors_per_process", fmt.Sprintf(
 			"with %d descriptors a gateway node needs %d processes, and it can have %d", result.descriptorLimit, result.gatewayProcessCount, cluster.MaxGatewayProcessCount)}
@@ -161,6 +161,7 @@ func (r *run) startCluster(ctx context.Context) error {
 		Seed: uint64(r.workload.Seed), Traffic: setup,
 		Faults: cluster.Faults{Network: convertNetwork(r.workload.Network), LocationUpdates: convertLocationUpdates(r.workload.LocationUpdates)},
 	}
+	r.configurePublication(&config)
 	if r.share != nil {
 		r.share.placeNodes(&config)
 	}

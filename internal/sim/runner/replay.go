@@ -48,7 +48,7 @@ type hostStop struct {
 func (r *run) precomputeSchedule() []schedule.Step {
 	sessionCounts := make([]int, len(r.plan.VMs))
 	for _, slot := range planSlots(r.workload, r.plan) {
-		if slot.Pinned || r.workload.Sessions.Kinds[slot.Kind].IngressType != workload.IngressLoadBalanced {
+		if slot.Pinned || !r.workload.Sessions.Kinds[slot.Kind].IngressType.NamesService() {
 			sessionCounts[slot.VM]++
 		}
 	}

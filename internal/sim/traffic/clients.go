@@ -46,6 +46,7 @@ type ClientsConfig struct {
 	// MachineCount machines run equal shares of the workers, and this is the one with MachineIndex.
 	// A count of 0 means 1. With an index of -1 there is no worker.
 	MachineIndex, MachineCount int
+	Public                     PublicNetwork
 }
 
 // Progress summarizes the clients' state.

@@ -33,6 +33,8 @@ type productDialer struct {
 	sourceAddresses []netip.Addr // Used in turn, so that ephemeral ports do not run out.
 	dialCount       atomic.Uint64
 	pacer           *dialPacer
+	public          PublicNetwork
+	publicPorts     sync.Map // DNS name to uint16
 }
 
 // dialTrace collects the gateways that one attempt connects to. It is a context value and its own key.
@@ -84,6 +86,9 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 
 // dialSession is a dialFunction.
 func (dialer *productDialer) dialSession(ctx context.Context, destination target, attempt *record.Attempt) (clientConnection, error) {
+	if destination.isPublished {
+		return dialer.dialPublished(ctx, destination, attempt)
+	}
 	user, productTarget := dialer.client, client.Target{Name: destination.name, Port: Port, Tenant: destination.tenant}
 	if destination.token != "" {
 		user, productTarget.Tenant = user.WithToken(destination.token), ""

@@ -88,6 +88,8 @@ type target struct {
 	name   string // A VM's name or service/NAME.
 	tenant string
 	token  string // Empty for the operator's token.
+	// isPublished reaches the service through DNS and plain TCP.
+	isPublished bool
 }
 
 // resolveTarget returns the destination for a session that prefers the VM at index, which may be

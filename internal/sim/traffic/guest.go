@@ -166,7 +166,7 @@ func (handler *handler) readFrames(buffer []byte) (wakeTime int64, err error) {
 			return retryTime, nil
 		}
 		size, err := handler.connection.Read(buffer[:limit])
-		end.receiveData(buffer[:size])
+		end.receiveData(handler.answerProxyHeader(buffer[:size]))
 		switch {
 		case errors.Is(err, guest.ErrWouldBlock):
 			return never, nil

@@ -117,6 +117,7 @@ func runWorker(input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	dialer.public = config.Public
 	environment, err := newEnvironment(config.Setup, fmt.Sprintf("client-%d", config.WorkerIndex))
 	if err != nil {
 		return err

@@ -98,8 +98,9 @@ func drawCloseMode(fractions workload.CloseModes, random *rand.Rand) closeMode {
 
 func (current *lifetime) attemptConnection(scheduledTime int64) {
 	slot, worker := current.slot, current.slot.worker
-	isLoadBalanced := worker.getKind(slot.Kind).IngressType == workload.IngressLoadBalanced
-	destination, vm, isAvailable := worker.directory.resolveTarget(current.vm, isLoadBalanced, current.generator.getRandom())
+	ingressType := worker.getKind(slot.Kind).IngressType
+	destination, vm, isAvailable := worker.directory.resolveTarget(current.vm, ingressType.NamesService(), current.generator.getRandom())
+	destination.isPublished = ingressType == workload.IngressPublished
 	if current.vm = vm; !isAvailable {
 		current.scheduleRetry()
 		return

@@ -52,7 +52,7 @@ type VM struct {
 	Host    int     // The index of the host on which it is created.
 	Weight  float64 // 0 for a VM without sessions, and for a hot VM, whose sessions are fixed.
 	Hot     int     // An index into Skew.HotVMs, or NoIndex.
-	Pool    int     // NoIndex if it has no sessions, or the workload has no load_balanced kind.
+	Pool    int     // NoIndex if it has no sessions, or the workload has no kind that names a service.
 }
 
 // Pool is a service and its backends.
@@ -264,7 +264,7 @@ func (plan *Plan) placeVMs(workload *Workload) {
 }
 
 func (plan *Plan) addPools(workload *Workload) {
-	if !slices.ContainsFunc(workload.Sessions.Kinds, func(kind Kind) bool { return kind.IngressType == IngressLoadBalanced }) {
+	if !slices.ContainsFunc(workload.Sessions.Kinds, func(kind Kind) bool { return kind.IngressType.NamesService() }) {
 		return
 	}
 	for _, vm := range plan.HotVMs {

@@ -192,6 +192,7 @@ const (
 	IngressSSH          IngressType = "ssh"
 	IngressPortForward  IngressType = "port_forward"
 	IngressLoadBalanced IngressType = "load_balanced"
+	IngressPublished    IngressType = "published"
 )
 
 // StallClass selects the definition of a session's stall samples.

@@ -136,7 +136,7 @@ func (v *validator) checkSessions() {
 		sessionCount += kind.SessionCount
 		kind.Sender = cmp.Or(kind.Sender, SenderClient)
 		v.requireUnique(field+"name", kind.Name, names)
-		requireOneOf(v, field+"ingress_type", kind.IngressType, IngressSSH, IngressPortForward, IngressLoadBalanced)
+		requireOneOf(v, field+"ingress_type", kind.IngressType, IngressSSH, IngressPortForward, IngressLoadBalanced, IngressPublished)
 		requireOneOf(v, field+"stall_class", kind.StallClass, StallInteractive, StallBulk, StallBackpressure)
 		requireOneOf(v, field+"sender", kind.Sender, SenderClient, SenderGuest)
 		v.require(!kind.IntervalMs.IsSet() || kind.MessageBytes.IsSet(), field+"message_bytes", "field is required with interval_ms")
@@ -149,7 +149,7 @@ func (v *validator) checkSessions() {
 				v.requirePositive(field+positive.name, positive.value.Expectation())
 			}
 		}
-		if kind.IngressType == IngressLoadBalanced {
+		if kind.IngressType.NamesService() {
 			v.requirePositive("sessions.load_balancer_pool_size", float64(sessions.LoadBalancerPoolSize))
 		}
 	}

@@ -77,6 +77,12 @@ const (
 	// AdminServiceUpdateServiceBackendsProcedure is the fully-qualified name of the AdminService's
 	// UpdateServiceBackends RPC.
 	AdminServiceUpdateServiceBackendsProcedure = "/ovgate.v1.AdminService/UpdateServiceBackends"
+	// AdminServicePublishServiceProcedure is the fully-qualified name of the AdminService's
+	// PublishService RPC.
+	AdminServicePublishServiceProcedure = "/ovgate.v1.AdminService/PublishService"
+	// AdminServiceUnpublishServiceProcedure is the fully-qualified name of the AdminService's
+	// UnpublishService RPC.
+	AdminServiceUnpublishServiceProcedure = "/ovgate.v1.AdminService/UnpublishService"
 	// AdminServiceDeleteServiceProcedure is the fully-qualified name of the AdminService's
 	// DeleteService RPC.
 	AdminServiceDeleteServiceProcedure = "/ovgate.v1.AdminService/DeleteService"
@@ -129,6 +135,10 @@ type AdminServiceClient interface {
 	CreateService(context.Context, *v1.CreateServiceRequest) (*v1.CreateServiceResponse, error)
 	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
 	UpdateServiceBackends(context.Context, *v1.UpdateServiceBackendsRequest) (*v1.UpdateServiceBackendsResponse, error)
+	// PublishService creates or replaces the publication of a service.
+	PublishService(context.Context, *v1.PublishServiceRequest) (*v1.PublishServiceResponse, error)
+	// UnpublishService puts the public port in quarantine. Open sessions continue.
+	UnpublishService(context.Context, *v1.UnpublishServiceRequest) (*v1.UnpublishServiceResponse, error)
 	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
 	ListGateways(context.Context, *v1.ListGatewaysRequest) (*v1.ListGatewaysResponse, error)
 	// DrainGateway returns once no new session can start on the node.
@@ -254,6 +264,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("UpdateServiceBackends")),
 			connect.WithClientOptions(opts...),
 		),
+		publishService: connect.NewClient[v1.PublishServiceRequest, v1.PublishServiceResponse](
+			httpClient,
+			baseURL+AdminServicePublishServiceProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PublishService")),
+			connect.WithClientOptions(opts...),
+		),
+		unpublishService: connect.NewClient[v1.UnpublishServiceRequest, v1.UnpublishServiceResponse](
+			httpClient,
+			baseURL+AdminServiceUnpublishServiceProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("UnpublishService")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteService: connect.NewClient[v1.DeleteServiceRequest, v1.DeleteServiceResponse](
 			httpClient,
 			baseURL+AdminServiceDeleteServiceProcedure,
@@ -341,6 +363,8 @@ type adminServiceClient struct {
 	createService         *connect.Client[v1.CreateServiceRequest, v1.CreateServiceResponse]
 	listServices          *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
 	updateServiceBackends *connect.Client[v1.UpdateServiceBackendsRequest, v1.UpdateServiceBackendsResponse]
+	publishService        *connect.Client[v1.PublishServiceRequest, v1.PublishServiceResponse]
+	unpublishService      *connect.Client[v1.UnpublishServiceRequest, v1.UnpublishServiceResponse]
 	deleteService         *connect.Client[v1.DeleteServiceRequest, v1.DeleteServiceResponse]
 	listGateways          *connect.Client[v1.ListGatewaysRequest, v1.ListGatewaysResponse]
 	drainGateway          *connect.Client[v1.DrainGatewayRequest, v1.DrainGatewayResponse]
@@ -498,6 +522,24 @@ func (c *adminServiceClient) UpdateServiceBackends(ctx context.Context, req *v1.
 	return nil, err
 }
 
+// PublishService calls ovgate.v1.AdminService.PublishService.
+func (c *adminServiceClient) PublishService(ctx context.Context, req *v1.PublishServiceRequest) (*v1.PublishServiceResponse, error) {
+	response, err := c.publishService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UnpublishService calls ovgate.v1.AdminService.UnpublishService.
+func (c *adminServiceClient) UnpublishService(ctx context.Context, req *v1.UnpublishServiceRequest) (*v1.UnpublishServiceResponse, error) {
+	response, err := c.unpublishService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeleteService calls ovgate.v1.AdminService.DeleteService.
 func (c *adminServiceClient) DeleteService(ctx context.Context, req *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error) {
 	response, err := c.deleteService.CallUnary(ctx, connect.NewRequest(req))
@@ -614,6 +656,10 @@ type AdminServiceHandler interface {
 	CreateService(context.Context, *v1.CreateServiceRequest) (*v1.CreateServiceResponse, error)
 	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
 	UpdateServiceBackends(context.Context, *v1.UpdateServiceBackendsRequest) (*v1.UpdateServiceBackendsResponse, error)
+	// PublishService creates or replaces the publication of a service.
+	PublishService(context.Context, *v1.PublishServiceRequest) (*v1.PublishServiceResponse, error)
+	// UnpublishService puts the public port in quarantine. Open sessions continue.
+	UnpublishService(context.Context, *v1.UnpublishServiceRequest) (*v1.UnpublishServiceResponse, error)
 	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
 	ListGateways(context.Context, *v1.ListGatewaysRequest) (*v1.ListGatewaysResponse, error)
 	// DrainGateway returns once no new session can start on the node.
@@ -735,6 +781,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("UpdateServiceBackends")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePublishServiceHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePublishServiceProcedure,
+		svc.PublishService,
+		connect.WithSchema(adminServiceMethods.ByName("PublishService")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceUnpublishServiceHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceUnpublishServiceProcedure,
+		svc.UnpublishService,
+		connect.WithSchema(adminServiceMethods.ByName("UnpublishService")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceDeleteServiceHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDeleteServiceProcedure,
 		svc.DeleteService,
@@ -835,6 +893,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListServicesHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateServiceBackendsProcedure:
 			adminServiceUpdateServiceBackendsHandler.ServeHTTP(w, r)
+		case AdminServicePublishServiceProcedure:
+			adminServicePublishServiceHandler.ServeHTTP(w, r)
+		case AdminServiceUnpublishServiceProcedure:
+			adminServiceUnpublishServiceHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteServiceProcedure:
 			adminServiceDeleteServiceHandler.ServeHTTP(w, r)
 		case AdminServiceListGatewaysProcedure:
@@ -928,6 +990,14 @@ func (UnimplementedAdminServiceHandler) ListServices(context.Context, *v1.ListSe
 
 func (UnimplementedAdminServiceHandler) UpdateServiceBackends(context.Context, *v1.UpdateServiceBackendsRequest) (*v1.UpdateServiceBackendsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.UpdateServiceBackends is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PublishService(context.Context, *v1.PublishServiceRequest) (*v1.PublishServiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.PublishService is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) UnpublishService(context.Context, *v1.UnpublishServiceRequest) (*v1.UnpublishServiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.UnpublishService is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error) {

@@ -1,0 +1,99 @@
+package broker
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+// dnsTTLSeconds also is the time for which a resolver caches a negative answer.
+const dnsTTLSeconds = 5
+
+// NameServer is the authoritative DNS server for published services. It answers from memory.
+type NameServer struct {
+	// Zone is in lower case, without a final dot.
+	Zone        string
+	Directory   Directory
+	Fleet       *Fleet
+	CountResult func(responseCode string)
+}
+
+// ServeDNS implements dns.Handler.
+func (server *NameServer) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
+	response := new(dns.Msg).SetReply(query)
+	response.Compress = true
+	if response.Rcode = dns.RcodeFormatError; len(query.Question) == 1 {
+		response.Rcode = server.answerQuestion(query.Question[0], response)
+	}
+	server.CountResult(dns.RcodeToString[response.Rcode])
+	_ = writer.WriteMsg(response) // The resolver repeats its query.
+}
+
+// answerQuestion returns the response code. SERVFAIL stands for ingress_unavailable, and makes a
+// resolver ask the next broker.
+func (server *NameServer) answerQuestion(question dns.Question, response *dns.Msg) int {
+	name, zone := strings.ToLower(question.Name), server.Zone+"."
+	if question.Qclass != dns.ClassINET || !dns.IsSubDomain(zone, name) {
+		return dns.RcodeRefused
+	}
+	if _, err := server.Directory.CheckQuorum(); err != nil {
+		return dns.RcodeServerFailure
+	}
+	var service *ovgatev1.Service
+	var gateways []*Gateway
+	server.Directory.Read(func(state *directory.State) {
+		if service = state.GetPublishedService(strings.TrimSuffix(name, ".")); service != nil && question.Qtype == dns.TypeA {
+			gateways = selectPublicGateways(state, service, server.Fleet.ListGateways(state), time.Now())
+		}
+	})
+	response.Authoritative = true
+	for _, gateway := range gateways {
+		address := net.ParseIP(gateway.Record.Registration.PublicAddress)
+		response.Answer = append(response.Answer, &dns.A{Hdr: newRecordHeader(question.Name, dns.TypeA), A: address})
+	}
+	start := []dns.RR{&dns.SOA{Hdr: newRecordHeader(zone, dns.TypeSOA), Ns: zone, Mbox: "hostmaster." + zone, Serial: 1, Minttl: dnsTTLSeconds}}
+	switch {
+	case len(gateways) > 0:
+	case service != nil && question.Qtype == dns.TypeA:
+		return dns.RcodeServerFailure
+	case service != nil && question.Qtype == dns.TypeSRV:
+		response.Answer = []dns.RR{&dns.SRV{Hdr: newRecordHeader(question.Name, dns.TypeSRV), Port: uint16(service.Publication.PublicPort), Target: name}}
+	case name == zone && question.Qtype == dns.TypeSOA:
+		response.Answer = start
+	default:
+		response.Ns = start
+		// NXDOMAIN for TENANT.ZONE would deny every name below it (RFC 8020).
+		if service == nil && dns.CountLabel(name) > dns.CountLabel(zone)+1 {
+			return dns.RcodeNameError
+		}
+	}
+	return dns.RcodeSuccess
+}
+
+func newRecordHeader(name string, recordType uint16) dns.RR_Header {
+	return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET, Ttl: dnsTTLSeconds}
+}
+
+// selectPublicGateways draws from the gateways that listen on the service's port and cover one of its backends.
+func selectPublicGateways(state *directory.State, service *ovgatev1.Service, gateways []Gateway, now time.Time) []*Gateway {
+	var candidates []*Gateway
+	port := int(service.Publication.PublicPort)
+	for index := range gateways {
+		gateway := &gateways[index]
+		ports := gateway.Report.GetPublicPorts()
+		if port/8 < len(ports) && ports[port/8]&(1<<(port%8)) != 0 && slices.ContainsFunc(service.Backends, func(name string) bool {
+			vm := state.GetBackend(service, name)
+			return vm != nil && gateway.checkCoverage(state.Overlays[vm.Vni].Revision, vm.Location.Host, now) == ""
+		}) {
+			candidates = append(candidates, gateway)
+		}
+	}
+	return selectGateways(candidates, rand.New(runtimeSource{}))
+}

@@ -1,0 +1,237 @@
+package directory
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/miekg/dns"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
+)
+
+// A public port belongs to one service on every public address, so no DNS answer, however old,
+// leads to another service until the port's quarantine has ended.
+
+const (
+	releasedPortKey = "released-ports/"
+	// publicationFeedKey names records that only the feed has.
+	publicationFeedKey    = "publications/"
+	maxAllowedSourceCount = 256
+	minHealthInterval     = 500 * time.Millisecond
+)
+
+// PublicationPolicy is the operator's configuration. Without a Zone, nothing can be published.
+type PublicationPolicy struct {
+	// Zone is in lower case, without a final dot.
+	Zone                string
+	FirstPort, LastPort uint32
+	// TenantPortLimit counts the ports in quarantine too.
+	TenantPortLimit int
+}
+
+type publicationIndex struct {
+	byPort    map[uint32]*ovgatev1.Service
+	byDNSName map[string]*ovgatev1.Service
+	released  map[uint32]*ovgatev1.ReleasedPort
+}
+
+func newPublicationIndex() publicationIndex {
+	return publicationIndex{map[uint32]*ovgatev1.Service{}, map[string]*ovgatev1.Service{}, map[uint32]*ovgatev1.ReleasedPort{}}
+}
+
+func (index publicationIndex) updateService(service *ovgatev1.Service, add bool) {
+	if publication := service.Publication; publication != nil {
+		updateIndex(index.byPort, publication.PublicPort, service, add)
+		updateIndex(index.byDNSName, publication.DnsName, service, add)
+	}
+}
+
+func (index publicationIndex) isFree(port uint32) bool {
+	return index.byPort[port] == nil && index.released[port] == nil
+}
+
+func (index publicationIndex) countPorts(tenant string) (count int) {
+	for _, service := range index.byPort {
+		if service.Tenant == tenant {
+			count++
+		}
+	}
+	for _, released := range index.released {
+		if released.Tenant == tenant {
+			count++
+		}
+	}
+	return count
+}
+
+func formatPortKey(prefix string, port uint32) string { return prefix + strconv.Itoa(int(port)) }
+
+// GetPublishedService returns the service with the given DNS name in lower case, or nil.
+func (state *State) GetPublishedService(dnsName string) *ovgatev1.Service {
+	return state.publications.byDNSName[dnsName]
+}
+
+// PublishService creates or replaces the publication of a service of tenant.
+func (transaction *Transaction) PublishService(tenant, name string, request *ovgatev1.Publication, policy PublicationPolicy) (*ovgatev1.Service, error) {
+	if policy.Zone == "" {
+		return nil, NewError(connect.CodeFailedPrecondition, "publishing is off: the operator has not set --dns-zone on the control nodes")
+	}
+	service, err := transaction.ResolveService(tenant, name)
+	if err != nil {
+		return nil, err
+	}
+	publication, err := newPublication(request, strings.ToLower(service.Name+"."+service.Tenant+"."+policy.Zone))
+	if err != nil {
+		return nil, err
+	}
+	if owner := transaction.GetPublishedService(publication.DnsName); owner != nil && owner != service {
+		return nil, NewError(connect.CodeAlreadyExists, "DNS name %q belongs to another service", publication.DnsName)
+	}
+	currentPort := service.Publication.GetPublicPort()
+	if publication.PublicPort = cmp.Or(request.GetPublicPort(), currentPort); currentPort == 0 || publication.PublicPort != currentPort {
+		if publication.PublicPort, err = transaction.selectPublicPort(service.Tenant, publication.PublicPort, policy); err != nil {
+			return nil, err
+		}
+		transaction.releasePublicPort(service)
+	}
+	return transaction.setPublication(service, publication)
+}
+
+func newPublication(request *ovgatev1.Publication, dnsName string) (*ovgatev1.Publication, error) {
+	publication := &ovgatev1.Publication{DnsName: dnsName, ProxyProtocol: request.GetProxyProtocol(), HealthIntervalMs: request.GetHealthIntervalMs()}
+	if _, ok := dns.IsDomainName(dnsName); !ok {
+		return nil, NewError(connect.CodeInvalidArgument, "%q is not a valid DNS name: rename the service", dnsName)
+	}
+	if interval := time.Duration(publication.HealthIntervalMs) * time.Millisecond; interval != 0 && interval < minHealthInterval {
+		return nil, NewError(connect.CodeInvalidArgument, "health interval is %s, expected 0 or at least %s", interval, minHealthInterval)
+	}
+	if count := len(request.GetAllowedSources()); count > maxAllowedSourceCount {
+		return nil, NewError(connect.CodeInvalidArgument, "the request allows %d sources, expected at most %d", count, maxAllowedSourceCount)
+	}
+	for _, source := range request.GetAllowedSources() {
+		if !strings.Contains(source, "/") {
+			source += "/32"
+		}
+		prefix, err := netip.ParsePrefix(source)
+		if err != nil || !prefix.Addr().Is4() || prefix != prefix.Masked() {
+			return nil, NewError(connect.CodeInvalidArgument, "allowed source is %.80q, expected an IPv4 address or a prefix such as 203.0.113.0/24", source)
+		}
+		publication.AllowedSources = append(publication.AllowedSources, prefix.String())
+	}
+	return publication, nil
+}
+
+// selectPublicPort validates requested, or finds a free port if it is zero.
+func (state *State) selectPublicPort(tenant string, requested uint32, policy PublicationPolicy) (uint32, error) {
+	index := state.publications
+	switch {
+	case index.countPorts(tenant) >= policy.TenantPortLimit:
+		return 0, NewError(connect.CodeResourceExhausted, "tenant %q has %d public ports in use or in quarantine, which is its limit", tenant, policy.TenantPortLimit)
+	case requested == 0:
+	case requested < policy.FirstPort || requested > policy.LastPort:
+		return 0, NewError(connect.CodeInvalidArgument, "public port is %d, expected %d to %d", requested, policy.FirstPort, policy.LastPort)
+	case !index.isFree(requested):
+		return 0, NewError(connect.CodeAlreadyExists, "public port %d is in use or in quarantine", requested)
+	default:
+		return requested, nil
+	}
+	count := policy.LastPort - policy.FirstPort + 1
+	start := rand.Uint32N(count)
+	for offset := range count {
+		if port := policy.FirstPort + (start+offset)%count; index.isFree(port) {
+			return port, nil
+		}
+	}
+	return 0, NewError(connect.CodeResourceExhausted, "every public port from %d to %d is in use or in quarantine", policy.FirstPort, policy.LastPort)
+}
+
+// UnpublishService removes the publication of a service of tenant, if it has one.
+func (transaction *Transaction) UnpublishService(tenant, name string) error {
+	service, err := transaction.ResolveService(tenant, name)
+	if err == nil && service.Publication != nil {
+		transaction.releasePublicPort(service)
+		_, err = transaction.setPublication(service, nil)
+	}
+	return err
+}
+
+func (transaction *Transaction) setPublication(service *ovgatev1.Service, publication *ovgatev1.Publication) (*ovgatev1.Service, error) {
+	service = proto.CloneOf(service)
+	service.Publication = publication
+	return service, transaction.setTenantRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
+}
+
+func (transaction *Transaction) releasePublicPort(service *ovgatev1.Service) {
+	if port := service.Publication.GetPublicPort(); port != 0 {
+		released := &ovgatev1.ReleasedPort{Port: port, Tenant: service.Tenant, Service: service.Name}
+		transaction.setRecord(formatPortKey(releasedPortKey, port), &ovgatev1.Record{Body: &ovgatev1.Record_ReleasedPort{ReleasedPort: released}})
+	}
+}
+
+// DescribePublications returns the publications that changes, which state includes, have altered.
+// A backend is a name, so the creation or deletion of a VM alters the publications of its tenant.
+func (state *State) DescribePublications(changes []Change) (described []feed.Change) {
+	ports, vmNamesByTenant := map[uint32]bool{}, map[string][]string{}
+	for _, change := range changes {
+		previous, current := change.Previous.Record, change.Current.Record
+		ports[previous.GetService().GetPublication().GetPublicPort()] = true
+		ports[current.GetService().GetPublication().GetPublicPort()] = true
+		if (previous.GetVm() == nil) != (current.GetVm() == nil) {
+			vm := cmp.Or(previous.GetVm(), current.GetVm())
+			vmNamesByTenant[vm.Tenant] = append(vmNamesByTenant[vm.Tenant], vm.Name)
+		}
+	}
+	delete(ports, 0)
+	if len(vmNamesByTenant) > 0 {
+		for port, service := range state.publications.byPort {
+			if slices.ContainsFunc(vmNamesByTenant[service.Tenant], func(name string) bool { return slices.Contains(service.Backends, name) }) {
+				ports[port] = true
+			}
+		}
+	}
+	for port := range ports {
+		change := feed.Change{Key: formatPortKey(publicationFeedKey, port), Record: feed.NewPublicationDeletion(port), Deleted: true}
+		if service := state.publications.byPort[port]; service != nil {
+			change.Record, change.Deleted = state.newPublicationRecord(service), false
+		}
+		described = append(described, change)
+	}
+	return described
+}
+
+func (state *State) newPublicationRecord(service *ovgatev1.Service) *ovgatev1.FeedRecord {
+	record := &ovgatev1.PublicationRecord{Publication: service.Publication, Tenant: service.Tenant, Service: service.Name, BackendPort: service.Port}
+	for _, name := range service.Backends {
+		if vm := state.GetBackend(service, name); vm != nil {
+			record.Backends = append(record.Backends, &ovgatev1.Target{Name: vm.Name, Vni: vm.Vni, Address: vm.Address, Location: vm.Location})
+		}
+	}
+	return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Publication{Publication: record}}
+}
+
+// PortJanitor ends the quarantines of public ports. It counts time as a Janitor does.
+type PortJanitor struct {
+	// releasedSince is keyed by record, so that a port's second quarantine starts from zero.
+	releasedSince map[*ovgatev1.ReleasedPort]time.Time
+}
+
+// FindExpired returns the releases that are due at now.
+func (janitor *PortJanitor) FindExpired(state *State, quarantine time.Duration, now time.Time) (mutations []Mutation) {
+	releasedSince := map[*ovgatev1.ReleasedPort]time.Time{}
+	for port, released := range state.publications.released {
+		releasedSince[released] = getFirstObservation(janitor.releasedSince, released, now)
+		if now.Sub(releasedSince[released]) >= quarantine {
+			mutations = append(mutations, newDeletion(state, formatPortKey(releasedPortKey, port)))
+		}
+	}
+	janitor.releasedSince = releasedSince
+	return mutations
+}

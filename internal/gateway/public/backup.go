@@ -1,0 +1,123 @@
+package public
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// replicaTimeout removes the replica of a live gateway that has chosen other backups. It exceeds
+	// the time to a verdict.
+	replicaTimeout = 15 * time.Second
+	// addressRenewalInterval leaves the address in place through a freeze that causes no verdict.
+	addressRenewalInterval = 500 * time.Millisecond
+)
+
+// protectedGateway is a gateway for which this one is a backup.
+type protectedGateway struct {
+	replica
+	peer    *mesh.Peer
+	address netip.Addr
+	// updatedAt is the time of the last update, or of the verdict once isDead is set.
+	updatedAt time.Duration
+	isDead    bool
+}
+
+// HandleMessage takes a mesh message from another gateway.
+func (server *Server) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	switch body := message.Body.(type) {
+	case *ovgatev1.MeshMessage_ConnectionAck:
+		server.replicator.applyAck(sender.Incarnation, body.ConnectionAck)
+	case *ovgatev1.MeshMessage_ConnectionUpdate:
+		if ack := server.applyUpdate(sender, body.ConnectionUpdate); ack != nil {
+			server.config.Mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ConnectionAck{ConnectionAck: ack}})
+		}
+	}
+}
+
+func (server *Server) applyUpdate(sender *mesh.Peer, update *ovgatev1.ConnectionUpdate) *ovgatev1.ConnectionAck {
+	server.protectedMutex.Lock()
+	defer server.protectedMutex.Unlock()
+	protected := server.protected[sender.Incarnation]
+	if protected == nil {
+		address, err := netip.ParseAddr(sender.Registration.PublicAddress)
+		if err != nil || !address.Is4() {
+			return nil
+		}
+		protected = &protectedGateway{peer: sender, address: address}
+		server.protected[sender.Incarnation] = protected
+	}
+	if protected.isDead {
+		return nil
+	}
+	protected.updatedAt = server.config.GetTime()
+	return protected.applyUpdate(update)
+}
+
+// reviewProtected returns the addresses to hold, and a resetter for each gateway that has just died.
+// Every backup sends tickles, since a connection may be on one list only. The first live backup
+// holds the address for the client timeout, unless a live gateway has it as its own.
+func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (addresses map[netip.Addr]bool, resetters []*resetter) {
+	addresses = map[netip.Addr]bool{server.address: true}
+	nodes, self := server.config.Mesh, server.config.Registration.Incarnation
+	server.protectedMutex.Lock()
+	defer server.protectedMutex.Unlock()
+	for id, protected := range server.protected {
+		if !protected.isDead && nodes.GetVerdict(id) != nil {
+			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.connections))
+			resetters = append(resetters, &resetter{address: protected.address, connections: protected.connections})
+			protected.isDead, protected.updatedAt, protected.connections = true, now, nil
+		}
+		switch age := now - protected.updatedAt; {
+		case !protected.isDead && !nodes.IsHeard(protected.peer):
+			protected.updatedAt = now
+		case !protected.isDead && age > replicaTimeout, protected.isDead && age > server.config.ClientTimeout:
+			delete(server.protected, id)
+		case protected.isDead:
+			holderIndex := slices.IndexFunc(protected.backups, func(backup uint64) bool {
+				return backup == self || nodes.IsHeard(nodes.GetPeer(model.IncarnationID(backup)))
+			})
+			hasOwner := slices.ContainsFunc(peers, func(peer *mesh.Peer) bool {
+				return peer.Registration.PublicAddress == protected.peer.Registration.PublicAddress
+			})
+			if holderIndex >= 0 && protected.backups[holderIndex] == self && !hasOwner {
+				addresses[protected.address] = true
+			}
+		}
+	}
+	return addresses, resetters
+}
+
+// runTakeovers holds this gateway's address and those of dead gateways until ctx ends, and then gives them up.
+func (server *Server) runTakeovers(ctx context.Context) {
+	var nextRenewal time.Duration
+	for ticks := time.Tick(tickInterval); ctx.Err() == nil && !server.config.Gateway.IsFenced(server.config.GetTime()); <-ticks {
+		now := server.config.GetTime()
+		addresses, resetters := server.reviewProtected(server.listPeers(), now)
+		if now >= nextRenewal || len(resetters) > 0 {
+			nextRenewal = now + addressRenewalInterval
+			if err := server.keeper.holdAddresses(addresses); err != nil {
+				slog.Error("public address not held", "error", err)
+			}
+		}
+		for _, next := range resetters {
+			server.workers.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, server.config.ClientTimeout)
+				defer cancel()
+				if err := next.run(ctx); err != nil {
+					slog.Error("public connections not reset", "address", next.address, "error", err)
+				}
+			})
+		}
+	}
+	if err := server.keeper.holdAddresses(nil); err != nil {
+		slog.Error("public addresses not removed", "error", err)
+	}
+}

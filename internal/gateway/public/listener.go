@@ -1,0 +1,149 @@
+package public
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+)
+
+const (
+	listenBacklog = 4096
+	// acceptBatchSize is the number of connections that share one update to the backups, at most.
+	acceptBatchSize = 64
+	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
+	acceptRetryDelay    = 10 * time.Millisecond
+	keepaliveProbeCount = 10
+)
+
+// openListener binds endpoint, whose address need not be on an interface yet. Accepted sockets inherit the options.
+func openListener(endpoint netip.AddrPort, clientTimeout time.Duration) (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+	}
+	const maxKeepaliveSeconds = 32767
+	keepaliveSeconds := min(max(1, int(clientTimeout.Seconds()/2)), maxKeepaliveSeconds)
+	err = errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
+		// If the process dies, the kernel resets its clients instead of sending FIN.
+		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+		// Keepalives find a lost client. TCP_USER_TIMEOUT would also end one that only does not read.
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, max(1, keepaliveSeconds/keepaliveProbeCount)),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPCNT, keepaliveProbeCount),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
+	)
+	if err == nil {
+		err = unix.Listen(descriptor, listenBacklog)
+	}
+	if err != nil {
+		unix.Close(descriptor)
+		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
+	}
+	return os.NewFile(uintptr(descriptor), endpoint.String()), nil
+}
+
+// acceptClients runs until listener is closed.
+func (server *Server) acceptClients(service *publishedService, listener *os.File) {
+	raw, err := listener.SyscallConn()
+	var batch []*connection
+	for err == nil {
+		var acceptErr error
+		err = raw.Read(func(handle uintptr) bool {
+			for range acceptBatchSize {
+				var descriptor int
+				var peer unix.Sockaddr
+				if descriptor, peer, acceptErr = unix.Accept4(int(handle), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); acceptErr != nil {
+					break
+				}
+				source := peer.(*unix.SockaddrInet4)
+				if admitted := server.admitClient(service.pool.Load(), descriptor, netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))); admitted != nil {
+					batch = append(batch, admitted)
+				} else {
+					unix.Close(descriptor)
+				}
+			}
+			if len(batch) > 0 {
+				server.replicator.addConnections(batch)
+				clear(batch)
+				batch = batch[:0]
+			}
+			return !errors.Is(acceptErr, unix.EAGAIN)
+		})
+		if err == nil && acceptErr != nil && !errors.Is(acceptErr, unix.ECONNABORTED) {
+			server.config.Gateway.CountRefusal("accept_failed")
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// connection is an admitted client. It implements relay.Observer.
+type connection struct {
+	server     *Server
+	descriptor int
+	tuple      tuple
+	request    relay.Request
+	// pool is nil once a backend has accepted. backend is the one whose sessionCount includes the connection.
+	pool    *pool
+	backend *backend
+	// position and deadline apply while the connection waits for a backup.
+	position uint64
+	deadline time.Duration
+}
+
+// admitClient returns nil for a refusal.
+func (server *Server) admitClient(p *pool, descriptor int, client netip.AddrPort) *connection {
+	gateway, publication := server.config.Gateway, p.record.Publication
+	if !p.allowsSource(client.Addr()) {
+		gateway.CountRefusal("source_not_allowed")
+		return nil
+	}
+	c := &connection{server: server, descriptor: descriptor, pool: p, tuple: newTuple(client.Addr().As4(), client.Port(), uint16(publication.PublicPort))}
+	c.request = p.newRequest(p.selectTargets(gateway.LocateVM), c)
+	c.request.Client = client
+	if !gateway.AdmitPublicSession(&c.request) {
+		return nil
+	}
+	if publication.ProxyProtocol {
+		c.request.Plain.Preamble = encodeProxyHeader(client, netip.AddrPortFrom(server.address, uint16(publication.PublicPort)))
+	}
+	c.backend = p.findBackend(c.request.Targets[0].Location.VM)
+	c.backend.sessionCount.Add(1)
+	return c
+}
+
+func (c *connection) startSession() {
+	request := c.request
+	c.request = relay.Request{}
+	if !c.server.config.Gateway.StartPublicSession(request, c.descriptor) {
+		c.OnEnd()
+	}
+}
+
+// refuse resets a connection that no backup has confirmed.
+func (c *connection) refuse() {
+	unix.Close(c.descriptor)
+	c.server.config.Gateway.CountRefusal("not_replicated")
+	c.server.config.Gateway.ReleasePublicSession()
+	c.OnEnd()
+}
+
+func (c *connection) OnOpen(target *relay.Target) {
+	c.backend.sessionCount.Add(-1)
+	c.pool, c.backend = nil, c.pool.findBackend(target.Location.VM)
+	c.backend.sessionCount.Add(1)
+}
+
+func (c *connection) OnEnd() {
+	c.backend.sessionCount.Add(-1)
+	c.server.replicator.removeConnection(c.tuple)
+}

@@ -1,0 +1,185 @@
+package public
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	operationSize = 1 + len(tuple{})
+	// maxUpdateOperationCount keeps an update within an MTU of 1,280 bytes.
+	maxUpdateOperationCount = 112
+	// windowOperationCount bounds the unacknowledged operations, so that a snapshot fits the backup's socket buffer.
+	windowOperationCount  = 16 * maxUpdateOperationCount
+	retransmissionTimeout = 40 * time.Millisecond
+	// keepaliveInterval is the period of empty updates, which tell a backup that it still is one.
+	keepaliveInterval = time.Second
+)
+
+// tuple identifies a connection to one public address: the client's address and port, and the public port.
+type tuple [8]byte
+
+func newTuple(clientAddress [4]byte, clientPort, publicPort uint16) (t tuple) {
+	copy(t[:], clientAddress[:])
+	binary.BigEndian.PutUint16(t[4:], clientPort)
+	binary.BigEndian.PutUint16(t[6:], publicPort)
+	return t
+}
+
+func (t tuple) getParts() (clientAddress [4]byte, clientPort, publicPort uint16) {
+	return [4]byte(t[:]), binary.BigEndian.Uint16(t[4:]), binary.BigEndian.Uint16(t[6:])
+}
+
+// connectionLog replicates the set of a gateway's connections to its backups, without I/O. Each
+// backup has a stream that starts with a snapshot, and is sent with go-back-N.
+type connectionLog struct {
+	// connections counts each tuple: a client can reuse one before its last session is removed.
+	connections map[tuple]int
+	// operationCount is the position of the last operation.
+	operationCount uint64
+	lastStream     uint64
+	backups        []*backupStream
+}
+
+type backupStream struct {
+	peer   model.IncarnationID
+	stream uint64
+	// queue holds the operations from offset acknowledged on, of which the first sentCount are in transit.
+	queue        []byte
+	acknowledged uint64
+	sentCount    int
+	// snapshotCount is the number of operations that precede the log's own.
+	snapshotCount uint64
+	lastProgress  time.Duration
+}
+
+func (backup *backupStream) appendOperation(isAddition byte, t tuple) {
+	backup.queue = append(append(backup.queue, isAddition), t[:]...)
+}
+
+func (log *connectionLog) appendOperation(isAddition byte, t tuple) {
+	log.operationCount++
+	for _, backup := range log.backups {
+		backup.appendOperation(isAddition, t)
+	}
+}
+
+// addConnection returns the position that getConfirmedPosition must reach before the connection is relayed.
+func (log *connectionLog) addConnection(t tuple) uint64 {
+	log.connections[t]++
+	log.appendOperation(1, t)
+	return log.operationCount
+}
+
+func (log *connectionLog) removeConnection(t tuple) {
+	if log.connections[t]--; log.connections[t] <= 0 {
+		delete(log.connections, t)
+		log.appendOperation(0, t)
+	}
+}
+
+func (log *connectionLog) listBackups() (peers []model.IncarnationID) {
+	for _, backup := range log.backups {
+		peers = append(peers, backup.peer)
+	}
+	return peers
+}
+
+// setBackups keeps the streams of the present backups among peers, and starts one for each other.
+func (log *connectionLog) setBackups(peers []model.IncarnationID, now time.Duration) {
+	log.backups = slices.DeleteFunc(log.backups, func(backup *backupStream) bool { return !slices.Contains(peers, backup.peer) })
+	for _, peer := range peers {
+		if !slices.Contains(log.listBackups(), peer) {
+			log.lastStream++
+			backup := &backupStream{peer: peer, stream: log.lastStream, snapshotCount: uint64(len(log.connections)), lastProgress: now - keepaliveInterval}
+			for t := range log.connections {
+				backup.appendOperation(1, t)
+			}
+			log.backups = append(log.backups, backup)
+		}
+	}
+}
+
+// getConfirmedPosition returns a position up to which one backup has every open connection.
+func (log *connectionLog) getConfirmedPosition() (position uint64) {
+	for _, backup := range log.backups {
+		if backup.acknowledged >= backup.snapshotCount {
+			position = max(position, log.operationCount-uint64(len(backup.queue)/operationSize))
+		}
+	}
+	return position
+}
+
+func (log *connectionLog) applyAck(peer model.IncarnationID, ack *ovgatev1.ConnectionAck, now time.Duration) {
+	for _, backup := range log.backups {
+		count := ack.Offset - backup.acknowledged
+		if backup.peer == peer && backup.stream == ack.Stream && ack.Offset > backup.acknowledged && count <= uint64(len(backup.queue)/operationSize) {
+			backup.queue = backup.queue[int(count)*operationSize:]
+			backup.acknowledged, backup.sentCount, backup.lastProgress = ack.Offset, max(0, backup.sentCount-int(count)), now
+		}
+	}
+}
+
+type addressedUpdate struct {
+	peer   model.IncarnationID
+	update *ovgatev1.ConnectionUpdate
+}
+
+// takeUpdates returns the new operations, retransmissions and keepalives that are due. Their bytes never change.
+func (log *connectionLog) takeUpdates(now time.Duration) (updates []addressedUpdate) {
+	var order []uint64
+	for _, backup := range log.backups {
+		order = append(order, uint64(backup.peer))
+	}
+	for _, backup := range log.backups {
+		silence := now - backup.lastProgress
+		if silence >= retransmissionTimeout {
+			backup.sentCount = 0
+		}
+		limit := min(len(backup.queue)/operationSize, windowOperationCount)
+		for isKeepaliveDue := silence >= keepaliveInterval; backup.sentCount < limit || isKeepaliveDue; isKeepaliveDue = false {
+			if backup.sentCount == 0 {
+				backup.lastProgress = now
+			}
+			end := min(limit, backup.sentCount+maxUpdateOperationCount)
+			updates = append(updates, addressedUpdate{backup.peer, &ovgatev1.ConnectionUpdate{
+				Stream: backup.stream, Offset: backup.acknowledged + uint64(backup.sentCount), Backups: order,
+				Operations: backup.queue[backup.sentCount*operationSize : end*operationSize],
+			}})
+			backup.sentCount = end
+		}
+	}
+	return updates
+}
+
+// replica is a backup's copy of another gateway's connections.
+type replica struct {
+	connections    map[tuple]struct{}
+	stream, offset uint64
+	backups        []uint64
+}
+
+// applyUpdate ignores the operations that it has, and an update that follows a gap.
+func (r *replica) applyUpdate(update *ovgatev1.ConnectionUpdate) *ovgatev1.ConnectionAck {
+	if update.Stream > r.stream {
+		*r = replica{connections: map[tuple]struct{}{}, stream: update.Stream}
+	}
+	count := uint64(len(update.Operations) / operationSize)
+	if update.Stream == r.stream && r.connections != nil && update.Offset <= r.offset && r.offset-update.Offset <= count {
+		r.backups = update.Backups
+		for index := r.offset - update.Offset; index < count; index++ {
+			operation := update.Operations[int(index)*operationSize:]
+			if t := tuple(operation[1:]); operation[0] != 0 {
+				r.connections[t] = struct{}{}
+			} else {
+				delete(r.connections, t)
+			}
+		}
+		r.offset = update.Offset + count
+	}
+	return &ovgatev1.ConnectionAck{Stream: r.stream, Offset: r.offset}
+}

@@ -1,0 +1,149 @@
+package public
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// maxTargetCount bounds the backends that one session tries.
+	maxTargetCount = 8
+	// unhealthyFailureCount consecutive failed checks move a backend behind all others.
+	unhealthyFailureCount = 2
+)
+
+// backend is the state of one VM of a pool at this gateway. It outlives updates of the pool.
+type backend struct {
+	target                     relay.Target
+	sessionCount, failureCount atomic.Int32
+	isChecking                 atomic.Bool
+	// nextCheck belongs to Server.Run.
+	nextCheck time.Duration
+}
+
+// pool is one version of a published service. It is immutable.
+type pool struct {
+	record         *ovgatev1.PublicationRecord
+	allowedSources []netip.Prefix
+	backends       []*backend
+}
+
+// newPool takes over the backends that previous, which may be nil, has too.
+func newPool(record *ovgatev1.PublicationRecord, previous *pool) *pool {
+	created, known := &pool{record: record}, map[model.VMID]*backend{}
+	if previous != nil {
+		for _, member := range previous.backends {
+			known[member.target.Location.VM] = member
+		}
+	}
+	for _, text := range record.Publication.AllowedSources {
+		prefix, _ := netip.ParsePrefix(text) // An invalid prefix contains no address.
+		created.allowedSources = append(created.allowedSources, prefix)
+	}
+	for _, target := range record.Backends {
+		id, idErr := model.DecodeVMID(target.Location.GetVmId())
+		address, addressErr := netip.ParseAddr(target.Address)
+		if idErr == nil && addressErr == nil && address.Is4() {
+			member := &backend{target: relay.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: model.Location{VM: id}}}
+			created.backends = append(created.backends, cmp.Or(known[id], member))
+		}
+	}
+	return created
+}
+
+func (p *pool) allowsSource(address netip.Addr) bool {
+	return len(p.allowedSources) == 0 || slices.ContainsFunc(p.allowedSources, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+}
+
+func (p *pool) findBackend(vm model.VMID) *backend {
+	return p.backends[slices.IndexFunc(p.backends, func(member *backend) bool { return member.target.Location.VM == vm })]
+}
+
+// selectTargets orders the covered backends: healthy before unhealthy, then running before paused,
+// then by the least connections. Ties are broken at random, so that gateways do not act in step.
+func (p *pool) selectTargets(locate func(model.VMID) (model.Location, bool)) []relay.Target {
+	type candidate struct {
+		target relay.Target
+		rank   uint64
+	}
+	candidates := make([]candidate, 0, len(p.backends))
+	for _, member := range p.backends {
+		next, isCovered := candidate{member.target, uint64(member.sessionCount.Load())<<16 | rand.Uint64N(1<<16)}, false
+		if next.target.Location, isCovered = locate(member.target.Location.VM); !isCovered {
+			continue
+		}
+		if member.failureCount.Load() >= unhealthyFailureCount {
+			next.rank |= 1 << 63
+		}
+		if next.target.Location.State == model.StatePaused {
+			next.rank |= 1 << 62
+		}
+		candidates = append(candidates, next)
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	targets := make([]relay.Target, min(len(candidates), maxTargetCount))
+	for index := range targets {
+		targets[index] = candidates[index].target
+	}
+	return targets
+}
+
+func (p *pool) newRequest(targets []relay.Target, observer relay.Observer) relay.Request {
+	return relay.Request{
+		ID: rand.Uint64(), Tenant: p.record.Tenant, Service: p.record.Service, Port: uint16(p.record.BackendPort),
+		Targets: targets, Plain: &relay.Plain{Observer: observer},
+	}
+}
+
+// healthCheck observes one check of a backend.
+type healthCheck struct {
+	backend   *backend
+	hasOpened bool
+}
+
+func (check *healthCheck) OnOpen(*relay.Target) { check.hasOpened = true }
+
+func (check *healthCheck) OnEnd() {
+	if check.hasOpened {
+		check.backend.failureCount.Store(0)
+	} else {
+		check.backend.failureCount.Add(1)
+	}
+	check.backend.isChecking.Store(false)
+}
+
+// takeDueChecks returns the health checks to start at now. A backend has one at a time.
+func (p *pool) takeDueChecks(locate func(model.VMID) (model.Location, bool), now time.Duration) (requests []relay.Request) {
+	interval := time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
+	for _, member := range p.backends {
+		switch target, isCovered := member.target, false; {
+		case interval == 0:
+			member.failureCount.Store(0)
+		case member.nextCheck == 0 || member.nextCheck > now+interval:
+			member.nextCheck = now + rand.N(interval)
+		case now >= member.nextCheck && !member.isChecking.Load():
+			member.nextCheck = now + interval
+			if target.Location, isCovered = locate(target.Location.VM); isCovered {
+				member.isChecking.Store(true)
+				requests = append(requests, p.newRequest([]relay.Target{target}, &healthCheck{backend: member}))
+			}
+		}
+	}
+	return requests
+}
+
+// encodeProxyHeader returns the PROXY protocol version 2 header of a TCP connection over IPv4.
+func encodeProxyHeader(source, destination netip.AddrPort) []byte {
+	const signature, versionAndCommand, familyAndTransport, length = "\r\n\r\n\x00\r\nQUIT\n", "\x21", "\x11", "\x00\x0c"
+	encoded := slices.Concat([]byte(signature+versionAndCommand+familyAndTransport+length), source.Addr().AsSlice(), destination.Addr().AsSlice())
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, source.Port()), destination.Port())
+}

@@ -1,0 +1,203 @@
+// Package public serves published services to unmodified clients.
+//
+// A Server listens on one port of its gateway's public address for each service. It chooses a
+// backend, replicates the connection's 4-tuple to two other gateways and hands the socket to an event
+// loop. It is also the backup of other gateways: after a verdict it takes over the dead gateway's
+// address and resets its clients, which have no heartbeat to tell them.
+package public
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// reviewInterval is the period at which listeners and health checks are reviewed without a change.
+	reviewInterval = 250 * time.Millisecond
+)
+
+// Gateway is what a Server needs from its incarnation.
+type Gateway interface {
+	// CheckAvailability fails unless the gateway is ready, not draining and current with its feed.
+	CheckAvailability() error
+	// LocateVM returns a VM's newest location, and whether the gateway covers the VM.
+	LocateVM(vm model.VMID) (model.Location, bool)
+	// AdmitPublicSession counts a session, which StartPublicSession or ReleasePublicSession must follow.
+	AdmitPublicSession(request *relay.Request) bool
+	// StartPublicSession takes over descriptor, and reports whether an event loop has it.
+	StartPublicSession(request relay.Request, descriptor int) bool
+	ReleasePublicSession()
+	CheckHealth(request relay.Request)
+	CountRefusal(reason string)
+	IsFenced(now time.Duration) bool
+}
+
+// Config describes a Server.
+type Config struct {
+	// Settings are valid and have an address.
+	Settings      Settings
+	Gateway       Gateway
+	Mesh          *mesh.Mesh
+	Registration  *ovgatev1.Registration
+	ClientTimeout time.Duration
+	GetTime       func() time.Duration
+	// OnPortsChanged follows each change of Server.GetPorts.
+	OnPortsChanged func()
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	config     Config
+	address    netip.Addr
+	replicator replicator
+	keeper     addressKeeper
+	workers    sync.WaitGroup
+	ports      atomic.Pointer[[]byte]
+	// servicesChanged has capacity one and is never closed.
+	servicesChanged chan struct{}
+
+	servicesMutex sync.Mutex
+	services      map[uint16]*publishedService
+	listenerCount int
+
+	protectedMutex sync.Mutex
+	protected      map[model.IncarnationID]*protectedGateway
+}
+
+type publishedService struct {
+	pool atomic.Pointer[pool]
+	// listener is nil while the gateway is unavailable, so that the kernel answers a SYN with RST.
+	listener  *os.File
+	hasWarned bool
+}
+
+// NewServer returns a Server, on which the caller must call Run. It fails without the capabilities for a takeover.
+func NewServer(config Config) (*Server, error) {
+	server := &Server{
+		config: config, address: netip.MustParseAddr(config.Settings.Address), keeper: addressKeeper{interfaceName: config.Settings.Interface},
+		services: map[uint16]*publishedService{}, servicesChanged: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
+	}
+	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
+	server.ports.Store(new([]byte))
+	socket, err := openRawSocket(server.address)
+	if err != nil {
+		return nil, err
+	}
+	socket.Close()
+	return server, server.keeper.holdAddresses(map[netip.Addr]bool{server.address: true})
+}
+
+// GetPorts returns the bitmap of the ports that have a listener. The caller must not modify it.
+func (server *Server) GetPorts() []byte { return *server.ports.Load() }
+
+// ApplyPublication takes a record of the feed. Open sessions are not affected.
+func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
+	port := uint16(record.Publication.GetPublicPort())
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	service := server.services[port]
+	if service == nil {
+		service = &publishedService{}
+	}
+	if record.Deleted || port == 0 {
+		server.closeListener(service)
+		delete(server.services, port)
+	} else {
+		service.pool.Store(newPool(record, service.pool.Load()))
+		server.services[port] = service
+	}
+	select {
+	case server.servicesChanged <- struct{}{}:
+	default:
+	}
+}
+
+// Run serves until ctx ends.
+func (server *Server) Run(ctx context.Context) {
+	defer server.workers.Wait()
+	defer server.replicator.close()
+	defer server.reviewServices(false)
+	server.workers.Go(func() { server.runTakeovers(ctx) })
+	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			server.replicator.selectBackups(server.listPeers())
+			continue
+		case <-reviews:
+		case <-server.servicesChanged:
+		}
+		// The gateway may have become ready since the last tick, and isAlone must be current before it listens.
+		isAvailable := server.config.Gateway.CheckAvailability() == nil
+		server.replicator.selectBackups(server.listPeers())
+		server.reviewServices(isAvailable)
+	}
+}
+
+// listPeers returns the other live gateways that have a public address.
+func (server *Server) listPeers() []*mesh.Peer {
+	return slices.DeleteFunc(server.config.Mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return peer.Registration.PublicAddress == "" })
+}
+
+// reviewServices opens or closes the listeners, and starts the health checks that are due.
+func (server *Server) reviewServices(isAvailable bool) {
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	var ports []byte
+	for port, service := range server.services {
+		if !isAvailable {
+			server.closeListener(service)
+		} else if service.listener == nil {
+			server.startListener(port, service)
+		}
+		if service.listener == nil {
+			continue
+		}
+		ports = append(ports, make([]byte, max(0, int(port/8)+1-len(ports)))...)
+		ports[port/8] |= 1 << (port % 8)
+		for _, request := range service.pool.Load().takeDueChecks(server.config.Gateway.LocateVM, server.config.GetTime()) {
+			server.config.Gateway.CheckHealth(request)
+		}
+	}
+	if !slices.Equal(*server.ports.Swap(&ports), ports) {
+		server.config.OnPortsChanged()
+	}
+}
+
+func (server *Server) startListener(port uint16, service *publishedService) {
+	var listener *os.File
+	var err error
+	if limit := server.config.Settings.MaxListenerCount; server.listenerCount >= limit {
+		err = fmt.Errorf("all %d descriptors of public-listeners are in use", limit)
+	} else if listener, err = openListener(netip.AddrPortFrom(server.address, port), server.config.ClientTimeout); err == nil {
+		service.listener = listener
+		server.listenerCount++
+		server.workers.Go(func() { server.acceptClients(service, listener) })
+	}
+	if err != nil && !service.hasWarned {
+		slog.Warn("published service not served", "port", port, "error", err)
+	}
+	service.hasWarned = err != nil
+}
+
+func (server *Server) closeListener(service *publishedService) {
+	if service.listener != nil {
+		service.listener.Close()
+		service.listener = nil
+		server.listenerCount--
+	}
+}

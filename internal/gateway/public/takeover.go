@@ -1,0 +1,134 @@
+package public
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/packet"
+)
+
+const (
+	// tickleInterval exceeds Linux's tcp_invalid_ratelimit of 500 ms. After fastRoundCount rounds,
+	// only clients whose network is down remain.
+	tickleInterval     = 600 * time.Millisecond
+	slowTickleInterval = 5 * time.Second
+	fastRoundCount     = 10
+	// A round pauses for a millisecond after each tickleBatchSize packets, so that no queue overflows.
+	tickleBatchSize     = 128
+	rawSocketBufferSize = 4 << 20
+)
+
+// openRawSocket returns a socket that sends whole IPv4 packets and receives a copy of each TCP segment for address.
+func openRawSocket(address netip.Addr) (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return nil, fmt.Errorf("open a raw socket, which needs CAP_NET_RAW: %w", err)
+	}
+	if err := errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_HDRINCL, 1),
+		// The route lookup must accept a source address that another gateway holds.
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, rawSocketBufferSize),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.As4()}),
+	); err != nil {
+		unix.Close(descriptor)
+		return nil, fmt.Errorf("configure a raw socket for %s: %w", address, err)
+	}
+	return os.NewFile(uintptr(descriptor), "raw:"+address.String()), nil
+}
+
+// resetter ends the connections of a dead gateway. A tickle makes the client state the sequence
+// number that a RST needs. The kernel that holds the address sends that RST, unless it still has
+// the dead process's socket; so the resetter sends one too.
+type resetter struct {
+	address netip.Addr
+
+	mutex       sync.Mutex
+	connections map[tuple]struct{}
+}
+
+// run returns when every client has confirmed that it has no connection, or when ctx ends.
+func (r *resetter) run(ctx context.Context) error {
+	socket, err := openRawSocket(r.address)
+	if err != nil {
+		return err
+	}
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer socket.Close()
+	reader.Go(func() {
+		for buffer := make([]byte, 1<<16); ; {
+			size, err := socket.Read(buffer)
+			if errors.Is(err, os.ErrClosed) {
+				return
+			}
+			if reset, ok := r.handleSegment(buffer[:size]); ok {
+				sendSegment(socket, reset)
+			}
+		}
+	})
+	for round, interval := 0, tickleInterval; ; round++ {
+		r.mutex.Lock()
+		remaining := slices.Collect(maps.Keys(r.connections))
+		r.mutex.Unlock()
+		if len(remaining) == 0 {
+			return nil
+		}
+		for batch := range slices.Chunk(remaining, tickleBatchSize) {
+			for _, t := range batch {
+				clientAddress, clientPort, publicPort := t.getParts()
+				sendSegment(socket, packet.NewTickle(r.address.As4(), clientAddress, publicPort, clientPort))
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if round == fastRoundCount {
+			interval = slowTickleInterval
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(interval):
+		}
+	}
+}
+
+// handleSegment returns the RST for a client's segment on a listed connection. A RST or a SYN
+// shows that the client no longer has that connection.
+func (r *resetter) handleSegment(data []byte) (reset packet.EmptySegment, ok bool) {
+	var received packet.Packet
+	if packet.Parse(data, &received) != nil || received.TCP == nil || received.Destination != r.address.As4() {
+		return reset, false
+	}
+	segment := received.TCP
+	t := newTuple(received.Source, segment.SourcePort(), segment.DestinationPort())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if segment.Flags().Intersects(header.TCPFlagRst | header.TCPFlagSyn) {
+		delete(r.connections, t)
+	}
+	_, isListed := r.connections[t]
+	return packet.EmptySegment{
+		Source: received.Destination, Destination: received.Source, SourcePort: segment.DestinationPort(), DestinationPort: segment.SourcePort(),
+		Sequence: segment.AckNumber(), Flags: header.TCPFlagRst,
+	}, isListed && segment.Flags().Contains(header.TCPFlagAck)
+}
+
+// sendSegment ignores errors: the next round repeats the exchange.
+func sendSegment(socket *os.File, segment packet.EmptySegment) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		data := segment.Encode()
+		_ = raw.Control(func(handle uintptr) {
+			_ = unix.Sendto(int(handle), data[:], 0, &unix.SockaddrInet4{Addr: segment.Destination})
+		})
+	}
+}

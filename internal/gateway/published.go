@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/public"
+	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+var errNoCoveredBackend = errors.New("the gateway covers no backend of the service")
+
+func (inc *incarnation) createPublicServer() (err error) {
+	if inc.config.Public.Address != "" {
+		inc.public, err = public.NewServer(public.Config{
+			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
+			ClientTimeout: inc.config.ClientTimeout, GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
+		})
+	}
+	return err
+}
+
+func (inc *incarnation) applyPublication(record *ovgatev1.PublicationRecord) {
+	if inc.public == nil {
+		return
+	}
+	for _, backend := range record.Backends {
+		// A backend that no host has reported has no location yet.
+		if location, err := wire.DecodeLocation(backend.Location); err == nil {
+			inc.locations.apply(location)
+		}
+	}
+	inc.public.ApplyPublication(record)
+}
+
+func (inc *incarnation) getPublicPorts() []byte {
+	if inc.public == nil {
+		return nil
+	}
+	return inc.public.GetPorts()
+}
+
+// CheckAvailability implements public.Gateway.
+func (inc *incarnation) CheckAvailability() error {
+	if inc.gate.getStatus().isDraining() {
+		return errDraining
+	}
+	return inc.checkReady()
+}
+
+// LocateVM implements public.Gateway.
+func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
+	inc.locations.mutex.Lock()
+	location := inc.locations.table.GetLocation(vm)
+	inc.locations.mutex.Unlock()
+	return location, location.State == model.StatePaused || location.State == model.StateRunning && inc.IsHostHeard(location.Host.Name)
+}
+
+// AdmitPublicSession implements public.Gateway.
+func (inc *incarnation) AdmitPublicSession(request *relay.Request) bool {
+	description := &ovgatev1.Ticket{Id: request.ID, Tenant: request.Tenant, Service: request.Service, Port: uint32(request.Port)}
+	err := inc.checkReady()
+	if err == nil && len(request.Targets) == 0 {
+		err = errNoCoveredBackend
+	}
+	if err == nil {
+		description.Targets = []*ovgatev1.Target{{Vni: uint32(request.Targets[0].VNI)}} // All backends share one overlay.
+		err = inc.gate.admitPublic(description)
+	}
+	var failure *ovgatev1.Failure
+	if err != nil {
+		failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, err)
+		inc.CountRefusal(wire.FormatErrorCode(failure.Code))
+	}
+	inc.audit.recordAttempt(description, request.Client, failure)
+	return err == nil
+}
+
+// StartPublicSession implements public.Gateway.
+func (inc *incarnation) StartPublicSession(request relay.Request, descriptor int) bool {
+	err := inc.selectLoop().StartPlain(request, descriptor)
+	if err != nil {
+		inc.gate.release()
+		slog.Warn("session not started", "error", err)
+	}
+	return err == nil
+}
+
+// ReleasePublicSession implements public.Gateway.
+func (inc *incarnation) ReleasePublicSession() { inc.gate.release() }
+
+// CheckHealth implements public.Gateway.
+func (inc *incarnation) CheckHealth(request relay.Request) {
+	inc.loops[request.ID%uint64(len(inc.loops))].CheckHealth(request)
+}
+
+// CountRefusal implements public.Gateway.
+func (inc *incarnation) CountRefusal(reason string) {
+	inc.metrics.refusals.WithLabelValues(reason).Inc()
+}
+
+// selectLoop returns the loop with the fewest sessions.
+func (inc *incarnation) selectLoop() *relay.Loop {
+	return slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
+}

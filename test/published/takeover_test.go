@@ -1,0 +1,155 @@
+package published
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+const (
+	// namespaceVariable is set in the copy of the test binary that has its own network namespace.
+	namespaceVariable = "OVGATE_TEST_IN_NAMESPACE"
+	idleClientCount   = 1000
+	resetTimeout      = 5 * time.Second
+	// controlClusterPort is the port of a simulated control node's --cluster-listen.
+	controlClusterPort = 10403
+)
+
+// gatewayMachine is a network namespace on the bridge, with a real ovgated.
+type gatewayMachine struct {
+	link, namespacePID string
+	publicAddress      string
+	process            *os.Process
+}
+
+func runScript(t *testing.T, c *harness.Cluster, namespacePID, script string) string {
+	t.Helper()
+	output, err := harness.Run(c.NewCommand("nsenter", "-n", "-t", namespacePID, "sh", "-ec", script))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return output
+}
+
+// startGatewayMachine replaces a simulated gateway. The machine routes to the cluster's loopback addresses over the bridge.
+func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMachine {
+	t.Helper()
+	name, address := fmt.Sprint("gateway-", index), fmt.Sprint("10.77.0.", 10+index)
+	if err := syscall.Kill(c.GetNode(name).PID, syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	m := gatewayMachine{link: fmt.Sprint("veth", index), publicAddress: fmt.Sprint("10.77.0.", 100+index)}
+	m.namespacePID = harness.StartProcess(t, c.NewCommand("unshare", "-n", "sh", "-c", "echo $$; exec sleep 1h"))
+	runScript(t, c, strconv.Itoa(os.Getpid()), fmt.Sprintf("ip link add %s master bridge0 up type veth peer name eth0 netns %s", m.link, m.namespacePID))
+	runScript(t, c, m.namespacePID, "sysctl -q net.ipv4.conf.all.route_localnet=1; ip link set eth0 up; ip address add "+address+"/24 dev eth0; ip route add default via 10.77.0.1")
+	command := c.NewCommand("nsenter", "-n", "-t", m.namespacePID, "sh", "-c", `echo $$; exec "$@"`, "sh", harness.GetBinary(t, "ovgated"), "gateway",
+		"--credentials", filepath.Join(c.Directory, "credentials", "nodes", name), "--controls", fmt.Sprint(c.GetNode("control-0").Address, ":", controlClusterPort),
+		"--listen", address+":7450", "--cluster-listen", address+":7460", "--metrics-listen", address+":7440", "--loops", "1",
+		"--public-address", m.publicAddress, "--public-interface", "eth0")
+	pid, _ := strconv.Atoi(harness.StartProcess(t, command))
+	m.process, _ = os.FindProcess(pid)
+	return m
+}
+
+func TestTakeover(t *testing.T) {
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "ip")
+	t.Parallel()
+	if os.Getenv(namespaceVariable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestTakeover$", "-test.v")
+		command.Env = append(os.Environ(), namespaceVariable+"=1")
+		command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+		output, err := command.CombinedOutput()
+		if t.Logf("%s", output); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	if _, err := harness.Run(exec.Command("sh", "-ec", `ip link set lo up; ip link add bridge0 address 02:00:00:00:00:01 up type bridge; ip address add 10.77.0.1/24 dev bridge0
+		sysctl -q net.ipv4.conf.all.route_localnet=1 net.ipv4.conf.all.arp_announce=2`)); err != nil {
+		t.Fatal(err)
+	}
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "4")
+	c.RunSim("vm", "create", "server")
+	var machines []gatewayMachine
+	for index := range 4 {
+		machines = append(machines, startGatewayMachine(t, c, index))
+	}
+	_, endpoints := publishService(t, c, "echo", echoPort, []string{"server"}, len(machines))
+	clients := make([][]net.Conn, len(machines))
+	for index, endpoint := range endpoints {
+		for range idleClientCount {
+			clients[index] = append(clients[index], dialEndpoint(t, endpoint))
+			requireEcho(t, clients[index][len(clients[index])-1])
+		}
+	}
+	signalProcess := func(m gatewayMachine, signal syscall.Signal) {
+		if err := m.process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := syscall.Kill(c.GetNode("control-0").PID, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	signalProcess(machines[3], syscall.SIGSTOP)
+	time.Sleep(time.Second) // This freeze must end no session.
+	signalProcess(machines[3], syscall.SIGCONT)
+
+	// Each failure also takes a backup from the gateways that fail later.
+	for index, failure := range []string{"killed", "frozen", "lost"} {
+		m, start := machines[index], time.Now()
+		switch failure {
+		case "killed":
+			signalProcess(m, syscall.SIGKILL)
+		case "frozen":
+			signalProcess(m, syscall.SIGSTOP)
+		case "lost":
+			runScript(t, c, strconv.Itoa(os.Getpid()), "ip link set "+m.link+" nomaster")
+		}
+		for _, conn := range clients[index] {
+			_ = conn.SetDeadline(start.Add(resetTimeout))
+			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+				t.Fatalf("%s gateway: an idle client's read returned %v, expected ECONNRESET within %s", failure, err, resetTimeout)
+			}
+		}
+		t.Logf("%s gateway: %d idle clients were reset after %s", failure, idleClientCount, time.Since(start).Round(time.Millisecond))
+		checkTakeover := func() error { return checkSingleHolder(t, c, machines, index, endpoints[index]) }
+		harness.WaitUntil(t, waitTimeout, checkTakeover)
+		if failure == "frozen" {
+			signalProcess(m, syscall.SIGCONT)
+			time.Sleep(time.Second)
+			if err := checkTakeover(); err != nil {
+				t.Fatalf("after the dead incarnation woke up: %v", err)
+			}
+		}
+	}
+	for _, conn := range clients[3] {
+		requireEcho(t, conn)
+	}
+}
+
+// checkSingleHolder expects the address of a failed machine on exactly one other machine, which refuses new connections.
+func checkSingleHolder(t *testing.T, c *harness.Cluster, machines []gatewayMachine, failedIndex int, endpoint netip.AddrPort) error {
+	var holders []int
+	for index, m := range machines {
+		if strings.Contains(runScript(t, c, m.namespacePID, "ip -4 address"), machines[failedIndex].publicAddress+"/") {
+			holders = append(holders, index)
+		}
+	}
+	if len(holders) != 1 || holders[0] == failedIndex {
+		return fmt.Errorf("gateways %v have the address of gateway %d, expected one survivor", holders, failedIndex)
+	}
+	return checkRefusal(net.Dialer{}, endpoint)
+}
