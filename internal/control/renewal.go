@@ -49,7 +49,8 @@ func (n *node) renewSignatures(ctx context.Context) error {
 	if len(gateways) == 0 || !n.hasValidCertificate(n.mesh.GetRegistration()) {
 		return nil
 	}
-	return n.mirror.Catalog.WriteEach(ctx, len(gateways), func(transaction *directory.Transaction, index int) (err error) {
+	// A catalog write would not conflict with a concurrent verdict, and could erase it.
+	return n.mirror.Reports.WriteEach(ctx, len(gateways), func(transaction *directory.Transaction, index int) (err error) {
 		renewed := proto.CloneOf(gateways[index])
 		if renewed.Verdict != nil {
 			renewed.Verdict, err = n.credentials.SignAgain(renewed.Verdict, &ovgatev1.Verdict{})
