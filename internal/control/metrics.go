@@ -5,7 +5,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -15,7 +18,8 @@ var (
 	recordMetric     = prometheus.NewDesc("ovgate_control_records", "Records in the directory.", []string{"kind"}, nil)
 	leaseMetric      = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
 	gatewayMetric    = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
-	hostMetric       = prometheus.NewDesc("ovgate_control_hosts", "Hosts by how many ready gateways hear them: full, partial or none.", []string{"coverage"}, nil)
+	lostMetric       = prometheus.NewDesc("ovgate_control_lost_gateways", "Gateway incarnations that were declared dead within the ingress quarantine, without those that retired.", nil, nil)
+	coverageMetric   = prometheus.NewDesc("ovgate_control_vms", "VMs by the ready gateways that hear their host: full, partial, none or no_host.", []string{"coverage"}, nil)
 )
 
 // stateCollector derives the gauges from the node's state at each scrape.
@@ -26,10 +30,10 @@ func (collector stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
-	var recordCounts map[string]int
+	var recordCounts, coverageCounts map[string]int
+	lostCount := 0
 	leaseCounts := map[string]int{"held": 0, "quarantine": 0}
 	gatewayCounts := map[string]int{"starting": 0, "ready": 0, "draining": 0, "drained": 0, "unavailable": 0}
-	hostCounts := map[string]int{"full": 0, "partial": 0, "none": 0}
 	collector.mirror.Read(func(state *directory.State) {
 		recordCounts = map[string]int{
 			"tenant": len(state.Tenants), "overlay": len(state.Overlays), "token": len(state.Tokens), "vm": len(state.VMs),
@@ -40,40 +44,57 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 				leaseCounts["held"]++
 			} else if !gateway.Released {
 				leaseCounts["quarantine"]++
+				// The verdict was verified before it was stored.
+				if verdict := (&ovgatev1.Verdict{}); proto.Unmarshal(gateway.Verdict.Payload, verdict) == nil && !verdict.Retired {
+					lostCount++
+				}
 			}
 		}
-		hearerCounts := map[string]int{}
+		var readyGateways []broker.Gateway
 		for _, gateway := range collector.fleet.ListGateways(state) {
 			gatewayState := gateway.GetState(time.Now())
 			gatewayCounts[gatewayState]++
 			if gatewayState == "ready" {
-				for host := range gateway.HeardHosts {
-					hearerCounts[host]++
-				}
+				readyGateways = append(readyGateways, gateway)
 			}
 		}
-		for host := range state.Hosts {
-			switch hearerCounts[host] {
-			case 0:
-				hostCounts["none"]++
-			case gatewayCounts["ready"]:
-				hostCounts["full"]++
-			default:
-				hostCounts["partial"]++
-			}
-		}
+		coverageCounts = countVMsByCoverage(state, readyGateways)
 	})
-	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts, hostMetric: hostCounts} {
+	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts, coverageMetric: coverageCounts} {
 		for label, count := range counts {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), label)
 		}
 	}
+	metrics <- prometheus.MustNewConstMetric(lostMetric, prometheus.GaugeValue, float64(lostCount))
 	hasQuorum := 0.0
 	if _, err := collector.mirror.CheckQuorum(); err == nil {
 		hasQuorum = 1
 	}
 	metrics <- prometheus.MustNewConstMetric(quorumMetric, prometheus.GaugeValue, hasQuorum)
 	metrics <- prometheus.MustNewConstMetric(subscriberMetric, prometheus.GaugeValue, float64(collector.hub.CountSubscribers()))
+}
+
+func countVMsByCoverage(state *directory.State, readyGateways []broker.Gateway) map[string]int {
+	gatewayCounts := map[string]int{} // by host
+	for _, gateway := range readyGateways {
+		for host := range gateway.HeardHosts {
+			gatewayCounts[host]++
+		}
+	}
+	counts := map[string]int{"full": 0, "partial": 0, "none": 0, "no_host": 0}
+	for _, vm := range state.VMs {
+		switch host := vm.Location.Host; {
+		case host == "":
+			counts["no_host"]++
+		case gatewayCounts[host] == 0:
+			counts["none"]++
+		case gatewayCounts[host] < len(readyGateways):
+			counts["partial"]++
+		default:
+			counts["full"]++
+		}
+	}
+	return counts
 }
 
 // newReasonCounter registers a counter with the label "reason", and returns the function that increments it.

@@ -35,10 +35,13 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		return prometheus.CounterOpts{Name: "ovgate_gateway_" + name + "_total", Help: help}
 	}
 	factory.NewCounterFunc(newCounterOptions("send_errors", "Tunnel messages that the kernel refused to send."), func() float64 { return float64(tunnel.GetSendErrorCount()) })
+	closes := factory.NewCounterVec(newCounterOptions("closed_sessions", "Ended sessions."), []string{"reason"})
+	// An alert on the increase of this series needs a sample from before the first event.
+	closes.WithLabelValues("host_timeout")
 	return &metrics{
 		relay:            relay.NewMetrics(registerer),
 		refusals:         factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
-		closes:           factory.NewCounterVec(newCounterOptions("closed_sessions", "Ended sessions."), []string{"reason"}),
+		closes:           closes,
 		lostAuditRecords: factory.NewCounter(newCounterOptions("lost_audit_records", "Audit records dropped because stderr was blocked.")),
 	}
 }

@@ -1,0 +1,16 @@
+# Example Prometheus configuration. Each target is a daemon's metrics-listen.
+# The alert rules and the dashboard rely on these job names.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: ovgate-control
+    static_configs:
+      - targets: [192.0.2.11:7440, 192.0.2.12:7440, 192.0.2.13:7440]
+  - job_name: ovgate-gateway
+    static_configs:
+      - targets: [192.0.2.21:7441, 192.0.2.22:7441]
+  - job_name: ovgate-host
+    static_configs:
+      - targets: [192.0.2.31:7442, 192.0.2.32:7442]
