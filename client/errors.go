@@ -24,7 +24,7 @@ const (
 	CodeHostTimeout        Code = "host_timeout"
 	CodeClientTimeout      Code = "client_timeout"
 	CodeConnectionReset    Code = "connection_reset"
-	// CodeInvalidArgument means that the broker refused the Target itself, such as an ambiguous name.
+	// CodeInvalidArgument means that the broker refused the request as malformed.
 	CodeInvalidArgument Code = "invalid_argument"
 )
 
