@@ -15,8 +15,12 @@ bench: $(if $(BENCH_BIN),,build)
 	CGO_ENABLED=0 go build -o $(TOOLS)/bench ./bench
 	$(TOOLS)/bench --bin "$${BENCH_BIN:-bin}" --report "$${BENCH_REPORT:-}" $(BENCH_FLAGS)
 
+# The packages in test/ start clusters and check real deadlines, so each one gets about 16 cores.
+CORE_COUNT = $(shell nproc)
 test: lint
-	go test -race -timeout 60m ./...
+	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 4 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
+	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) ./test/...
+	OVGATE_TEST_ENGINE=netstack go test -race -timeout 30m ./test/realclients
 
 # Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.
 FUZZ_TIME ?= 15s
