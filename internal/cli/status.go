@@ -8,15 +8,21 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
 )
 
-// maxNamedHosts keeps the summary on one screen.
-const maxNamedHosts = 10
+const (
+	// maxNamedHosts keeps the summary on one screen.
+	maxNamedHosts      = 10
+	brokerCheckTimeout = 3 * time.Second
+)
 
 // fleetStatus is the output of the status command.
 type fleetStatus struct {
@@ -43,7 +49,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			var identity *ovgatev1.GetIdentityResponse
 			var gateways []*ovgatev1.Gateway
 			var hosts []*ovgatev1.Host
-			group, ctx := errgroup.WithContext(ctx)
+			var group errgroup.Group
 			group.Go(func() (err error) {
 				identity, err = callAdmin(ctx, app, adminClient.GetIdentity, &ovgatev1.GetIdentityRequest{})
 				return err
@@ -53,9 +59,40 @@ func (app *application) newStatusCommand() *cobra.Command {
 			if err := group.Wait(); err != nil {
 				return err
 			}
-			return app.printStatus(summarizeFleet(identity.Brokers, gateways, hosts), gateways)
+			config, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			status := summarizeFleet(identity.Brokers, gateways, hosts)
+			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
+			return app.printStatus(status, gateways)
 		}),
 	}
+}
+
+// checkBrokers returns a problem for each broker that does not serve a request. Other requests fail
+// over, and so hide the loss of a minority.
+func (app *application) checkBrokers(ctx context.Context, config client.Config, brokers []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, brokerCheckTimeout)
+	defer cancel()
+	problems := make([]string, len(brokers))
+	var group sync.WaitGroup
+	for index, broker := range brokers {
+		single := config
+		single.Brokers = []string{broker}
+		group.Go(func() {
+			dialer, err := client.New(single, app.getClientOptions())
+			if err == nil {
+				defer dialer.Close()
+				_, err = dialer.Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
+			}
+			if err != nil {
+				problems[index] = fmt.Sprintf("control node %s does not serve this client: %s", broker, classifyError(err).message)
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
 }
 
 func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovgatev1.Host) fleetStatus {

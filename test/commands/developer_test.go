@@ -66,10 +66,19 @@ func TestDeveloperUsesOpenSSHTools(t *testing.T) {
 		t.Fatalf("the file is %q, expected the preview %q with the user's lines at its end", content, preview)
 	}
 
+	damaged := strings.Replace(preview, "# END ovgate\n", "", 1)
+	check(t, os.WriteFile(filepath.Join(alice.home, "damaged"), []byte(damaged), 0o600))
+	_, err := harness.Run(alice.newCommand("", ovgate, "config-ssh", "--ssh-config", "damaged"))
+	expectFailure(t, err, "invalid_config: damaged: line 1: ")
+	if content := run("", "cat", "damaged"); content != damaged {
+		t.Fatalf("the damaged file became %q, expected no change", content)
+	}
+
 	// OpenSSH finds the home directory in the password database, so each tool needs -F.
 	const host, relativeConfig = "Box.ovgate", ".ssh/config"
 	remote, data := t.TempDir(), generateBytes(4<<20)
 	check(t, os.WriteFile(filepath.Join(alice.home, "original"), data, 0o600))
+	expectText(t, run("", "ssh", "-F", relativeConfig, "-G", host), " connect --ssh-host ")
 	expectText(t, run("", "ssh", "-F", relativeConfig, host, "echo $SSH_CLIENT"), cluster.ListGateways()[0].IngressAddress+" ")
 	run("", "scp", "-F", relativeConfig, "original", host+":"+remote+"/scp")
 	run(fmt.Sprintf("get %s/scp second\nput second %[1]s/sftp\n", remote), "sftp", "-F", relativeConfig, "-b", "-", host)

@@ -84,7 +84,10 @@ func waitForSession(t *testing.T, cluster *harness.Cluster, conn *client.Conn, s
 func waitForStatus(t *testing.T, cluster *harness.Cluster, expectedParts ...string) {
 	t.Helper()
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		status := cluster.RunOvgate("status")
+		status, err := harness.Run(cluster.NewOvgateCommand("status"))
+		if err != nil {
+			return err
+		}
 		for _, part := range expectedParts {
 			if !strings.Contains(status, part) {
 				return fmt.Errorf("status is %q, expected %q in it", status, part)
@@ -175,6 +178,20 @@ func TestOperatorFindsTheCauseOfAStall(t *testing.T) {
 	cluster.RunSim("node", "stop", "gateway-0")
 	waitForMetric(t, control, 2, "ovgate_control_ingress_leases", `state="quarantine"`)
 	waitForMetric(t, control, 1, "ovgate_control_lost_gateways")
+}
+
+func TestStatusNamesAFailedControlNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, "--controls", "3", "--gateways", "1", "--hosts", "1")
+	problem := "control node " + cluster.GetNodeFlag("control-1", "listen") + " does not serve"
+	for _, fault := range [][2]string{
+		{"node kill control-1", "node start control-1"}, {"node freeze control-1", "node unfreeze control-1"}, {"fault partition control-1 controls", "fault heal"},
+	} {
+		cluster.RunSim(strings.Fields(fault[0])...)
+		waitForStatus(t, cluster, problem)
+		cluster.RunSim(strings.Fields(fault[1])...)
+		waitForStatus(t, cluster, "more\n\n") // No problem follows the totals.
+	}
 }
 
 // findAuditRecords returns the audit records of all nodes that contain every one of parts.
