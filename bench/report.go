@@ -92,12 +92,15 @@ func computePercentileMilliseconds(latencies []time.Duration, percent int) float
 
 // report collects the rows, and the notes below the table.
 type report struct {
-	rows  []*row
-	notes []string
+	// rowPrefix precedes the names of the rows that are added.
+	rowPrefix string
+	rows      []*row
+	notes     []string
 }
 
 // addRow appends a row that has no samples yet.
 func (r *report) addRow(added row) *row {
+	added.name = r.rowPrefix + added.name
 	r.rows = append(r.rows, &added)
 	return &added
 }

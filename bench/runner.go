@@ -46,6 +46,11 @@ var benchmarks = []benchmark{
 	{"scp", (*runner).measureSCP},
 	{"keystroke_p99", (*runner).measureKeystrokes},
 	{"connect_start", (*runner).measureConnectStart},
+	newPublishedBenchmark("stall_p99", (*runner).measureStalls),
+	newPublishedBenchmark("round_trips", (*runner).measureRoundTrips),
+	newPublishedBenchmark("bulk_upload", (*runner).measureBulkUpload),
+	newPublishedBenchmark("bulk_download", (*runner).measureBulkDownload),
+	newPublishedBenchmark("connections", (*runner).measureConnections),
 }
 
 func listBenchmarkNames() (names []string) {
@@ -108,7 +113,7 @@ func (r *runner) getGatewayFlags() []string {
 // deploySystem completes config from the options. The default layout has one gateway CPU.
 func (r *runner) deploySystem(ctx context.Context, system testbed.System, config testbed.Config) (*testbed.Deployment, error) {
 	config.System, config.BinaryDirectory, config.ParentDirectory = system, r.binaryDirectory, r.directory
-	config.GatewayFlags = r.getGatewayFlags()
+	config.GatewayFlags, config.IsPublished = r.getGatewayFlags(), r.report.rowPrefix == publishedPrefix
 	config.HAProxySettings = slices.Concat(config.HAProxySettings, r.haproxySettings)
 	config.HAProxySysctls = slices.Concat(config.HAProxySysctls, r.haproxySysctls)
 	if config.Layout.Gateway == nil {

@@ -79,8 +79,8 @@ func (r *runner) measureStalls(ctx context.Context) error {
 		return err
 	}
 	*summary = *slices.MinFunc(cells, func(a, b *row) int { return cmp.Compare(a.computeAdvantage(), b.computeAdvantage()) })
-	r.report.addNote("stall_p99 repeats %s, the cell with the least advantage. The host and client CPU of the stall rows is that of all concurrent cells", summary.name)
-	summary.name = "stall_p99"
+	r.report.addNote("%sstall_p99 repeats %s, the cell with the least advantage. The host and client CPU of the stall rows is that of all concurrent cells", r.report.rowPrefix, summary.name)
+	summary.name = r.report.rowPrefix + "stall_p99"
 	return nil
 }
 

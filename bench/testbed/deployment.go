@@ -51,6 +51,8 @@ type Config struct {
 	HostCount int
 	// SessionCount is the most sessions that will be open at once.
 	SessionCount int
+	// IsPublished makes clients use plain TCP: a published service, or HAProxy without TLS.
+	IsPublished bool
 	// UpdateDelay makes the control plane's location updates late.
 	UpdateDelay time.Duration
 	// BinaryDirectory holds ovgate and ovgated.

@@ -120,9 +120,14 @@ defaults
   timeout client 1h
   timeout server 1h
 `, len(h.Layout.Gateway), strings.Join(h.HAProxySettings, "\n  "))
+	bindOptions := fmt.Sprintf("ssl crt %q", certificateFile)
+	if h.IsPublished {
+		bindOptions = ""
+		config.WriteString("  option splice-auto\n")
+	}
 	for index := range h.HostCount {
 		for port := load.EchoPort; port <= load.SSHPort; port++ {
-			fmt.Fprintf(&config, "listen vm-%d-%d\n  bind %s ssl crt %q\n  server guest %s:%d\n", index, port, h.getListener(index, port), certificateFile, getGuestAddress(index), port)
+			fmt.Fprintf(&config, "listen vm-%d-%d\n  bind %s %s\n  server guest %s:%d\n", index, port, h.getListener(index, port), bindOptions, getGuestAddress(index), port)
 		}
 	}
 	return os.WriteFile(h.getPath("haproxy.cfg"), []byte(config.String()), 0o600)
@@ -133,6 +138,9 @@ func (h *haproxyDriver) getListener(guestIndex, port int) string {
 }
 
 func (h *haproxyDriver) GetEndpoint(guestIndex, port int) load.Endpoint {
+	if h.IsPublished {
+		return load.Endpoint{Transport: load.TransportTCP, Address: h.getListener(guestIndex, port)}
+	}
 	return load.Endpoint{Transport: load.TransportTLS, Address: h.getListener(guestIndex, port)}
 }
 

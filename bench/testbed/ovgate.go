@@ -90,6 +90,9 @@ func (o *ovgateDriver) deploy(ctx context.Context) error {
 		}
 	}
 	flags := []string{"--controls", feedEndpoint, "--listen", o.Gateway.getEndpoint(7443), "--cluster-listen", o.Gateway.getEndpoint(7444)}
+	if o.IsPublished {
+		flags = append(flags, getPublicFlags(0)...)
+	}
 	gateway, err := o.startDaemon(o.Gateway, "gateway", gatewayName, append(flags, o.GatewayFlags...)...)
 	if err != nil {
 		return err
@@ -100,6 +103,9 @@ func (o *ovgateDriver) deploy(ctx context.Context) error {
 		return err
 	}
 	defer startDelay()
+	if o.IsPublished {
+		return o.publishGuests(ctx, operator, controlMachine)
+	}
 	return o.forEachHost(func(index int) error {
 		return retryUntilSuccess(ctx, "wait until the gateway reaches a guest", func() error {
 			// No program listens yet, so a refusal shows that the whole path works.
@@ -122,8 +128,11 @@ func (o *ovgateDriver) startControlNode(ctx context.Context, operator *client.Cl
 	if err != nil {
 		return nil, err
 	}
-	process, err := o.startDaemon(m, "control", controlName, "--data-dir", o.getPath(controlName), "--listen", brokerEndpoint,
-		"--cluster-listen", clusterEndpoint, "--tenant-ticket-rate", "1000000")
+	flags := []string{"--data-dir", o.getPath(controlName), "--listen", brokerEndpoint, "--cluster-listen", clusterEndpoint, "--tenant-ticket-rate", "1000000"}
+	if o.IsPublished {
+		flags = append(flags, publicationControlFlags...)
+	}
+	process, err := o.startDaemon(m, "control", controlName, flags...)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +185,9 @@ func (o *ovgateDriver) startHost(ctx context.Context, operator *client.Client, i
 func getVMName(index int) string { return fmt.Sprint("vm-", index) }
 
 func (o *ovgateDriver) GetEndpoint(guestIndex, port int) load.Endpoint {
+	if o.IsPublished {
+		return load.Endpoint{Transport: load.TransportTCP, Address: getPublicEndpoint(guestIndex, port).String()}
+	}
 	return load.Endpoint{Transport: load.TransportOvgate, Target: client.Target{Name: getVMName(guestIndex), Port: uint16(port), Tenant: tenantName}}
 }
 
