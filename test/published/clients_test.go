@@ -78,9 +78,9 @@ func TestRealClientsThroughMigrations(t *testing.T) {
 	var clients sync.WaitGroup
 	for command, isExpected := range map[*exec.Cmd]func(string) bool{
 		newCurl("/download", "--limit-rate", "3M"): func(output string) bool { return sha256.Sum256([]byte(output)) == download },
-		newWrk("-c16"):                             isWrkClean,
-		newWrk("-c2", "-H", "Connection: close"):   isWrkClean,
-		psql:                                       func(output string) bool { return output == strings.Repeat("42\n", queryCount) },
+		newWrk("-c16"):                           isWrkClean,
+		newWrk("-c2", "-H", "Connection: close"): isWrkClean,
+		psql:                                     func(output string) bool { return output == strings.Repeat("42\n", queryCount) },
 	} {
 		clients.Go(func() {
 			if output, err := harness.Run(command); err != nil || !isExpected(output) {

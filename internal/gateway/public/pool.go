@@ -30,6 +30,15 @@ type backend struct {
 	nextCheck time.Duration
 }
 
+// locateFunc is Gateway.LocateVM.
+type locateFunc func(model.VMID) (location model.Location, isCovered bool)
+
+func (member *backend) locateTarget(locate locateFunc) (target relay.Target, isCovered bool) {
+	target = member.target
+	target.Location, isCovered = locate(target.Location.VM)
+	return target, isCovered
+}
+
 // pool is one version of a published service. It is immutable.
 type pool struct {
 	record         *ovgatev1.PublicationRecord
@@ -70,17 +79,18 @@ func (p *pool) findBackend(vm model.VMID) *backend {
 
 // selectTargets orders the covered backends: healthy before unhealthy, then running before paused,
 // then by the least connections. Ties are broken at random, so that gateways do not act in step.
-func (p *pool) selectTargets(locate func(model.VMID) (model.Location, bool)) []relay.Target {
+func (p *pool) selectTargets(locate locateFunc) []relay.Target {
 	type candidate struct {
 		target relay.Target
 		rank   uint64
 	}
 	candidates := make([]candidate, 0, len(p.backends))
 	for _, member := range p.backends {
-		next, isCovered := candidate{member.target, uint64(member.sessionCount.Load())<<16 | rand.Uint64N(1<<16)}, false
-		if next.target.Location, isCovered = locate(member.target.Location.VM); !isCovered {
+		target, isCovered := member.locateTarget(locate)
+		if !isCovered {
 			continue
 		}
+		next := candidate{target, uint64(member.sessionCount.Load())<<16 | rand.Uint64N(1<<16)}
 		if member.failureCount.Load() >= unhealthyFailureCount {
 			next.rank |= 1 << 63
 		}
@@ -122,17 +132,17 @@ func (check *healthCheck) OnEnd() {
 }
 
 // takeDueChecks returns the health checks to start at now. A backend has one at a time.
-func (p *pool) takeDueChecks(locate func(model.VMID) (model.Location, bool), now time.Duration) (requests []relay.Request) {
+func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []relay.Request) {
 	interval := time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
 	for _, member := range p.backends {
-		switch target, isCovered := member.target, false; {
+		switch {
 		case interval == 0:
 			member.failureCount.Store(0)
 		case member.nextCheck == 0 || member.nextCheck > now+interval:
 			member.nextCheck = now + rand.N(interval)
 		case now >= member.nextCheck && !member.isChecking.Load():
 			member.nextCheck = now + interval
-			if target.Location, isCovered = locate(target.Location.VM); isCovered {
+			if target, isCovered := member.locateTarget(locate); isCovered {
 				member.isChecking.Store(true)
 				requests = append(requests, p.newRequest([]relay.Target{target}, &healthCheck{backend: member}))
 			}

@@ -186,7 +186,7 @@ func TestAlteredStreamIsReported(t *testing.T) {
 						}
 						return []byte{value}
 					}
-					run.beginAndWaitUntilOpen()
+					run.begin() // An altered opening frame can end the session before a poll sees it open.
 					if part == "opening" && alteredSide == record.Client {
 						// The guest cannot name the session, so its reset also looks like a loss.
 						run.check("wrong_bytes", "lost_sessions")

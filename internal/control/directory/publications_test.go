@@ -1,0 +1,47 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+func TestPublicPortLifecycle(t *testing.T) {
+	transaction := newTenantTransaction(t, "10.0.0.0/24")
+	for _, name := range []string{"web", "WEB", "db", "a..b"} {
+		_, err := transaction.CreateService("red", &ovgatev1.Service{Name: name, Overlay: "net", Port: 80})
+		requireCode(t, "create service "+name, err, success)
+	}
+	policy := PublicationPolicy{FirstPort: 100, LastPort: 100, TenantPortLimit: 2}
+	requirePublish := func(description, name string, request *ovgatev1.Publication, expected connect.Code) {
+		t.Helper()
+		_, err := transaction.PublishService("red", name, request, policy)
+		requireCode(t, description, err, expected)
+	}
+	requirePublish("without a zone", "web", nil, connect.CodeFailedPrecondition)
+	policy.Zone = "example.com"
+	requirePublish("port outside the range", "web", &ovgatev1.Publication{PublicPort: 22}, connect.CodeInvalidArgument)
+	requirePublish("source with host bits", "web", &ovgatev1.Publication{AllowedSources: []string{"10.0.0.1/8"}}, connect.CodeInvalidArgument)
+	requirePublish("empty DNS label", "a..b", nil, connect.CodeInvalidArgument)
+	requirePublish("first", "web", nil, success)
+	requirePublish("repetition", "web", nil, success)
+	requirePublish("same DNS name", "WEB", nil, connect.CodeAlreadyExists)
+	requirePublish("port in use", "db", &ovgatev1.Publication{PublicPort: 100}, connect.CodeAlreadyExists)
+
+	requireCode(t, "delete service", transaction.DeleteService("red", "web"), success)
+	var janitor PortJanitor
+	start := time.Now()
+	for _, age := range []time.Duration{0, time.Hour - time.Second, time.Hour} {
+		requirePublish("port in quarantine", "db", nil, connect.CodeResourceExhausted)
+		for _, mutation := range janitor.FindExpired(transaction.State, time.Hour, start.Add(age)) {
+			requireCode(t, "end quarantine", transaction.Apply(mutation), success)
+		}
+	}
+	requirePublish("after the quarantine", "db", nil, success)
+	policy.LastPort = 200
+	requirePublish("another port", "db", &ovgatev1.Publication{PublicPort: 101}, success)
+	requirePublish("beyond the tenant's limit", "WEB", nil, connect.CodeResourceExhausted)
+}

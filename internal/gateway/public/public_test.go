@@ -1,0 +1,153 @@
+package public
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"pgregory.net/rapid"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/packet"
+)
+
+// Messages are lost, duplicated and reordered while the backups change.
+func TestConfirmedConnectionIsOnABackup(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log, replicas := connectionLog{connections: map[tuple]int{}}, map[model.IncarnationID]*replica{1: {}, 2: {}, 3: {}}
+		positions, now := map[tuple]uint64{}, time.Duration(0)
+		var messages []func()
+		sendUpdates := func() {
+			for _, next := range log.takeUpdates(now) {
+				messages = append(messages, func() {
+					ack := replicas[next.peer].applyUpdate(next.update)
+					messages = append(messages, func() { log.applyAck(next.peer, ack, now) })
+				})
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"open or close": func(t *rapid.T) {
+				first := rapid.Uint16Range(0, 300).Draw(t, "port")
+				for offset := range rapid.SampledFrom([]uint16{1, 150}).Draw(t, "count") {
+					if connection := newTuple([4]byte{}, first+offset, 80); positions[connection] == 0 {
+						positions[connection] = log.addConnection(connection)
+					} else {
+						log.removeConnection(connection)
+						delete(positions, connection)
+					}
+				}
+			},
+			"change backups": func(t *rapid.T) {
+				log.setBackups(rapid.Permutation([]model.IncarnationID{1, 2, 3}).Draw(t, "order")[:backupCount], now)
+			},
+			"send": func(t *rapid.T) {
+				now += time.Duration(rapid.IntRange(0, 60).Draw(t, "milliseconds")) * time.Millisecond
+				sendUpdates()
+			},
+			"deliver": func(t *rapid.T) {
+				for _, index := range rapid.SliceOf(rapid.IntRange(0, 8)).Draw(t, "ages") {
+					if index < len(messages) {
+						messages[len(messages)-1-index]()
+					}
+				}
+			},
+			"": func(t *rapid.T) {
+				for connection, position := range positions {
+					if position <= log.getConfirmedPosition() && !slices.ContainsFunc(log.listBackups(), func(peer model.IncarnationID) bool {
+						_, isListed := replicas[peer].connections[connection]
+						return isListed
+					}) {
+						t.Fatalf("connection %x is confirmed, and no backup has it", connection)
+					}
+				}
+			},
+		})
+		for range 20 {
+			now, messages = now+retransmissionTimeout, nil
+			sendUpdates()
+			for index := 0; index < len(messages); index++ {
+				messages[index]()
+			}
+		}
+		for _, peer := range log.listBackups() {
+			if !maps.EqualFunc(replicas[peer].connections, positions, func(struct{}, uint64) bool { return true }) {
+				t.Fatalf("backup %d has %d connections, expected the %d open ones", peer, len(replicas[peer].connections), len(positions))
+			}
+		}
+	})
+}
+
+func FuzzApplyUpdate(f *testing.F) {
+	f.Add(uint64(1), uint64(0), []byte("\x01addrppPP"))
+	f.Fuzz(func(t *testing.T, stream, offset uint64, operations []byte) {
+		var r replica
+		for range 2 {
+			r.applyUpdate(&ovgatev1.ConnectionUpdate{Stream: stream, Offset: offset, Operations: operations})
+		}
+		if count := len(operations) / operationSize; len(r.connections) > count || r.offset > uint64(count) {
+			t.Fatalf("%d operations gave %d connections and offset %d", count, len(r.connections), r.offset)
+		}
+	})
+}
+
+func TestBackendOrderAndHealth(t *testing.T) {
+	record := &ovgatev1.PublicationRecord{Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
+	for index, name := range []string{"idle", "busy", "paused", "failing", "uncovered"} {
+		id := model.VMID{byte(index + 1)}
+		record.Backends = append(record.Backends, &ovgatev1.Target{Name: name, Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
+	}
+	locate := func(vm model.VMID) (model.Location, bool) {
+		if vm[0] == 3 {
+			return model.Location{VM: vm, State: model.StatePaused}, true
+		}
+		return model.Location{VM: vm, State: model.StateRunning}, vm[0] != 5
+	}
+	p, checkCounts, now := newPool(record, nil), map[string]int{}, time.Second
+	p.backends[1].sessionCount.Store(7)
+	// The check of the paused VM stays open, as it does in the event loop.
+	runChecks := func(failingName string, expected ...string) {
+		t.Helper()
+		for range unhealthyFailureCount + 1 {
+			now += time.Second
+			for _, check := range p.takeDueChecks(locate, now) {
+				name, observer := check.Targets[0].Name, check.Plain.Observer
+				if checkCounts[name]++; name == "paused" {
+					continue
+				}
+				if name != failingName {
+					observer.OnOpen(nil)
+				}
+				observer.OnEnd()
+			}
+		}
+		p = newPool(record, p)
+		var order []string
+		for _, target := range p.selectTargets(locate) {
+			order = append(order, target.Name)
+		}
+		if !slices.Equal(order, expected) || checkCounts["paused"] != 1 {
+			t.Fatalf("order is %v after checks %v, expected %v and one check of the paused VM", order, checkCounts, expected)
+		}
+	}
+	runChecks("failing", "idle", "busy", "paused", "failing")
+	runChecks("idle", "failing", "busy", "paused", "idle")
+}
+
+func TestResetterSparesNewConnections(t *testing.T) {
+	client, address := [4]byte{192, 0, 2, 1}, netip.MustParseAddr("192.0.2.2")
+	r := resetter{address: address, connections: map[tuple]struct{}{newTuple(client, 1000, 80): {}}}
+	for _, step := range []struct {
+		port       uint16
+		flags      header.TCPFlags
+		isAnswered bool
+	}{{1001, header.TCPFlagAck, false}, {1000, header.TCPFlagAck, true}, {1000, header.TCPFlagSyn, false}, {1000, header.TCPFlagAck, false}} {
+		segment := packet.EmptySegment{Source: client, Destination: address.As4(), SourcePort: step.port, DestinationPort: 80, Flags: step.flags}.Encode()
+		if _, isAnswered := r.handleSegment(segment[:]); isAnswered != step.isAnswered {
+			t.Fatalf("step %+v: answered is %t", step, isAnswered)
+		}
+	}
+}
