@@ -75,3 +75,9 @@ checksums itself, and the test delivers batches.
   FIN-WAIT-2 for 60 s. The open connection count treats that state as closed once the peer's FIN has arrived.
 - The retransmission timeout count includes zero-window probes.
 - The guest answers only TCP, and opens no connection of its own.
+
+## A retransmission timeout of 3 s after a lost SYN-ACK
+
+`failures.yaml` showed single frames that took 7 s in its phase with 1% loss. Packet traces of a small workload with 2% loss showed guests that retransmitted 2.2 to 3.1 s after a SACK, instead of 200 ms. gVisor repeats a SYN-ACK after 1 s with its original timestamp, takes the echo as a round trip of 1 s, and starts with a timeout of 3 s. Linux sends a new timestamp, and the workloads ask for Linux's behavior, so the guest now discards that sample. The gateway is unchanged, and a real gVisor guest would still wait that long.
+
+Worst frame latency in that workload, two seeds on a heavily loaded machine: 3.8 and 20.2 s before, 3.1 and 3.1 s after. What remains was not traced; two lost SYN-ACKs in a row would take 3 s.

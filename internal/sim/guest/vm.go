@@ -249,6 +249,7 @@ func (vm *VM) acceptConnections() {
 				break
 			}
 			connection := vm.addConnection(tcpstack.Socket{Endpoint: endpoint.(*tcp.Endpoint), Queue: queue})
+			tcpstack.DiscardAmbiguousRTT(endpoint.(*tcp.Endpoint))
 			connection.handler = listener.application.Accept(connection)
 			connection.markReady()
 		}

@@ -52,6 +52,8 @@ var (
 	senderWriteHead = findField[unsafe.Pointer](senderType, "writeList", "writeList", "head")
 	senderWriteNext = findField[unsafe.Pointer](senderType, "writeNext")
 	senderWriteList = findEmbedded(senderType, "writeList")
+	senderRTO       = findField[time.Duration](senderType, "TCPSenderState", "RTO")
+	senderRTT       = findField[tcp.TCPRTTState](senderType, "rtt", "TCPRTTState")
 	senderTimers    = [...]embedded{
 		findEmbedded(senderType, "resendTimer"),
 		findEmbedded(senderType, "probeTimer"),
@@ -99,6 +101,14 @@ func hasQueuedSegments(endpoint *tcp.Endpoint) bool {
 
 func hasReceivedFIN(endpoint *tcp.Endpoint) bool {
 	return *receiverClosed.in(*endpointReceiver.in(unsafe.Pointer(endpoint)))
+}
+
+// DiscardAmbiguousRTT applies Karn's algorithm to the handshake of a just accepted endpoint. gVisor
+// repeats a SYN-ACK with its first timestamp, and so counts the wait as a round trip. Linux does not.
+func DiscardAmbiguousRTT(endpoint *tcp.Endpoint) {
+	if sender := *endpointSender.in(unsafe.Pointer(endpoint)); sender != nil && senderRTT.in(sender).SRTT >= tcp.InitialRTO {
+		*senderRTT.in(sender), *senderRTO.in(sender) = tcp.TCPRTTState{}, tcp.InitialRTO
+	}
 }
 
 //go:linkname dequeueEndpoint gvisor.dev/gvisor/pkg/tcpip/transport/tcp.(*epQueue).dequeue
