@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strconv"
 	"syscall"
 
@@ -25,9 +24,6 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
 )
-
-// hostGCPercent makes collections rare: on a host with one processor, each delays every guest.
-const hostGCPercent = 400
 
 // RunIfRequested returns at once, unless package cluster started this process. It must be the
 // first call of every main function and TestMain that starts a cluster.
@@ -133,7 +129,6 @@ func (p *process) runGateway(ctx context.Context) error {
 }
 
 func (p *process) runHost(ctx context.Context) error {
-	debug.SetGCPercent(hostGCPercent)
 	if p.cluster.Config().StandaloneAgent != "" {
 		return p.runHypervisor(ctx, host.NewClient(cluster.AgentSocket))
 	}
