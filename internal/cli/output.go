@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
 func (app *application) isJSON() bool { return app.output.value == "json" }
@@ -84,6 +86,9 @@ func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 	case protoreflect.MessageKind:
 		if timestamp, _ := value.Message().Interface().(*timestamppb.Timestamp); timestamp != nil {
 			return timestamp.AsTime().Format(time.RFC3339)
+		}
+		if publication, _ := value.Message().Interface().(*ovgatev1.Publication); publication != nil {
+			return fmt.Sprintf("%s:%d", publication.DnsName, publication.PublicPort)
 		}
 		return ""
 	}

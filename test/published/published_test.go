@@ -216,6 +216,28 @@ func TestPublishedService(t *testing.T) {
 		}
 		requireEcho(t, conn)
 	})
+	run("a gateway without a backup refuses and leaves DNS", func(t *testing.T, c *harness.Cluster) {
+		service, endpoints := publishService(t, c, "unprotected", echoPort, backends, 3)
+		// Public addresses descend with the gateway's index.
+		conn := dialEndpoint(t, endpoints[2])
+		requireEcho(t, conn)
+		waitForAnswer := func(expectedCount int) {
+			harness.WaitUntil(t, waitTimeout, func() error {
+				if answer, err := resolveEndpoints(nameServer, service); len(answer) != expectedCount {
+					return errors.Join(fmt.Errorf("DNS answers %v, expected %d gateways", answer, expectedCount), err)
+				}
+				return nil
+			})
+		}
+		c.RunSim("fault", "partition", "gateway-0", "gateways")
+		waitForAnswer(2)
+		if err := checkRefusal(net.Dialer{}, endpoints[2]); err != nil {
+			t.Error(err)
+		}
+		requireEcho(t, conn)
+		c.RunSim("fault", "heal")
+		waitForAnswer(3)
+	})
 	run("a draining gateway refuses and leaves DNS", func(t *testing.T, c *harness.Cluster) {
 		service, endpoints := publishService(t, c, "drain", echoPort, backends, 3)
 		var sessions []net.Conn

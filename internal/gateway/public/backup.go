@@ -3,6 +3,7 @@ package public
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func (server *Server) applyUpdate(sender *mesh.Peer, update *ovgatev1.Connection
 
 // reviewProtected returns the addresses to hold, and a resetter for each gateway that has just died.
 // Every backup sends tickles, since a connection may be on one list only. The first live backup
-// holds the address for the client timeout, unless a live gateway has it as its own.
+// holds the address for the client timeout, or until a live gateway has it as its own.
 func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (addresses map[netip.Addr]bool, resetters []*resetter) {
 	addresses = map[netip.Addr]bool{server.address: true}
 	nodes, self := server.config.Mesh, server.config.Registration.Incarnation
@@ -87,7 +88,9 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			hasOwner := slices.ContainsFunc(peers, func(peer *mesh.Peer) bool {
 				return peer.Registration.PublicAddress == protected.peer.Registration.PublicAddress
 			})
-			if holderIndex >= 0 && protected.backups[holderIndex] == self && !hasOwner {
+			if hasOwner || protected.address == server.address {
+				delete(server.protected, id)
+			} else if holderIndex >= 0 && protected.backups[holderIndex] == self {
 				addresses[protected.address] = true
 			}
 		}
@@ -101,7 +104,7 @@ func (server *Server) runTakeovers(ctx context.Context) {
 	for ticks := time.Tick(tickInterval); ctx.Err() == nil && !server.config.Gateway.IsFenced(server.config.GetTime()); <-ticks {
 		now := server.config.GetTime()
 		addresses, resetters := server.reviewProtected(server.listPeers(), now)
-		if now >= nextRenewal || len(resetters) > 0 {
+		if now >= nextRenewal || !maps.Equal(addresses, server.keeper.held) {
 			nextRenewal = now + addressRenewalInterval
 			if err := server.keeper.holdAddresses(addresses); err != nil {
 				slog.Error("public address not held", "error", err)

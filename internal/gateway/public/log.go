@@ -14,7 +14,9 @@ const (
 	// maxUpdateOperationCount keeps an update within an MTU of 1,280 bytes.
 	maxUpdateOperationCount = 112
 	// windowOperationCount bounds the unacknowledged operations, so that a snapshot fits the backup's socket buffer.
-	windowOperationCount  = 16 * maxUpdateOperationCount
+	windowOperationCount = 16 * maxUpdateOperationCount
+	// maxQueueSize is several times the largest snapshot. A stream that exceeds it starts again.
+	maxQueueSize          = 4 << 20
 	retransmissionTimeout = 40 * time.Millisecond
 	// keepaliveInterval is the period of empty updates, which tell a backup that it still is one.
 	keepaliveInterval = time.Second
@@ -91,7 +93,9 @@ func (log *connectionLog) listBackups() (peers []model.IncarnationID) {
 
 // setBackups keeps the streams of the present backups among peers, and starts one for each other.
 func (log *connectionLog) setBackups(peers []model.IncarnationID, now time.Duration) {
-	log.backups = slices.DeleteFunc(log.backups, func(backup *backupStream) bool { return !slices.Contains(peers, backup.peer) })
+	log.backups = slices.DeleteFunc(log.backups, func(backup *backupStream) bool {
+		return !slices.Contains(peers, backup.peer) || len(backup.queue) > maxQueueSize
+	})
 	for _, peer := range peers {
 		if !slices.Contains(log.listBackups(), peer) {
 			log.lastStream++

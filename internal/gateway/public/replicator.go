@@ -16,6 +16,8 @@ const (
 	backupCount = 2
 	// confirmationTimeout outlasts the replacement of dead backups.
 	confirmationTimeout = 5 * time.Second
+	// backupLossTimeout outlasts the time from the silence of a dead backup to its verdict.
+	backupLossTimeout = 2 * time.Second
 )
 
 // replicator gives the connectionLog its lock and its I/O, and holds each new connection until a backup has it.
@@ -28,6 +30,8 @@ type replicator struct {
 	waiting []*connection
 	// isAlone is set while no other gateway with a public address is registered.
 	isAlone, isClosed bool
+	// lastConfirmable is the last time at which the gateway had a backup or was alone.
+	lastConfirmable time.Duration
 }
 
 // update runs change under the lock. Then it sends what is due, and starts or refuses waiting connections.
@@ -82,7 +86,8 @@ func (r *replicator) applyAck(peer model.IncarnationID, ack *ovgatev1.Connection
 
 // selectBackups chooses among the heard peers: those of other nodes first, then the present backups,
 // then in an order that differs between gateways. It prefers two nodes to two processes of one.
-func (r *replicator) selectBackups(peers []*mesh.Peer) {
+// It reports whether new connections can expect a confirmation.
+func (r *replicator) selectBackups(peers []*mesh.Peer) (canConfirm bool) {
 	self := r.config.Registration
 	heard := slices.DeleteFunc(slices.Clone(peers), func(peer *mesh.Peer) bool { return !r.config.Mesh.IsHeard(peer) })
 	r.update(func(now time.Duration) {
@@ -102,8 +107,12 @@ func (r *replicator) selectBackups(peers []*mesh.Peer) {
 			selected, usedNames = append(selected, heard[0].Incarnation), append(usedNames, heard[0].Name)
 		}
 		r.log.setBackups(selected, now)
-		r.isAlone = len(peers) == 0
+		if r.isAlone = len(peers) == 0; r.isAlone || len(selected) > 0 {
+			r.lastConfirmable = now
+		}
+		canConfirm = now-r.lastConfirmable < backupLossTimeout
 	})
+	return canConfirm
 }
 
 // close refuses the waiting connections, and all later ones.

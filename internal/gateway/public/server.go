@@ -143,8 +143,7 @@ func (server *Server) Run(ctx context.Context) {
 		}
 		// The gateway may have become ready since the last tick, and isAlone must be current before it listens.
 		isAvailable := server.config.Gateway.CheckAvailability() == nil
-		server.replicator.selectBackups(server.listPeers())
-		server.reviewServices(isAvailable)
+		server.reviewServices(server.replicator.selectBackups(server.listPeers()) && isAvailable)
 	}
 }
 
