@@ -55,15 +55,18 @@ func newFleetScenario() scenario {
 }
 
 func TestFleetKeepsPromises(t *testing.T) {
+	t.Parallel()
 	checkHistory(recordHistory(t, newFleetScenario())).report(t, append(fleetRules, ruleEpoch)...)
 }
 
 // TestRestartedAgentsKeepPromises runs each agent as `ovgated host`, which takes no injected faults.
 func TestRestartedAgentsKeepPromises(t *testing.T) {
+	t.Parallel()
 	s := newScenario("agents")
 	s.upFlags = []string{"--standalone-agents"}
 	// Three restarts cover an old, an empty and a current disk.
 	s.dataFaults = []string{hostAgentRestart, hostAgentRestart, hostAgentRestart, gatewayKill}
-	s.controlFaults = []string{controlOutage}
+	// Each outage restarts the quarantines, so outages alone would exhaust the ingress range.
+	s.controlFaults = []string{controlKill, controlFreeze, controlOutage}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleAPI)
 }
