@@ -136,6 +136,12 @@ func (inc *incarnation) ReportTimeout(vm model.VMID) {
 	inc.locations.update(func(table *locator.Table, now time.Duration) { table.ReportTimeout(vm, now) })
 }
 
+// IsUnknownToHost implements relay.Gateway.
+func (inc *incarnation) IsUnknownToHost(vm model.VMID) (isUnknown bool) {
+	inc.locations.update(func(table *locator.Table, _ time.Duration) { isUnknown = table.IsUnknownToHost(vm) })
+	return isUnknown
+}
+
 // ProbeEndpoint implements relay.Gateway.
 func (inc *incarnation) ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID) {
 	inc.mesh.SendTo(endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationProbe{LocationProbe: &ovgatev1.LocationProbe{VmId: vm[:]}}})

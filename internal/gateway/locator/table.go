@@ -179,6 +179,12 @@ func (table *Table) ReportUnknown(host string, vm model.VMID, now time.Duration)
 	}
 }
 
+// IsUnknownToHost reports whether the host of a VM with users has denied knowing it, and has not confirmed it since.
+func (table *Table) IsUnknownToHost(vm model.VMID) bool {
+	e := table.used[vm]
+	return e != nil && e.isUnknownToHost
+}
+
 // ReportTimeout records that a guest does not acknowledge packets.
 func (table *Table) ReportTimeout(vm model.VMID, now time.Duration) {
 	if e := table.used[vm]; e != nil && !e.isSuspect {

@@ -73,6 +73,7 @@ func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.
 func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)  {}
 func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)  {}
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool        { return true }
+func (*fuzzPeer) IsUnknownToHost(model.VMID) bool           { return false }
 func (*fuzzPeer) IsHostHeard(string) bool                   { return true }
 func (*fuzzPeer) GetWitnesses() ([]byte, uint32)            { return nil, 0 }
 func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string) { peer.endCount++ }

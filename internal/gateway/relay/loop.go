@@ -56,6 +56,7 @@ type Gateway interface {
 	ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID)
 	IsHostEndpoint(endpoint netip.AddrPort) bool
 	IsHostHeard(name string) bool
+	IsUnknownToHost(vm model.VMID) bool
 	// IsFenced reports that the process was frozen for so long that it may have been declared dead.
 	IsFenced(now time.Duration) bool
 	// GetWitnesses returns the current Witnesses frame and its version.

@@ -324,14 +324,17 @@ func (s *session) checkConnectDeadlines() {
 		}
 	case now < s.deadline && (now < s.attemptDeadline || len(s.request.Targets) == 1):
 	case !s.loop.config.Gateway.IsHostHeard(route.location.Host.Name):
-		s.fail(&ovgatev1.Failure{
-			Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE,
-			Message: fmt.Sprintf("host %s does not answer", route.location.Host.Name),
-		})
+		s.fail(newHostFailure(fmt.Sprintf("host %s does not answer", route.location.Host.Name)))
+	case s.loop.config.Gateway.IsUnknownToHost(route.location.VM):
+		s.fail(newHostFailure(fmt.Sprintf("host %s does not have VM %s", route.location.Host.Name, s.getTarget().Name)))
 	default:
 		s.fail(&ovgatev1.Failure{
 			Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED,
 			Message: fmt.Sprintf("the guest did not answer the SYN from %s to port %d", s.loop.config.IngressAddress, s.request.Port),
 		})
 	}
+}
+
+func newHostFailure(message string) *ovgatev1.Failure {
+	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE, Message: message}
 }
