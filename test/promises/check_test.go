@@ -70,6 +70,7 @@ func (c *checker) expect(rule string, holds bool, format string, arguments ...an
 func (c *checker) report(t *testing.T, requiredRules ...string) {
 	t.Logf("%s: %d sessions, %d migrations, %d removed VMs, %d faults, %d ticket requests, %d API calls",
 		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.Faults), len(c.Offers), len(c.Calls))
+	t.Logf("timers were up to %s late", c.MaxSchedulingDelay.Round(time.Millisecond))
 	for _, rule := range slices.Sorted(maps.Keys(c.caseCounts)) {
 		t.Logf("%7d cases: %s", c.caseCounts[rule], rule)
 		if found := c.violations[rule]; len(found) > 0 {

@@ -117,6 +117,9 @@ type epochRecord struct {
 type history struct {
 	mutex sync.Mutex
 
+	// MaxSchedulingDelay is the longest time by which a timer of the recording process was late. No rule uses it.
+	MaxSchedulingDelay time.Duration
+
 	Run        span
 	Sessions   []sessionRecord
 	Guests     []guestRecord

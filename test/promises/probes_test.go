@@ -80,6 +80,14 @@ func (r *run) watchEpochs(ctx context.Context) {
 	}
 }
 
+// watchScheduling shows whether a violation coincides with an overloaded machine.
+func (r *run) watchScheduling(ctx context.Context) {
+	const interval = 20 * time.Millisecond
+	for start := time.Now(); sleepFor(ctx, interval); start = time.Now() {
+		r.history.MaxSchedulingDelay = max(r.history.MaxSchedulingDelay, time.Since(start)-interval)
+	}
+}
+
 func formatKey(period, index int) string { return fmt.Sprintf("key-%05d-%d", period, index) }
 
 // runAPIClient creates, deletes and lists overlays at one control node. Each creation has a unique prefix.

@@ -167,6 +167,7 @@ func (r *run) runWorkload() {
 		start(&load, func(random *rand.Rand) { r.probeBroker(ctx, random, name, tenants[0], member) })
 	}
 	load.Go(func() { r.watchEpochs(ctx) })
+	load.Go(func() { r.watchScheduling(ctx) })
 	if r.sampleDirectory != "" {
 		load.Go(func() { r.recordSamples(ctx, r.sampleDirectory) })
 	}

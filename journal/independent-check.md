@@ -1,0 +1,41 @@
+# The independent check
+
+**Problem.** The other tests were written with the code, and each stages one fault. The promises also have to hold when faults overlap, and for a reader who knows only the documents. `test/promises` records a history and checks it afterwards.
+
+## Choices
+
+- **Linux guests that run the checker's own program.** The `netstack` guests' echo needs no root, but shows only the client's side. It cannot show when a guest is reset, or that a packet reached the wrong VM, whose TCP would refuse it silently. The guest therefore reads a raw socket, and every 32 bytes name their VM.
+- **Rolling keys for Porcupine.** A call with an unknown outcome stays open forever, and the search is exponential in such calls (reasoned, not measured). Four fresh keys every 10 s keep each key's history short.
+- **Three nodes that a soak never restarts.** Otherwise the faults would hide every leak.
+
+## Removing the safeguards
+
+With 12 VMs, 64 clients and seed 1:
+
+| Removed | Violations |
+| --- | --- |
+| VM ID check | 568 packets at the wrong guest |
+| Resume retransmission | 16 stalls over 2 s |
+| Verdict | 57 late client resets, 74 late guest resets |
+| Drain check | 4 sessions after the drain |
+| Epoch comparison, everywhere | 180 decreasing epochs, 18 stalls, 14 wrong resets, 62 failed dials |
+| Epoch comparison, at gateways only | **None at first**, then 391 decreasing epochs |
+
+A gateway that follows an old record is redirected by the old host well within 2 s, so no client saw a violation. The check now also watches the epochs in the listings.
+
+The first version replayed every packet after 3 s throughout the run. A replay is also a retransmission, so it could hide a missing one; it is now a fault that comes and goes. For the same reason, the build without the resume retransmission also lacks the host's buffer and the 500 ms cap on the timeout. That each of those keeps the 2 s by itself is reasoned from the code.
+
+## Findings
+
+1. **A guest could crash its gateway** (found by reading RFC 9293 beside the code). With a receive window of zero, a sequence number exactly 2^31 away passed both modular comparisons of the acceptability test, and with a FIN it became a slice bound. The fuzzer's offsets are small, so it never got there. Both ends of a segment now derive from one signed offset.
+2. **A gateway exited when it woke from a freeze.** Its next incarnation found a data port still bound. The likely holder is a delayed send of the simulator, since closing a descriptor does not wait for its users. The retry of later incarnations, added at about the same time, covers it.
+3. **A lost VM was blamed on its firewall.** After a host's reboot and before the loss report, a dial ended with `connection_refused`, "the guest did not answer the SYN", although the host had told the gateway that it has no such VM. It is now `ingress_unavailable`, with the host as the cause.
+4. **The scenario was wrong once.** It restarted all control nodes every 8 s, which restarts the 10 s quarantines as documented, and 14 addresses ran out. That run now mixes outages with other control faults.
+
+At a load average of 400 on 32 cores, three of five concurrent runs had six stalls of 2.2 to 3.0 s, five of them within the same 8 s. Every session of the affected VMs advanced in steps of 0.3 to 1 s then, also between migrations, so the likely cause is CPU starvation. The limit is unchanged, and the report now states how late the recorder's timers were.
+
+## Read without a finding
+
+The Geneve parser (RFC 8926), the resets and challenge ACKs (RFC 5961), the use of `crypto/tls` on a non-blocking transport, the mesh's replay window and the socket options.
+
+Not tested: Linux is known to refuse `UDP_SEGMENT` with `EIO` on an IPsec route, and before 6.11 on a device without checksum offload. The sender has no fallback for that. The test kernel has no ESP, and accepts such sends with the offload disabled.
