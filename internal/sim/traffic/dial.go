@@ -64,7 +64,11 @@ func (dialer *productDialer) dialSocket(ctx context.Context, network, address st
 		trace.dials = append(trace.dials, record.GatewayDial{Endpoint: address, Time: monotime.Now()})
 		trace.mutex.Unlock()
 	}
-	socketDialer := net.Dialer{KeepAlive: -1}
+	return dialer.newSocketDialer(isTCP).DialContext(ctx, network, address)
+}
+
+func (dialer *productDialer) newSocketDialer(isTCP bool) *net.Dialer {
+	socketDialer := &net.Dialer{KeepAlive: -1}
 	if count := uint64(len(dialer.sourceAddresses)); count > 0 {
 		source := netip.AddrPortFrom(dialer.sourceAddresses[dialer.dialCount.Add(1)%count], 0)
 		socketDialer.LocalAddr = net.UDPAddrFromAddrPort(source)
@@ -72,7 +76,7 @@ func (dialer *productDialer) dialSocket(ctx context.Context, network, address st
 			socketDialer.LocalAddr, socketDialer.Control = net.TCPAddrFromAddrPort(source), deferPortSelection
 		}
 	}
-	return socketDialer.DialContext(ctx, network, address)
+	return socketDialer
 }
 
 // deferPortSelection lets connect choose the port, which can reuse one for another destination.

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
@@ -88,13 +89,11 @@ func (dialer *productDialer) dialPublished(ctx context.Context, destination targ
 	endpoints, err := dialer.resolveEndpoints(ctx, name)
 	for _, endpoint := range endpoints {
 		attempt.GatewayDials = append(attempt.GatewayDials, record.GatewayDial{Endpoint: endpoint.String(), Time: monotime.Now()})
-		connectContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		var socket net.Conn
-		socket, err = dialer.dialSocket(connectContext, "tcp", endpoint.String())
-		if cancel(); err != nil {
+		var socket *net.TCPConn
+		if socket, err = dialer.connectSocket(ctx, endpoint); err != nil {
 			continue
 		}
-		connection := &plainConnection{TCPConn: socket.(*net.TCPConn)}
+		connection := &plainConnection{TCPConn: socket}
 		stop := context.AfterFunc(ctx, connection.Abort)
 		_, err = io.ReadFull(connection, attempt.VM[:])
 		if stop(); err != nil {
@@ -107,6 +106,25 @@ func (dialer *productDialer) dialPublished(ctx context.Context, destination targ
 		return connection, nil
 	}
 	return nil, err
+}
+
+// connectSocket resets a connection whose handshake completes as its timeout expires. The guest
+// would take an ordinary close for the end of a stream that no session has sent.
+func (dialer *productDialer) connectSocket(ctx context.Context, endpoint netip.AddrPort) (*net.TCPConn, error) {
+	socketDialer := dialer.newSocketDialer(true)
+	socketDialer.Timeout = stepTimeout
+	socketDialer.Control = func(network, address string, raw syscall.RawConn) error {
+		var optionError error
+		err := raw.Control(func(descriptor uintptr) {
+			optionError = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		})
+		return errors.Join(err, optionError, deferPortSelection(network, address, raw))
+	}
+	socket, err := socketDialer.DialContext(ctx, "tcp", endpoint.String())
+	if err != nil {
+		return nil, err
+	}
+	return socket.(*net.TCPConn), socket.(*net.TCPConn).SetLinger(-1)
 }
 
 // plainConnection implements clientConnection with the kernel's TCP alone.

@@ -1,0 +1,45 @@
+# Resetting clients that have no heartbeat
+
+## Problem
+
+An idle `psql` sends nothing, so it cannot notice a frozen or lost gateway. P3 still asks for a reset within 5 s. A tickle ACK needs only the 4-tuple, but another machine must have that tuple and must receive the client's reply.
+
+## Options
+
+Only the chosen design was built. The others were reasoned about.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who keeps the list? | The store: it may be down. Every gateway: messages grow with the fleet. | Two backups, over the mesh, with go-back-N |
+| How many confirmations before the first byte? | Both: one dead backup would hold new connections for 2.5 s. | One. The lists may then differ, so both backups tickle, and only the first holds the address. |
+| Who sends the RST? | The holder's kernel alone: on one machine, the frozen process's sockets take the reply. | A raw socket answers as well, for listed tuples only. A SYN removes a tuple, so a successor's connection is safe. |
+| How does a frozen gateway give up its address? | A watchdog process | A 3 s address lifetime that the process renews |
+
+## Measurements
+
+`TestTakeover`: four gateways in network namespaces, 1,000 idle clients each, control plane killed. Two runs, the second with the race detector, at load averages of about 100 and 210 on 32 cores.
+
+| Failure | Last reset |
+| --- | --- |
+| Killed | 0.11 s, 0.08 s (the kernel's own RST) |
+| Frozen | 3.69 s, 3.59 s |
+| Lost | 3.15 s, 3.07 s |
+
+The frozen case takes one more tickle round of 600 ms. The first replies probably still reach the frozen machine; that was not confirmed.
+
+`failures-published.yaml`, one run at load averages up to 389, because other programs shared the machine:
+
+| Fault | Published sessions | Their last reset | Last reset of the TLS sessions |
+| --- | --- | --- | --- |
+| Kill | 6,505 | 0.84 s | 0.84 s |
+| Machine loss | 7,998 | 3.90 s | 5.21 s |
+| Freeze, control plane down | 9,451 | 4.66 s | 4.78 s |
+
+## What failed
+
+That run broke promises: 1,277 silent hangs, one false end of stream, the reset at 5.21 s and a stall of 2.34 s. It lost no session and no byte. It has not been repeated on an idle machine.
+
+- **Four published attempts never ended.** They started within 150 ms of the machine's loss. The kernel had completed their handshakes, no backup reset them, and the generator's client waits for the guest to speak. Closing this gap needs a SYN-ACK that waits for the backup, which a kernel listener cannot do. It is a documented limit.
+- The other silent hangs were not all classified. 25 TLS sessions were reset late. After the control plane's outage, 19,800 TLS attempts timed out at overloaded brokers within 30 s, while 150 published attempts failed. The stall was on a TLS session of a hot VM under 1% loss.
+- The false end of stream was a FIN on a connection without an opening frame. The likely cause is the generator: Go closes a socket normally when its connect timeout expires just after the handshake. The generator now resets such a socket.
+- The first version kept a gateway in DNS answers while it reached no backup, and reset each new connection after 5 s. It now closes its listeners after 2 s.
