@@ -2,10 +2,17 @@ TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
 LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
 
-.PHONY: build demo bench test fuzz lint generate
+.PHONY: build dist demo bench test fuzz lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+
+# The Linux files have all three programs, and those of CLIENT_PLATFORMS only ovgate.
+DIST ?= dist
+ARCH ?= $(shell go env GOHOSTARCH)
+CLIENT_PLATFORMS ?= darwin/arm64 darwin/amd64 windows/amd64
+dist: $(TOOLS)/nfpm
+	VERSION='$(VERSION)' LDFLAGS='$(LDFLAGS)' DIST='$(DIST)' ARCH='$(ARCH)' CLIENT_PLATFORMS='$(CLIENT_PLATFORMS)' NFPM='$(TOOLS)/nfpm' deploy/package/build.sh
 
 demo: build
 	bin/ovgate-sim demo
@@ -39,6 +46,9 @@ generate: $(TOOLS)/buf
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+$(TOOLS)/nfpm:
+	GOBIN=$(TOOLS) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 
 $(TOOLS)/buf:
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12

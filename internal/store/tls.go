@@ -67,7 +67,7 @@ func (n *node) watchAuthorities(lifetime context.Context) {
 			_, err = newListenerTLSConfig(n.config)
 		}
 		if err == nil && n.etcd.Load() != nil {
-			err = n.checkPeersListen(lifetime)
+			err = n.checkPeersRun(lifetime)
 		}
 		if err == nil {
 			n.terminate(ErrAuthoritiesChanged)
@@ -78,9 +78,10 @@ func (n *node) watchAuthorities(lifetime context.Context) {
 	}
 }
 
-// checkPeersListen uses plain TCP, because the stale CA may be the reason why TLS fails.
-func (n *node) checkPeersListen(ctx context.Context) error {
-	dialer := net.Dialer{Timeout: statusTimeout}
+// checkPeersRun needs a handshake, because the kernel of a frozen process still accepts connections.
+// It exchanges no data, and verifies nothing, since either side's CA may be the stale one.
+func (n *node) checkPeersRun(ctx context.Context) error {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: statusTimeout}, Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
 	for _, peer := range n.config.peers() {
 		connection, err := dialer.DialContext(ctx, "tcp", peer.Address)
 		if err != nil {

@@ -1,0 +1,98 @@
+// Package deployment tests the packages, and follows docs/deploy.md on machines made of namespaces.
+package deployment
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+const (
+	// The two versions have the same source, unless OVGATE_TEST_OLD_REVISION names a commit for the first.
+	oldVersion, newVersion = "v0.1.0", "v0.2.0"
+	// waitTimeout bounds every wait for a state, on a loaded machine.
+	waitTimeout = 90 * time.Second
+)
+
+// distributionDirectory holds one output directory of `make dist` for each version.
+var distributionDirectory string
+
+var distributionBuilds = map[string]*sync.Once{oldVersion: {}, newVersion: {}}
+
+func TestMain(m *testing.M) {
+	if filepath.Base(os.Args[0]) == "systemctl" {
+		if err := runSystemctl(os.Args[1:]); err != nil {
+			fmt.Fprintln(os.Stderr, "systemctl:", err)
+			os.Exit(1)
+		}
+		return
+	}
+	var err error
+	if distributionDirectory, err = os.MkdirTemp("", "ovgate-dist-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(distributionDirectory)
+	m.Run()
+}
+
+// runMakeDist builds version into output.
+func runMakeDist(t *testing.T, version, output string, variables ...string) {
+	t.Helper()
+	testenv.RequireProgram(t, "make")
+	// The harness's binaries are unused here, but its build makes go test notice a changed source file.
+	harness.GetBinary(t, "ovgate")
+	root := harness.GetRepositoryRoot(t)
+	source := root
+	if revision := os.Getenv("OVGATE_TEST_OLD_REVISION"); revision != "" && version == oldVersion {
+		source = t.TempDir()
+		requireSuccess(t, exec.Command("bash", "-eo", "pipefail", "-c", `git -C "$0" archive "$1" | tar -x -C "$2"`, root, revision, source))
+	}
+	requireSuccess(t, exec.Command("make", append([]string{"-C", source, "dist", "TOOLS=" + root + "/.tools", "VERSION=" + version, "DIST=" + output}, variables...)...))
+}
+
+// getPackage returns the path of the Debian package with the given version.
+func getPackage(t *testing.T, version string) string {
+	t.Helper()
+	output := filepath.Join(distributionDirectory, version)
+	distributionBuilds[version].Do(func() { runMakeDist(t, version, output, "CLIENT_PLATFORMS=") })
+	return findFile(t, output, "*.deb")
+}
+
+func findFile(t *testing.T, directory, pattern string) string {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+	if len(paths) != 1 {
+		t.Fatalf("%s matches %q in %s, expected one file", pattern, paths, directory)
+	}
+	return paths[0]
+}
+
+func readFile(t *testing.T, elements ...string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(elements...))
+	requireNoError(t, err)
+	return string(content)
+}
+
+func requireSuccess(t *testing.T, command *exec.Cmd) string {
+	t.Helper()
+	output, err := harness.Run(command)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return output
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
