@@ -22,4 +22,6 @@ The unit is `Type=notify`, so that the old process is stopped only after the new
 
 `test/deployment` runs the shell blocks of `docs/deploy.md` themselves. Each machine is a network, mount and PID namespace with in-memory overlays on `/etc`, `/usr` and `/var`, so `dpkg --install` really runs and leaves nothing behind. A stand-in for `systemctl` applies the installed unit's command, user, capabilities and notification. A real systemd has checked only the units' syntax; their sandbox settings and restarts have never run.
 
+In CI both versions have the same source. One run took c7cbec8, with the later packaging files, as the old version and bfdbb8c as the new one; published services lie between them. Four sessions stayed open through the upgrade or the rollback, with a longest gap of 326 ms at blackouts of 300 ms.
+
 Debian 12 has etcd 3.4, so the test of an external etcd builds the server from the module in go.mod.
