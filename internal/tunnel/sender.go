@@ -14,8 +14,10 @@ const (
 	maxMessageSize  = 65507
 	maxSegmentCount = 64
 
-	sendBatchSize = 64
-	sendArenaSize = 256 << 10
+	// sendBatchSize is the number of messages in one system call, and maxPendingCount in one Flush.
+	sendBatchSize   = 64
+	maxPendingCount = 512
+	sendArenaSize   = 256 << 10
 )
 
 var sendErrorCount atomic.Uint64
@@ -62,11 +64,15 @@ type pendingMessage struct {
 	segmentSize       int
 	segmentCount      int
 	endsWithShortTail bool
+	// nextIndex links the members of a group. It is zero for the last.
+	nextIndex int
 }
 
 // Sender batches the datagrams of one goroutine. Consecutive datagrams of equal size for one
-// destination become a single message, which the kernel or the NIC segments.
+// destination become a single message, which the kernel or the NIC segments. So do the
+// small datagrams for one destination, with padding. Each destination receives in the order of Reserve.
 type Sender struct {
+	grouper  grouper
 	socket   *Socket
 	arena    []byte
 	pending  []pendingMessage
@@ -84,18 +90,20 @@ func (socket *Socket) NewSender() *Sender {
 		sender.slots[index].control = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
 		sender.slots[index].control.SetLen(unix.CmsgLen(2))
 	}
+	sender.grouper.latest = map[netip.AddrPort]int{}
 	sender.transmit = sender.transmitReady
 	return sender
 }
 
-// Reserve queues a datagram of size bytes, from 1 to 65,507, for an IPv4 destination. The caller
-// must overwrite the whole returned slice before its next call of Reserve or Flush.
+// Reserve queues a data packet of size bytes, from 1 to 65,507, for an IPv4 destination. It may
+// arrive with trailing zeros. The caller must overwrite the whole returned slice before its next
+// call of Reserve or Flush.
 func (sender *Sender) Reserve(destination netip.AddrPort, size int) []byte {
 	if len(sender.arena)+size > cap(sender.arena) {
 		sender.Flush()
 	}
 	if !sender.extendLastMessage(destination, size) {
-		if len(sender.pending) == sendBatchSize {
+		if len(sender.pending) == maxPendingCount {
 			sender.Flush()
 		}
 		start := len(sender.arena)
@@ -124,9 +132,8 @@ func (sender *Sender) extendLastMessage(destination netip.AddrPort, size int) bo
 // Flush transmits the queued datagrams.
 func (sender *Sender) Flush() {
 	socket, count := sender.socket, 0
-	for index := range sender.pending {
-		message := &sender.pending[index]
-		data := sender.arena[message.start:message.end]
+	for _, message := range sender.grouper.groupMessages(sender.pending, sender.arena) {
+		data := message.data
 		if !message.destination.Addr().Is4() ||
 			socket.interceptor != nil && socket.interceptor.Intercept(message.destination, data, message.segmentSize, socket.send) {
 			continue
@@ -137,17 +144,24 @@ func (sender *Sender) Flush() {
 		slot.vector.Base = &data[0]
 		slot.vector.SetLen(len(data))
 		header.SetControllen(0)
-		if message.segmentCount > 1 {
+		if len(data) > message.segmentSize {
 			binary.NativeEndian.PutUint16(slot.segmentSize[:], uint16(message.segmentSize))
 			header.SetControllen(controlSize)
 		}
-		count++
+		if count++; count == sendBatchSize {
+			sender.sendHeaders(count)
+			count = 0
+		}
 	}
+	sender.sendHeaders(count)
+	sender.arena, sender.pending = sender.arena[:0], sender.pending[:0]
+}
+
+func (sender *Sender) sendHeaders(count int) {
 	if count > 0 {
 		sender.ready = sender.headers[:count]
-		_ = socket.raw.Control(sender.transmit)
+		_ = sender.socket.raw.Control(sender.transmit)
 	}
-	sender.arena, sender.pending = sender.arena[:0], sender.pending[:0]
 }
 
 func (sender *Sender) transmitReady(descriptor uintptr) {

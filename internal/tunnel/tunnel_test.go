@@ -93,6 +93,9 @@ func TestBatchesKeepDatagramBoundaries(t *testing.T) {
 	for index, size := range sizes {
 		select {
 		case datagram := <-received:
+			if len(datagram) <= maxPaddedSize {
+				datagram = bytes.TrimRight(datagram, "\x00")
+			}
 			if !bytes.Equal(datagram, bytes.Repeat([]byte{byte(index)}, size)) {
 				t.Fatalf("datagram %d has %d bytes of %d, expected %d of %d", index, len(datagram), datagram[0], size, index)
 			}
