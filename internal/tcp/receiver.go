@@ -61,7 +61,7 @@ type receiver struct {
 }
 
 func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duration) {
-	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, isAckDue: true, lastData: now}
+	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
 	if hasWindowScale {
 		r.windowScale = receiveWindowScale
 	}
@@ -74,7 +74,7 @@ func (c *Conn) GrantWindow(increment int) {
 	r := &c.receive
 	r.edge = r.edge.Add(seqnum.Size(increment))
 	remaining := int32(r.advertisedEdge - r.next)
-	if r.hasFin || remaining > int32(r.getWindow())/2 {
+	if r.hasFin || remaining > int32(r.getWindow(c.windowLimit))/2 {
 		return
 	}
 	r.isAckDue = true
@@ -85,13 +85,14 @@ func (c *Conn) GrantWindow(increment int) {
 	}
 }
 
-func (r *receiver) getWindow() seqnum.Size {
-	return min(r.next.Size(r.edge)>>r.windowScale, 0xFFFF) << r.windowScale
+func (r *receiver) getWindow(limit int32) seqnum.Size {
+	offered := int32(r.advertisedEdge - r.next)
+	return min(min(r.next.Size(r.edge), seqnum.Size(max(limit, offered)))>>r.windowScale, 0xFFFF) << r.windowScale
 }
 
 // advertise returns the acknowledgment and window fields of a packet that is being sent.
-func (r *receiver) advertise() (seqnum.Value, uint16) {
-	window := r.getWindow()
+func (r *receiver) advertise(limit int32) (seqnum.Value, uint16) {
+	window := r.getWindow(limit)
 	r.acknowledged, r.advertisedEdge = r.next, r.next.Add(window)
 	r.isAckDue, r.unackedSegmentCount, r.timerAt = false, 0, 0
 	return r.next, uint16(window >> r.windowScale)

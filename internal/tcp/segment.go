@@ -88,7 +88,7 @@ func (c *Conn) emit(outgoing segment, now time.Duration) {
 
 	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
 	if outgoing.flags.Contains(header.TCPFlagAck) {
-		acknowledgment, window = c.receive.advertise()
+		acknowledgment, window = c.receive.advertise(c.windowLimit)
 	}
 	data := packet[ipHeaderSize:]
 	binary.BigEndian.PutUint64(data, uint64(c.ports)<<32|uint64(outgoing.sequence))

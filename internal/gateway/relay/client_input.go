@@ -28,14 +28,15 @@ func (s *session) handleSocketEvents(events uint32) {
 		return
 	}
 	leg.hasHungUp = leg.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-	if events&unix.EPOLLIN != 0 || leg.hasHungUp {
+	// A socket that is already readable has its read among the deferred work.
+	if (events&unix.EPOLLIN != 0 || leg.hasHungUp) && !leg.isReadable {
 		s.readClient()
 	}
 }
 
 // readClient makes one read, and defers the next so that a bulk transfer does not delay other sessions.
 func (s *session) readClient() {
-	leg, buffer := &s.client, s.loop.readBuffer
+	leg, buffer := &s.client, s.loop.readBuffer[:min(readBufferSize, s.loop.bulk.limit)]
 	if leg.descriptor < 0 {
 		return
 	}
@@ -112,7 +113,7 @@ func (s *session) handleFrame(received frame.Frame) error {
 	}
 	switch received.Type {
 	case frame.TypeData:
-		s.loop.counters.bytesToGuests += len(received.Payload)
+		s.countClientData(len(received.Payload))
 		return s.stream.OnClientData(received.Payload)
 	case frame.TypeFin:
 		return s.stream.OnClientFin()

@@ -104,6 +104,7 @@ type Loop struct {
 	sender       *tunnel.Sender
 	strayResets  *rate.Limiter
 	counters     counters
+	bulk         bulkLimiter
 
 	sessions map[*session]struct{}
 	// clients is indexed by descriptor.
@@ -130,6 +131,7 @@ func NewLoop(config Config) (*Loop, error) {
 		receiver:     config.Socket.NewReceiver(receiveBatchSize),
 		sender:       config.Socket.NewSender(),
 		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
+		bulk:         bulkLimiter{limit: maxBulkLimit},
 		sessions:     map[*session]struct{}{},
 		timers:       timerwheel.New(timerResolution),
 		ports:        newPortTable(config.Index, config.LoopCount),
@@ -146,10 +148,11 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	if err == nil {
 		loop.engine, err = config.NewEngine(engine.Config{
-			Address: config.IngressAddress,
-			MTU:     config.MTU - tunnel.Overhead,
-			Now:     func() time.Duration { return loop.now },
-			Wake:    loop.wake,
+			Address:     config.IngressAddress,
+			MTU:         config.MTU - tunnel.Overhead,
+			Now:         func() time.Duration { return loop.now },
+			Wake:        loop.wake,
+			WindowLimit: &loop.bulk.limit,
 		})
 	}
 	if err != nil {
@@ -283,6 +286,7 @@ func (loop *Loop) finishIteration() time.Duration {
 	deadline = timerwheel.GetEarlier(deadline, loop.engine.Poll())
 	loop.sender.Flush()
 	loop.output.flush()
+	loop.bulk.adjustLimit(loop.counters.bytesToGuests+loop.counters.bytesToClients, loop.now)
 	loop.counters.publish(loop.config.Metrics)
 	if len(loop.deferred) > 0 {
 		return loop.now
