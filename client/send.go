@@ -71,7 +71,6 @@ const (
 type transport struct {
 	coalescingConn
 	owner    *Conn
-	input    readAhead
 	isQueued bool // set before the receiving goroutine starts
 }
 
@@ -100,7 +99,7 @@ func (transport *transport) Write(records []byte) (int, error) {
 // Read keeps the end of the TCP stream, which any proxy can cause, apart from the gateway's
 // close_notify alert. crypto/tls would report both as io.EOF.
 func (transport *transport) Read(buffer []byte) (int, error) {
-	count, err := transport.input.readFrom(&transport.coalescingConn, buffer)
+	count, err := transport.coalescingConn.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		err = errTruncated
 	}
