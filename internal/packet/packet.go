@@ -6,8 +6,9 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/checksum"
 )
 
 // Errors of Parse.
@@ -144,7 +145,7 @@ func setChecksums(ip header.IPv4) {
 	setIPChecksum(ip)
 	tcp := header.TCP(ip[ip.HeaderLength():])
 	tcp.SetChecksum(0)
-	tcp.SetChecksum(^checksum.Checksum(tcp, sumPseudoHeader(ip, len(tcp))))
+	tcp.SetChecksum(^checksum.Sum(tcp, sumPseudoHeader(ip, len(tcp))))
 }
 
 func setIPChecksum(ip header.IPv4) {
@@ -153,5 +154,5 @@ func setIPChecksum(ip header.IPv4) {
 }
 
 func sumPseudoHeader(ip header.IPv4, tcpSize int) uint16 {
-	return checksum.Checksum(ip[12:20], checksum.Combine(uint16(header.TCPProtocolNumber), uint16(tcpSize)))
+	return checksum.Sum(ip[12:20], checksum.Combine(uint16(header.TCPProtocolNumber), uint16(tcpSize)))
 }

@@ -6,9 +6,10 @@ import (
 	"net/netip"
 	"time"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/checksum"
 )
 
 const (
@@ -46,7 +47,7 @@ func foldSum(sum uint32) uint16 { return uint16((sum + bits.RotateLeft32(sum, 16
 
 // sumSegment returns the sum of a TCP segment with its pseudo-header, which is the same in both directions.
 func (e *endpoints) sumSegment(data []byte) uint16 {
-	return checksum.Checksum(data, foldSum(e.addressSum+uint32(header.TCPProtocolNumber)+uint32(len(data))))
+	return checksum.Sum(data, foldSum(e.addressSum+uint32(header.TCPProtocolNumber)+uint32(len(data))))
 }
 
 type timestamps struct {
