@@ -46,14 +46,14 @@ func runScript(t *testing.T, c *harness.Cluster, namespacePID, script string) st
 // startGatewayMachine replaces a simulated gateway. The machine routes to the cluster's loopback addresses over the bridge.
 func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMachine {
 	t.Helper()
-	name, address := fmt.Sprint("gateway-", index), fmt.Sprint("10.77.0.", 10+index)
+	name, address := fmt.Sprint("gateway-", index), fmt.Sprint("10.88.0.", 10+index)
 	if err := syscall.Kill(c.GetNode(name).PID, syscall.SIGTERM); err != nil {
 		t.Fatal(err)
 	}
-	m := gatewayMachine{link: fmt.Sprint("veth", index), publicAddress: fmt.Sprint("10.77.0.", 100+index)}
+	m := gatewayMachine{link: fmt.Sprint("veth", index), publicAddress: fmt.Sprint("10.88.0.", 100+index)}
 	m.namespacePID = harness.StartProcess(t, c.NewCommand("unshare", "-n", "sh", "-c", "echo $$; exec sleep 1h"))
 	runScript(t, c, strconv.Itoa(os.Getpid()), fmt.Sprintf("ip link add %s master bridge0 up type veth peer name eth0 netns %s", m.link, m.namespacePID))
-	runScript(t, c, m.namespacePID, "sysctl -q net.ipv4.conf.all.route_localnet=1; ip link set eth0 up; ip address add "+address+"/24 dev eth0; ip route add default via 10.77.0.1")
+	runScript(t, c, m.namespacePID, "sysctl -q net.ipv4.conf.all.route_localnet=1; ip link set eth0 up; ip address add "+address+"/24 dev eth0; ip route add default via 10.88.0.1")
 	command := c.NewCommand("nsenter", "-n", "-t", m.namespacePID, "sh", "-c", `echo $$; exec "$@"`, "sh", harness.GetBinary(t, "ovgated"), "gateway",
 		"--credentials", filepath.Join(c.Directory, "credentials", "nodes", name), "--controls", fmt.Sprint(c.GetNode("control-0").Address, ":", controlClusterPort),
 		"--listen", address+":7450", "--cluster-listen", address+":7460", "--metrics-listen", address+":7440", "--loops", "1",
@@ -77,7 +77,7 @@ func TestTakeover(t *testing.T) {
 		}
 		return
 	}
-	if _, err := harness.Run(exec.Command("sh", "-ec", `ip link set lo up; ip link add bridge0 address 02:00:00:00:00:01 up type bridge; ip address add 10.77.0.1/24 dev bridge0
+	if _, err := harness.Run(exec.Command("sh", "-ec", `ip link set lo up; ip link add bridge0 address 02:00:00:00:00:01 up type bridge; ip address add 10.88.0.1/24 dev bridge0
 		sysctl -q net.ipv4.conf.all.route_localnet=1 net.ipv4.conf.all.arp_announce=2`)); err != nil {
 		t.Fatal(err)
 	}
