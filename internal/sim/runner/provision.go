@@ -83,7 +83,13 @@ func (r *run) registerFleet(ctx context.Context, secrets []string, specs []hyper
 	}); err != nil || r.share == nil {
 		return err
 	}
-	_, err := callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateTenant, &ovgatev1.CreateTenantRequest{Name: markerTenant})
+	stop, err := r.serveTokens(secrets)
+	if err != nil {
+		return err
+	}
+	// ctx is that of the startup, which is cancelled at the end of the run at the latest.
+	context.AfterFunc(ctx, stop)
+	_, err = callAdmin(ctx, adminTimeout, r.cluster.Admin().CreateTenant, &ovgatev1.CreateTenantRequest{Name: markerTenant})
 	return err
 }
 
@@ -116,10 +122,7 @@ func (r *run) fetchFleet(ctx context.Context, secrets []string, specs []hypervis
 	if !r.hasClients() {
 		return nil
 	}
-	return runConcurrently(ctx, len(secrets), maxConcurrentWrites, func(ctx context.Context, index int) (err error) {
-		secrets[index], err = r.createToken(ctx, r.plan.Overlays[index].Tenant)
-		return err
-	})
+	return r.fetchTokens(ctx, secrets)
 }
 
 func (r *run) startVMs(ctx context.Context, specs []hypervisor.Spec) error {

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	clockPort = 10399
-	clockFile = "clock"
+	// firstMachinePort has the clock on UDP, and the tenants' tokens on TCP.
+	firstMachinePort = 10399
+	clockFile        = "clock"
 	// maxStartupLateness is how long after the start time a machine still waits for the others.
 	maxStartupLateness = time.Minute
 	// shutdownDelay keeps a machine's nodes running after verification, while the others count leaks.
@@ -95,7 +96,7 @@ func (r *run) startClock(ctx context.Context) (stop func() []clocksync.Estimate,
 		return nil, err
 	}
 	var task sync.WaitGroup
-	address := netip.AddrPortFrom(r.share.Topology.Machines[0].Address, clockPort)
+	address := r.share.getFirstEndpoint()
 	if r.isFirstMachine() {
 		clocksync.SetToWallClock(offset)
 		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
@@ -115,6 +116,10 @@ func (r *run) startClock(ctx context.Context) (stop func() []clocksync.Estimate,
 	following, cancel := context.WithCancel(ctx)
 	task.Go(func() { estimates = follower.Run(following) })
 	return func() []clocksync.Estimate { cancel(); task.Wait(); return estimates }, nil
+}
+
+func (share *Share) getFirstEndpoint() netip.AddrPort {
+	return netip.AddrPortFrom(share.Topology.Machines[0].Address, firstMachinePort)
 }
 
 // isFirstMachine reports whether this machine does the work that belongs to no node.
