@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	listPageSize     = 10000
+	// For each page, etcd visits all remaining keys to count them, so small pages take quadratic time.
+	listPageSize     = 100000
 	listPageTimeout  = 10 * time.Second
 	progressInterval = 250 * time.Millisecond
 )

@@ -92,7 +92,7 @@ func putKey(t *testing.T, opened *store.Store, key, value string) (revision int6
 func TestFollowListsPagesThenWatches(t *testing.T) {
 	t.Parallel()
 	opened := storetest.Open(t)
-	for batch := range 11 {
+	for batch := range 101 {
 		operations := make([]clientv3.Op, 1000)
 		for index := range operations {
 			operations[index] = clientv3.OpPut(fmt.Sprintf("%s%d-%d", recordPrefix, batch, index), "listed")
