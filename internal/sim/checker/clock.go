@@ -23,6 +23,15 @@ func (machine *Machine) getErrorBound(span interval) (bound int64) {
 	return bound
 }
 
+// getFINClockError returns by how much the clocks can make a FIN arrive before it was sent.
+func getFINClockError(source, destination *sessionSide) int64 {
+	if source.finMachine == nil || destination.eofMachine == nil || source.finMachine == destination.eofMachine {
+		return 0
+	}
+	span := interval{destination.finReceivedTime, destination.finReceivedTime}
+	return source.finMachine.getErrorBound(span) + destination.eofMachine.getErrorBound(span)
+}
+
 // addClockError corrects a sample whose client and guest are on different machines.
 func (checker *checker) addClockError(next *sample, window window, excluded intervalSet) {
 	index := slices.IndexFunc(checker.Machines, func(machine Machine) bool { return machine.Name == window.pause.Machine })

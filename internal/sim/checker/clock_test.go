@@ -31,3 +31,25 @@ func TestSamplesAcrossMachinesIncludeTheClockErrorOrUseTheRoundTrip(t *testing.T
 	expectStalls(t, report, "guest_to_client", 2, 2.75, 12, 5)
 	expectEqual(t, "round_trip_sample_count", report.RoundTripSampleCount, 2)
 }
+
+func TestEOFMayPrecedeTheFINByTheClockErrorOnly(t *testing.T) {
+	s := newScenario(t)
+	clients, directory := s.records, t.TempDir()
+	guests, err := record.Create(directory, "guests")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer guests.Close()
+	s.input.Machines = append(s.input.Machines, Machine{Name: "hosts", RecordDirectory: directory, Clock: []clocksync.Estimate{{ErrorBound: 2 * time.Millisecond}}})
+	for _, finMs := range []int64{verificationMs + 12, verificationMs + 13} {
+		session := s.openSession(interactive, 0)
+		session.addEvent(record.Client, record.EventFINSent, verificationMs).
+			addEvent(record.Client, record.EventFINReceived, verificationMs+10).addEvent(record.Client, record.EventClosed, verificationMs+10)
+		s.records = guests
+		for _, eventType := range []record.EventType{record.EventFINReceived, record.EventFINSent, record.EventClosed} {
+			session.addEvent(record.Guest, eventType, finMs)
+		}
+		s.records = clients
+	}
+	s.check(map[string]int64{countFalseEndOfStream: 1})
+}

@@ -31,10 +31,12 @@ type sessionSide struct {
 	frames          []frame // Sent by this side.
 	finSentTime     int64   // never without a FIN
 	finReceivedTime int64
-	endType         record.EventType // Empty if the side did not end.
-	endTime         int64            // never if the side did not end
-	endDetail       string
-	wrongByteCount  int // For EventCorrupt and EventMisdelivered.
+	// finMachine and eofMachine recorded the two times above.
+	finMachine, eofMachine *Machine
+	endType                record.EventType // Empty if the side did not end.
+	endTime                int64            // never if the side did not end
+	endDetail              string
+	wrongByteCount         int // For EventCorrupt and EventMisdelivered.
 }
 
 // session is one attempt and, if it succeeded, the session that resulted.
@@ -192,9 +194,9 @@ func (loader *fileLoader) VisitEvent(event record.Event) error {
 	case record.EventAccept:
 		session.accept, session.acceptTime = event.Accept, event.Time
 	case record.EventFINSent:
-		side.finSentTime = event.Time
+		side.finSentTime, side.finMachine = event.Time, loader.machine
 	case record.EventFINReceived:
-		side.finReceivedTime = event.Time
+		side.finReceivedTime, side.eofMachine = event.Time, loader.machine
 	case record.EventUnfinished:
 	case record.EventReset:
 		// After verification, resets come from the shutdown of the cluster.

@@ -83,7 +83,7 @@ func (checker *checker) classifyOutcome(session *session) {
 	session.faultIndex = checker.findGatewayFault(session, resetTime, lastTime)
 	session.lostItsVM = session.vm.GoneTime != 0 && session.vm.GoneTime <= min(resetTime, lastTime)
 	session.mayTruncate = session.faultIndex >= 0 || session.lostItsVM || first.endType == record.EventAborted
-	closedEarly := client.endType == record.EventClosed && client.endTime < session.attempt.CloseTime
+	closedEarly := client.endType == record.EventClosed && client.endTime < session.attempt.CloseTime-getFINClockError(guest, client)
 	session.isLost = !session.mayTruncate && (resetTime != never || closedEarly)
 
 	switch {
@@ -104,7 +104,7 @@ func (checker *checker) checkIntegrity(session *session) {
 			checker.addCount(countMisdeliveredBytes, destination.wrongByteCount, session, fmt.Sprintf("the %s read another session's bytes", sender.Peer()))
 		}
 		hasFIN := destination.finReceivedTime != never
-		isFalseFIN := destination.finReceivedTime < source.finSentTime && hasFIN
+		isFalseFIN := destination.finReceivedTime < source.finSentTime-getFINClockError(source, destination) && hasFIN
 		if isFalseFIN {
 			checker.addCount(countFalseEndOfStream, 1, session, fmt.Sprintf("the %s read an EOF at %.3f s", sender.Peer(), checker.toSeconds(destination.finReceivedTime)))
 		}
