@@ -21,6 +21,8 @@ import (
 
 const (
 	gatewayCount = 3
+	// delayedClientCount makes it nearly certain that one of them holds a ticket for a gateway when its drain begins.
+	delayedClientCount = 20
 	// recoveryTimeout bounds the retries of an operator's command.
 	recoveryTimeout = 2 * time.Minute
 	// settleTime lets the guests see the end of the last sessions.
@@ -156,7 +158,7 @@ func (r *run) runWorkload() {
 	for index := range r.clientCount {
 		start(&load, func(random *rand.Rand) { r.runClient(ctx, random, index, prompt) })
 	}
-	for range 8 {
+	for range delayedClientCount {
 		start(&load, func(random *rand.Rand) { r.runClient(ctx, random, 0, delayed) })
 	}
 	var controls []harness.ControlClient
