@@ -86,11 +86,15 @@ func (agent *Agent) isDeadAddress(address [4]byte) bool {
 // encodeGateways returns the registrations and the recent verdicts, for a handoff or the state file.
 func (agent *Agent) encodeGateways() *ovgatev1.GatewayDocuments {
 	documents := &ovgatev1.GatewayDocuments{}
-	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
-		documents.Registrations = append(documents.Registrations, peer.GetSigned())
-	}
+	hasCurrentFeed := agent.hasCurrentFeed()
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
+	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+		// Handoffs would spread an obsolete registration faster than the hosts remove it.
+		if !hasCurrentFeed || !agent.isObsoleteLocked(peer) {
+			documents.Registrations = append(documents.Registrations, peer.GetSigned())
+		}
+	}
 	for _, verdict := range agent.gateways.verdicts {
 		if time.Since(verdict.learnedAt) < verdictTransferPeriod {
 			documents.Verdicts = append(documents.Verdicts, verdict.signed)
@@ -154,16 +158,26 @@ func (agent *Agent) handleSnapshot() {
 	}
 }
 
+func (agent *Agent) hasCurrentFeed() bool {
+	return agent.hasSnapshot.Load() && agent.subscription.Lag() <= feed.MaxLag
+}
+
+// isObsoleteLocked reports whether a gateway is silent and not in the feed.
+func (agent *Agent) isObsoleteLocked(peer *mesh.Peer) bool {
+	_, isListed := agent.gateways.listed[peer.Incarnation]
+	return !isListed && !agent.mesh.IsHeard(peer)
+}
+
 // removeUnlistedGateways forgets silent incarnations that a current feed does not list. They come from
 // an old state file whose verdicts nobody keeps any more, and would be awaited forever.
 func (agent *Agent) removeUnlistedGateways() {
-	if !agent.hasSnapshot.Load() || agent.subscription.Lag() > feed.MaxLag {
+	if !agent.hasCurrentFeed() {
 		return
 	}
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
 	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
-		if _, isListed := agent.gateways.listed[peer.Incarnation]; !isListed && !agent.mesh.IsHeard(peer) {
+		if agent.isObsoleteLocked(peer) {
 			agent.mesh.RemovePeer(peer.Incarnation)
 			agent.table.RemoveGateway(peer.Incarnation)
 			agent.state.markGatewaysChanged()
