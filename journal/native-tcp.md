@@ -24,4 +24,4 @@ The conformance suite against Linux and gVisor passed at its first run, and the 
 
 ## One ACK for a batch of out-of-order segments
 
-The engine sends one SACK for each batch that it reads. Traces at 2% loss showed gVisor guests waiting for their 200 ms timer after such an ACK. An immediate ACK for each segment gave 726 guest timeouts against 941, in one run each on a heavily loaded machine. That does not resolve a difference, and it was not adopted.
+At first the engine sent one SACK for each batch that it read. Traces at 2% loss showed gVisor guests waiting for their 200 ms timer after such an ACK. It now answers each out-of-order segment at once, as RFC 5681 recommends. With 500 request sessions and 16 downloads at 1% loss, three seeds, guest timeouts fell from 504, 506 and 469 to 363, 359 and 351. The latency p99 did not change (377 to 486 ms in both).

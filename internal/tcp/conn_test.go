@@ -266,7 +266,7 @@ func TestActiveCloseWithEarlyFin(t *testing.T) {
 	s.expect("FA 0+0 ack 0")
 	s.inject(ack|fin, 4, 1, []byte("e"), nil)
 	s.inject(ack, 2, 1, []byte("c"), nil)
-	s.expect("A 1+0 ack 0 [2 3] [4 5]")
+	s.expect("A 1+0 ack 0 [4 5], A 1+0 ack 0 [2 3] [4 5]")
 	s.inject(ack, 0, 1, []byte("abcd"), nil)
 	s.expect("fin, closed: <nil>, A 1+0 ack 6")
 	s.inject(rst, 6, 0, nil, nil)

@@ -166,8 +166,8 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if start != r.next {
 		r.storeFragment(start, data)
 		r.isSACKDue = true
-		if !c.hasSACK && !c.isPaused {
-			c.flushAck(now) // Without SACK, the guest counts duplicate ACKs.
+		if !c.isPaused {
+			c.flushAck(now) // Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2).
 		}
 		return
 	}
