@@ -24,7 +24,7 @@ const (
 )
 
 // resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
-const resultTimeout = 9 * time.Second
+const resultTimeout = 7 * time.Second
 
 // Target names the far end of a session.
 type Target struct {

@@ -56,3 +56,7 @@ Two cores for each worker looked like a clear gain until the last row, where oth
 The goals of 5 s and 50 ms are missed, except for one reconnect time. The machine is the limit: 4,000 setups a second need about 13 cores beside as many for the established sessions, and the generator's own lag is about half of the measured latency. The gateway's share needs a run with the clients on other machines.
 
 `failures.yaml` kept every promise in two runs, with 5.8 and 4.3 cores of other load. Its three stampedes ended after 7.4, 6.2 and 18.1 s with four cores for each worker, and after 5.4, 6.5 and 13.0 s with two. The limit is 8 s. The third has 28,500 clients that are at their longest backoff when the control plane returns. In the first run they came back at about 2,300 a second.
+
+## The attempt's deadline
+
+With a deadline of 9 s, two of three runs of `failures.yaml` on an idle machine had attempts without a result after 10 s (151 and 8). They all fell into the stampede after the control plane's outage, when the machine was saturated and the clients' own timers ran more than a second late. The deadline is now 7 s, and the gateway gives up on a SYN after 5 s, so that its more precise error still arrives first. That adds slack; it does not remove the saturation.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// connectTimeout bounds all attempts of a session to connect. A pause restarts it.
-	connectTimeout = 7 * time.Second
+	connectTimeout = 5 * time.Second
 	// backendTimeout bounds one attempt while a service has further backends.
 	backendTimeout = 2 * time.Second
 	// connectCheckInterval is the period of a connecting session's timer.
