@@ -20,7 +20,7 @@ Reality can fall behind the plan, so a migration waits for its VM and is repeate
 
 Converting records afterwards was rejected on paper: a guest's deadlines and the close time in a session's opening frame cross machines while the run is going. Instead, every process adds an offset from one mapped file to `CLOCK_MONOTONIC`. That replaced the hypervisor's per-migration offset.
 
-The test network's round trip was 1.6 ms at the median, so the two bounds of a sample added up to 2.5 ms, and half of all samples fell back to the client's round-trip time. The records do not link answers to requests, but an answer's scheduled time equals its request's delivery time to the nanosecond, which pairs them.
+The test network's round trip was 1.6 ms at the median, so the two bounds of a sample added up to 2.5 ms, and two fifths to a half of all samples fell back to the client's round-trip time. The records do not link answers to requests, but an answer's scheduled time equals its request's delivery time to the nanosecond, which pairs them.
 
 ## What the test network allowed
 

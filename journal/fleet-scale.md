@@ -1,0 +1,62 @@
+# The whole fleet on separate machines
+
+All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. Together they took 688 core-hours.
+
+## gentrix.yaml
+
+The file was unchanged, with 48 gateway machines, 36 or 40 host machines and 24 client machines. Stalls are in ms, at 200 and 2,000 migrations a minute.
+
+| Run | Cores of a gateway, host, client machine | Stall p99 | Stall maximum | Promises |
+| --- | --- | --- | --- | --- |
+| 1 | 4, 4, 4 | 68, 59 | 479, 432 | 2,550 sessions never closed: `split-client-hello.md`. |
+| 2 | 6, 6, 8 | 59, 184 | 2,242, 2,437 | Two maximums above 2 s, 1 lost session, 3 false EOFs. |
+| 3 | 4, 4, 4 | 76, 71 | 1,533, 298 | All held, all counts zero. |
+
+In run 2 the hypervisor took up to 5.2 of one client machine's 8 cores. All 32 listed samples above 600 ms belonged to that machine, and so did the four counts. Those were closes and EOFs recorded up to 5 ms before their cause on another machine. The checker compared the two clocks as if they were exact; it now allows their error bound there, and a test shows that 1 ms more still counts. Nobody else has reviewed that change, and run 2 was not checked again with it. Nothing in the product was changed for the two stalls.
+
+**The stall goal is missed, and this environment cannot show whether the product meets it.** Frames without any migration took 39 to 41 ms one way at p99, the load generator lagged by 11 ms, and two fifths of the samples are round trips. More cores did not remove that: the stolen time grew with them. The 1,533 ms belong to the VM with 2,500 sessions, whose maximum in that phase was 479 and 557 ms in the other runs. That sample was not diagnosed.
+
+## Control-plane restart
+
+It took 7.7 to 11 s under load, against 1.4 s in the benchmark. A profile showed 36% of a control node's CPU time in handshakes of retrying clients, and 9% in one serial listing of the store, two thirds of which counted the remaining keys for each page. The simulator had also tripled the store, with a token for each client machine and tenant. With shared tokens and pages of 100,000 keys it takes 2.9 s. The two changes were not measured separately.
+
+## Faults from outside
+
+A sixteenth of `gentrix.yaml` (18,750 sessions, 4 gateways) ran on 13 machines with 240 migrations a minute. Every count was zero, and all 4,190 confirmed writes of a concurrent writer were present at the end.
+
+| Fault | Stall p99, maximum in ms | Result |
+| --- | --- | --- |
+| None | 21, 23 | |
+| A gateway's machine cut off silently for 15 s | 109, 174 | 4,706 sessions reset within 3.8 s at clients and 4.0 s at guests. |
+| Power cut of one control node, later of all three for 4 s | 24, 35 | Writes paused for 5.3 s, in the second case only. |
+| Nothing from one gateway to the control nodes for 14 s | 23, 3,219 | The maximum is a deferred probe that fell into the next fault. |
+| Nothing from 25 hosts to one gateway for 7 s | 3,236, 12,818 | Sessions waited, and none was lost. 12.8 s fits the guest's backed-off retransmission, which the design allows. One frame was 41 s late, which reaches into the next fault and was not diagnosed. |
+| 1% loss from gateways, hosts and clients, 20 ms from gateways | 272, 592 | |
+| Clocks of eight machines set 2 h ahead or 10 min back | 18, 44 | No effect. |
+| One control node's disk full for 17 s | 19, 22 | It kept running. etcd preallocates its log, so probably no write failed. |
+| A control node replaced by an empty machine | 16, 38 | Writes paused for 1.2 s. The new node was ready 0.7 s after its start. |
+| A new process on each gateway in turn, SIGTERM to the old one | 13, 40 | Each was ready within 0.3 s. The old ones exited after their last session. The same binary served as the new version. |
+
+The checker flags the two stalls above 2 s and the four exits, since it has no fault type for them.
+
+In another run without migrations, a machine with 25 hosts was cut off and lost power, and its 839 VMs were reported lost 2.7 s later. Their sessions were reset within 8.2 s, no other session was lost, and the hosts restarted from their disks without bringing a VM back. That machine's result file was written by hand. The clients were not told of the loss and kept dialing deleted VMs, so that run's `unreachable_overlays` (86) and reconnect time mean nothing.
+
+## Stampede
+
+`stampede.yaml` on 43 machines, with three for each gateway node: all counts were zero, and 20,094 sessions were back 1.8 s after their reset. Other sessions had a p99 of 57 ms (goal 50; 15 before the kill), while the load generator lagged by 24 ms. Connect p99 was 79 ms (goal 50).
+
+## Migration rate
+
+With 300,000 sessions, the rate doubled every 20 s from 2,000 to 64,000 a minute. No migration failed and no session was lost. The stall's median went from 11 to 16 ms, and its p99 was 59 ms at 32,000 and 74 ms at 64,000. The run preceded the ClientHello fix, which caused stalls of up to 127 s, and the first phases were noisier than the last. So it shows no limit up to 64,000 a minute, and no more than that.
+
+## Toward 1,000,000 sessions: failed
+
+4,000 hosts, 56 gateway processes and 130,000 VMs started in 8.6 s. Heartbeats were 4,000 packets a second each way for a gateway, and 56 for a host, which needs no redesign.
+
+The sessions were mostly idle, 41,700 on each of 24 client machines with 4 cores. That was too many. From about 800,000 sessions, 13 of those machines fell behind and retransmitted 14,000 to 27,000 segments a second, while the other 11 stayed below 2,000. 955,400 sessions were open after the ramp-up. A third of new attempts failed, frames waited for minutes, and 378,129 connections had not closed by the end. After a gateway kill, guests were reset within 3.6 s, but overloaded clients took 31 s and more. No session was lost, no byte was misdelivered, and there was no false EOF.
+
+Not diagnosed: the overload never receded. Packets to the control nodes tripled, and gateways dropped 2.4 million datagrams. A client that misses heartbeats probes its gateway and asks for verdicts, so the `client` package may feed its own overload when one process has thousands of sessions. The next run needs twice the client machines.
+
+## Not measured
+
+The time until a restarted gateway is ready with 40,000 VMs on separate machines, and a host with a full disk.
