@@ -67,7 +67,7 @@ func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 }
 
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
-// start again. It returns within 9 s, plus the time for which the VM is paused.
+// start again. It returns within 7 s, plus the time for which the VM is paused.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
 	conn, failure := client.attemptSession(ctx, ctx, target)
 	if failure != nil {

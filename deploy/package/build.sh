@@ -18,7 +18,7 @@ build_archive() {
   local name=ovgate_${PACKAGE_VERSION}_$1_$2
   export STAGE=$staging/$name
   CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -trimpath -ldflags "-s -w $LDFLAGS" -o "$STAGE/" "$3"
-  cp -R README.md docs "${@:4}" "$STAGE"
+  cp -R README.md CHANGELOG.md docs "${@:4}" "$STAGE"
   if [[ $1 == windows ]]; then
     rm -f "$output/$name.zip"
     (cd "$staging" && zip -qr "$output/$name.zip" "$name")
