@@ -76,7 +76,10 @@ func TestTsharkDecodesTheTunnel(t *testing.T) {
 	testenv.RequireRoot(t)
 	tshark := testenv.RequireProgram(t, "tshark")
 	t.Parallel()
-	const guestAddress, payload = "10.0.0.20", "geneve"
+	const guestAddress = "10.0.0.20"
+	// A loopback capture shows only the first datagram of a segmentation-offload message, and small
+	// datagrams share one. A payload of this size starts its own.
+	payload := strings.Repeat("geneve", 100)
 	c := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "1")
 	c.RunSim("vm", "create", vmName, "--address", guestAddress)
 	ingressAddress := c.ListGateways()[0].IngressAddress
