@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,8 +16,10 @@ import (
 const (
 	// maxBufferedSize bounds the bytes between a blocked sender and its receiver, kernel buffers included.
 	maxBufferedSize = 32 * mebibyte
-	// maxMemoryGrowth allows for the netstack engine's copies of a 16 MiB window, and for garbage.
-	maxMemoryGrowth = 128 * mebibyte
+	// maxMemoryGrowth allows for a 16 MiB window, and for garbage.
+	maxMemoryGrowth = 64 * mebibyte
+	// maxNetstackMemoryGrowth also allows for that engine's packet copies.
+	maxNetstackMemoryGrowth = 128 * mebibyte
 )
 
 func readPeakMemory(t *testing.T, pid int) (size int64) {
@@ -39,11 +42,15 @@ func watchMemory(t *testing.T, c *harness.Cluster, user clientEnd) (check func()
 	for name, pid := range pids {
 		initialSizes[name] = readPeakMemory(t, pid)
 	}
+	limit := int64(maxMemoryGrowth)
+	if slices.Contains(harness.GetEngineFlags(), "netstack") {
+		limit = maxNetstackMemoryGrowth
+	}
 	return func() {
 		t.Helper()
 		for name, pid := range pids {
-			if growth := readPeakMemory(t, pid) - initialSizes[name]; growth > maxMemoryGrowth {
-				t.Errorf("memory of %s grew by %d bytes, expected at most %d", name, growth, maxMemoryGrowth)
+			if growth := readPeakMemory(t, pid) - initialSizes[name]; growth > limit {
+				t.Errorf("memory of %s grew by %d bytes, expected at most %d", name, growth, limit)
 			} else {
 				t.Logf("memory of %s grew by %d MiB", name, growth/mebibyte)
 			}
