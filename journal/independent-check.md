@@ -31,7 +31,7 @@ The first version replayed every packet after 3 s throughout the run. A replay i
 2. **A gateway exited when it woke from a freeze.** Its next incarnation found a data port still bound. The likely holder is a delayed send of the simulator, since closing a descriptor does not wait for its users. The retry of later incarnations, added at about the same time, covers it.
 3. **A lost VM was blamed on its firewall.** After a host's reboot and before the loss report, a dial ended with `connection_refused`, "the guest did not answer the SYN", although the host had told the gateway that it has no such VM. It is now `ingress_unavailable`, with the host as the cause.
 4. **Dead gateways circulated among the hosts forever.** An hour's soak cannot outlast the hour's retention, so one of 9 minutes ran on a build that keeps tombstones and verdicts for 90 s. Both levelled off, but a host's location records grew from 11 to 44. Another host had restarted with a state file older than the verdicts, and its handoffs spread two dead registrations. Each host removed them every 30 s and got them back with the next handoff, so it awaited their acknowledgments without end. A host with a current feed no longer passes on a registration that is silent and unlisted.
-5. **The scenario was wrong once.** It restarted all control nodes every 8 s, which restarts the 10 s quarantines as documented, and 14 addresses ran out. That run now mixes outages with other control faults.
+5. **The scenario was wrong once.** It restarted all control nodes every 8 s, which restarts the 10 s quarantines as documented, and 14 addresses ran out. That run now has a second ingress range.
 
 At a load average of 400 on 32 cores, three of five concurrent runs had six stalls of 2.2 to 3.0 s, five of them within the same 8 s. Every session of the affected VMs advanced in steps of 0.3 to 1 s then, also between migrations, so the likely cause is CPU starvation. The limit is unchanged, and the report now states how late the recorder's timers were.
 

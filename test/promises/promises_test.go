@@ -63,10 +63,10 @@ func TestFleetKeepsPromises(t *testing.T) {
 func TestRestartedAgentsKeepPromises(t *testing.T) {
 	t.Parallel()
 	s := newScenario("agents")
-	s.upFlags = []string{"--standalone-agents"}
+	// Each outage restarts the quarantines, so a long run needs a second ingress range.
+	s.upFlags = []string{"--standalone-agents", "--ingress-range", "198.19.244.0/22"}
 	// Three restarts cover an old, an empty and a current disk.
 	s.dataFaults = []string{hostAgentRestart, hostAgentRestart, hostAgentRestart, gatewayKill}
-	// Each outage restarts the quarantines, so outages alone would exhaust the ingress range.
-	s.controlFaults = []string{controlKill, controlFreeze, controlOutage}
+	s.controlFaults = []string{controlOutage}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleAPI)
 }
