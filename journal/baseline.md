@@ -30,3 +30,15 @@ The native engine won every row, and is the default. The gateway's CPU per messa
 ## The first attempt
 
 The first run of `storm.yaml` shared the machine with builds and tests at a load average near 200. It had 226,282 failed attempts, 1,825 attempts without a result in 10 s, and a stall of 3.9 s, but lost no session and no byte. It led to [session-setup.md](session-setup.md) and to the limits on announcements in [host-handoff.md](host-handoff.md).
+
+## `make bench`
+
+The baseline's own benchmark on an idle machine of the same kind, two runs with one measurement of each row (ovgate / HAProxy):
+
+| Row | First run | Second run |
+| --- | --- | --- |
+| Stall p99 in the cell with the least advantage, ms | 56.5 / 207 | 34.3 / 208 |
+| Round trips per gateway CPU-second | 17,200 / 14,800 | 22,600 / 18,400 |
+| Upload, Gbit/s per core | 2.38 / 7.41 | 2.54 / 7.67 |
+| Download, Gbit/s per core | 1.38 / 6.59 | 1.73 / 7.03 |
+| Memory per session, KiB | 32.7 / 24.9 | 32.6 / 24.9 |

@@ -40,3 +40,12 @@ At a load average of 400 on 32 cores, three of five concurrent runs had six stal
 The Geneve parser (RFC 8926), the resets and challenge ACKs (RFC 5961), the use of `crypto/tls` on a non-blocking transport, the mesh's replay window and the socket options.
 
 Not tested: Linux is known to refuse `UDP_SEGMENT` with `EIO` on an IPsec route, and before 6.11 on a device without checksum offload. The sender has no fallback for that. The test kernel has no ESP, and accepts such sends with the offload disabled.
+
+## The hour's soak
+
+Binaries of 483bc4d, on a machine that builds and workloads shared: 84,144 sessions, 10,822 migrations, 800 removed VMs and 1,313 faults. No byte was wrong or misdelivered, and every reset came within 5 s. Goroutines, descriptors, resident memory and the hosts' records stayed flat, and the store grew from 16.8 to 17.8 MB. Tombstones and verdicts last an hour, so they grew throughout, within the number of their events.
+
+The record fails the check on two rules:
+
+- Three dials ended with `connection_refused`. That matches finding 3 above, which those binaries lack the fix for.
+- **One of 13,678 stalls broke P1, and its cause is not known.** A bulk echo session to a Linux guest was paused for 3.4 s while the network replayed datagrams. It progressed for 22 ms after the resume, during which the client half-closed, and then received nothing for 12.7 s, through two further migrations. It then ended with every byte. The gateway repeats its ACK at each resume, so the guest was probably waiting for its own timer: 12.7 s is close to a 200 ms timeout after six backoffs. A segment lost from the TAP queue, with a timeout that the pause had inflated, would fit. There was no packet capture. The next step is to repeat that sequence with one.
