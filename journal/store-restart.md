@@ -66,6 +66,10 @@ If the leader has just lost its quorum, the barrier waits for its 3 s timeout be
 
 With 40,000 records and 10,000 writes a minute (five per migration at 2,000 migrations a minute), the database's used size stayed between 24,292 and 26,744 KiB from the third to the eighth minute, and the directory at 56 MiB. The file's allocated pages had reached 28,888 KiB at the sixth minute and then stayed there.
 
+## Compaction
+
+etcd starts its periodic compactor inside `NewServer`, and that proposes through a table that only `Start` creates. If the time between the two exceeded the retention, for example because the process was frozen there, the process ended with a nil dereference. A logger that takes 10 ms for each record reproduces it with a retention of 5 ms. The store now runs its own loop after `Start`, which compacts while the member leads, and `stop` waits for it. etcd's compactor could be started later by hand, but then nothing pauses it on followers, and nothing joins its goroutine.
+
 ## Mistakes
 
 - A single member took 800 ms (median) to start. etcd advances its election clock by one tick less than the minimum timeout, but the timeout is randomized up to twice that. A single member now uses a timeout of two ticks.

@@ -43,7 +43,7 @@ A model that wrote none of the changes read every change to a test, the checker,
 | The independent check of published services and lossy tunnels | New | Its one exemption, `NXDOMAIN` from a cut-off broker within 5.5 s of a publication, cannot apply to a ticket request. |
 | `TestTakeover` sets `lo` up in each gateway's namespace, without addresses | Yes | The SYN gate needs `lo`, as the documentation says. The simulated nodes' 127/8 addresses stay behind the bridge. |
 | `TestProbesOfRunningVMsFollowTheirAnswers`, `TestFreezeWithinAnIterationDeliversNothing` | New | Both have exact expectations. The guarantee now excepts a write that the freeze interrupted, which no check before a system call can prevent. |
-| The store's process tests run serially, and the compaction test retains 5 s of history in place of 200 ms | Yes | Seeds, rounds and assertions are unchanged. The second change avoids a panic of etcd when its start outlasts the retention. The product has the same race at its own retention, which nothing tests. |
+| The store's process tests run serially, and the compaction test retains 5 s of history in place of 200 ms | Yes | Seeds, rounds and assertions are unchanged. The second change avoids a panic of etcd when its start outlasts the retention. The product had the same race at its own retention; see [store-restart.md](store-restart.md#compaction). |
 | The independent check runs its clusters in turn on fewer than 8 CPUs | Yes | Limits, faults, seeds and each cluster's load are unchanged, and so is a run on 8 CPUs or more. It follows a failure on two CPUs, where the clusters now no longer compete. Two of the four clusters are new. |
 
 The same review of the product's changes found two defects, each shown by a test that failed first:

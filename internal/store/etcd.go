@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -17,9 +19,9 @@ import (
 	serverconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 )
@@ -69,8 +71,6 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		ElectionTicks:               electionTicks,
 		InitialElectionTickAdvance:  true,
 		PreVote:                     true,
-		AutoCompactionMode:          v3compactor.ModePeriodic,
-		AutoCompactionRetention:     cmp.Or(config.compactionRetention, defaultCompactionRetention),
 		BackendFreelistType:         bbolt.FreelistMapType,
 		MaxSnapFiles:                2,
 		MaxWALFiles:                 2,
@@ -93,10 +93,37 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 	}
 	member.goroutines.Go(func() { _ = member.grpcServer.Serve(member.clientPipe) }) // Only stop closes the pipe.
 	member.goroutines.Go(func() {
+		member.compactHistory(cmp.Or(config.compactionRetention, defaultCompactionRetention), config.Logger)
+	})
+	member.goroutines.Go(func() {
 		<-server.StopNotify()
 		onStop(fmt.Errorf("etcd member %s stopped", config.Name))
 	})
 	return member, nil
+}
+
+// compactHistory discards the revisions older than retention while this member leads, until etcd
+// stops. etcd's own compactor starts inside NewServer, and panics if it is due before Start.
+func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger) {
+	for compactedRevision := int64(0); ; {
+		revision := m.server.KV().Rev()
+		select {
+		case <-m.server.StoppingNotify():
+			return
+		case <-time.After(retention):
+		}
+		if revision == compactedRevision || !m.isLeader() {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		_, err := m.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision})
+		cancel()
+		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
+			logger.Warn("store compaction postponed", "revision", revision, "error", err)
+			continue
+		}
+		compactedRevision = revision
+	}
 }
 
 func (m *etcdMember) connectClient() (*clientv3.Client, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"sync"
 	"testing"
@@ -163,11 +164,21 @@ func TestCloseEndsFollow(t *testing.T) {
 	}
 }
 
-func TestHistoryIsCompactedAutomatically(t *testing.T) {
+// slowWriter delays and discards each write.
+type slowWriter struct{ delay time.Duration }
+
+func (writer slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(writer.delay)
+	return len(data), nil
+}
+
+func TestHistoryIsCompactedAfterAStartThatOutlastsTheRetention(t *testing.T) {
 	t.Parallel()
+	const retention = 5 * time.Millisecond
 	configs := storetest.NewConfigs(t, 1)
-	// etcd panics if its start takes longer than the retention.
-	configs[0].SetCompactionRetention(5 * time.Second)
+	configs[0].SetCompactionRetention(retention)
+	// etcd logs at each step of its start, so each takes longer than the retention.
+	configs[0].Logger = slog.New(slog.NewTextHandler(slowWriter{2 * retention}, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	c := newStoppedCluster(t, configs)
 	c.startAndWait(0)
 	oldRevision := putKey(t, c.store(0), "key", "old")
