@@ -23,6 +23,14 @@ The handshakes dominate. The worst run coincided with a load average near 32 fro
 
 On the local cluster of separate processes, 20,000 complete dials took 10.5 s and 5.8 s at a load average near 24, with no failure. In the second run the three control nodes used 1.35 ms of CPU for each dial. A profile of one gave 42% to the TLS handshake (22% the hybrid key exchange), 14% to system calls and 11% to `IssueTickets`, of which signing is 8%. So cheaper tickets would gain little; the key exchange is the next thing to try.
 
+## Negative DNS answers
+
+The name server lacked option 3. It answered `NXDOMAIN` from memory, so a cut-off broker denied a newer service for 5 s, and a connected one until replication arrived. Resolvers cache that for another 5 s. It now makes the quorum read first, and answers `SERVFAIL` without one. The ticket API already did that for `not_found`.
+
+DNS queries are unauthenticated and cheap to send, and shared reads alone would run back to back. Reads for the broker and the name server therefore start at least 10 ms apart, and at most 1,024 queries wait for one. Pacing every read was only reasoned about: each management write needs two, so sequential writes would fall to 50 a second. A leader lease would need no read, but makes a right answer depend on clock rates.
+
+Reading that code showed a second wrong answer. Names may contain dots, and `eu.red.ZONE` was `NXDOMAIN` while `web.eu.red.ZONE` was published. A resolver that minimizes its queries then denies the service too (RFC 8020). The directory now counts the published names below each domain.
+
 ## Tickets expire on the gateway's clock
 
 A ticket's expiry is the uptime in the gateway's last report, plus the time since, plus 15 s. No wall clock is involved, and a delayed report only shortens the lifetime. That gives the drain its bound: 5 s of quorum age, 15 s of lifetime and 1 s for clock rates.

@@ -63,7 +63,7 @@ A guest now records `TCP_INFO` of a stalled socket, which the first soak's viola
 | --- | --- |
 | After a draining gateway's refusal, a dial began again with the frozen gateway that it had just skipped. A client with 1.2 s of connect latency took 8.3 s, and one failed at 10 s on overloaded CPUs. | Fixed: the skipped offers go last. |
 | A dial waited 3 s for its paused VM, its gateway froze, and the connect timeout ended before another gateway answered. Both sequences are inferred from the times and the code. | The first response was an exemption in the rule, which [the review](test-change-review.md) rejected. Now the client excludes pauses from the timeout. |
-| A broker without quorum answers `NXDOMAIN` for a newer service until it notices, for up to 5 s. | Documented, and the new rule allows it for a cut-off or frozen broker. |
+| A broker without quorum answers `NXDOMAIN` for a newer service until it notices, for up to 5 s. | At first documented and exempted. Since fixed, and the exemption is gone: see [broker-reads.md](broker-reads.md#negative-dns-answers). |
 
 Eleven clusters on 8 CPUs had one stall of 2.07 s, with timers up to 0.7 s late. Two clusters on 2 CPUs, with the race detector, had eight of over 2 s and two failed dials, with timers 1 s late. Each of those two passed alone on 2 CPUs, so a small machine now runs them in turn.
 

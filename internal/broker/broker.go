@@ -123,7 +123,7 @@ func (broker *Broker) decideAttempt(ctx context.Context, current *attempt) *refu
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if err := broker.config.Directory.Synchronize(ctx); err != nil {
+	if err := broker.config.Directory.SynchronizePaced(ctx); err != nil {
 		return newUnavailable("%s", directory.GetErrorMessage(err))
 	}
 	for {
@@ -221,7 +221,7 @@ func (broker *Broker) GetVerdict(_ context.Context, request *ovgatev1.GetVerdict
 
 // GetAuthority implements BrokerService.
 func (broker *Broker) GetAuthority(ctx context.Context, request *ovgatev1.GetAuthorityRequest) (*ovgatev1.GetAuthorityResponse, error) {
-	if err := broker.config.Directory.Synchronize(ctx); err != nil {
+	if err := broker.config.Directory.SynchronizePaced(ctx); err != nil {
 		return nil, err
 	}
 	stored := broker.findToken(request.TokenHint)

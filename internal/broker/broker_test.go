@@ -46,7 +46,7 @@ type fixture struct {
 
 func (f *fixture) Read(read func(*directory.State))    { read(f.state) }
 func (f *fixture) CheckQuorum() (time.Duration, error) { return 0, f.quorumErr }
-func (f *fixture) Synchronize(context.Context) error {
+func (f *fixture) SynchronizePaced(context.Context) error {
 	if f.synchronize != nil {
 		f.synchronize()
 	}

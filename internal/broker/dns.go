@@ -1,10 +1,12 @@
 package broker
 
 import (
+	"context"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -13,16 +15,23 @@ import (
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
-// dnsTTLSeconds also is the time for which a resolver caches a negative answer.
-const dnsTTLSeconds = 5
+const (
+	// dnsTTLSeconds also is the time for which a resolver caches a negative answer.
+	dnsTTLSeconds = 5
+	// maxWaitingQueryCount bounds the queries for unknown names that wait for the quorum.
+	maxWaitingQueryCount = 1024
+)
 
-// NameServer is the authoritative DNS server for published services. It answers from memory.
+// NameServer is the authoritative DNS server for published services. It answers from memory, and
+// catches up with the quorum before it denies a service, because resolvers cache the denial.
 type NameServer struct {
 	// Zone is in lower case, without a final dot.
 	Zone        string
 	Directory   Directory
 	Fleet       *Fleet
 	CountResult func(responseCode string)
+
+	waitingQueryCount atomic.Int64
 }
 
 // ServeDNS implements dns.Handler.
@@ -48,11 +57,23 @@ func (server *NameServer) answerQuestion(question dns.Question, response *dns.Ms
 	}
 	var service *ovgatev1.Service
 	var gateways []*Gateway
-	server.Directory.Read(func(state *directory.State) {
-		if service = state.GetPublishedService(strings.TrimSuffix(name, ".")); service != nil && question.Qtype == dns.TypeA {
+	var hasSubdomain bool
+	findService := func(state *directory.State) {
+		dnsName := strings.TrimSuffix(name, ".")
+		service, hasSubdomain = state.GetPublishedService(dnsName), state.HasPublishedSubdomain(dnsName)
+		if service != nil && question.Qtype == dns.TypeA {
 			gateways = selectPublicGateways(state, service, server.Fleet.ListGateways(state), time.Now())
 		}
-	})
+	}
+	server.Directory.Read(findService)
+	// The answer for ZONE and TENANT.ZONE depends on no record.
+	mayBeService := dns.CountLabel(name) > dns.CountLabel(zone)+1
+	if service == nil && mayBeService {
+		if !server.synchronizeDirectory() {
+			return dns.RcodeServerFailure
+		}
+		server.Directory.Read(findService)
+	}
 	response.Authoritative = true
 	for _, gateway := range gateways {
 		address := net.ParseIP(gateway.Record.Registration.PublicAddress)
@@ -69,12 +90,23 @@ func (server *NameServer) answerQuestion(question dns.Question, response *dns.Ms
 		response.Answer = start
 	default:
 		response.Ns = start
-		// NXDOMAIN for TENANT.ZONE would deny every name below it (RFC 8020).
-		if service == nil && dns.CountLabel(name) > dns.CountLabel(zone)+1 {
+		// NXDOMAIN also denies every name below this one (RFC 8020), and the name of a service or tenant may contain dots.
+		if service == nil && mayBeService && !hasSubdomain {
 			return dns.RcodeNameError
 		}
 	}
 	return dns.RcodeSuccess
+}
+
+// synchronizeDirectory reports whether the records now include every change committed before the call.
+func (server *NameServer) synchronizeDirectory() bool {
+	defer server.waitingQueryCount.Add(-1)
+	if server.waitingQueryCount.Add(1) > maxWaitingQueryCount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxWait)
+	defer cancel()
+	return server.Directory.SynchronizePaced(ctx) == nil
 }
 
 func newRecordHeader(name string, recordType uint16) dns.RR_Header {

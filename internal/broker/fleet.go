@@ -25,8 +25,9 @@ const (
 type Directory interface {
 	// Read calls its argument with the current records.
 	Read(func(*directory.State))
-	// Synchronize returns once the records include every change committed before the call.
-	Synchronize(context.Context) error
+	// SynchronizePaced returns once the records include every change committed before the call.
+	// Its load on the store does not grow with the rate of calls.
+	SynchronizePaced(context.Context) error
 	// CheckQuorum fails if the records may be too old to answer from.
 	CheckQuorum() (time.Duration, error)
 }

@@ -99,8 +99,6 @@ type offerRecord struct {
 	Gateways  []string
 	// Code is the broker's refusal. It is empty after an offer, or without an answer.
 	Code string
-	// PublishTime is set for a DNS query: when the service's publication was confirmed.
-	PublishTime time.Time
 }
 
 // apiRecord is one call of the control API, on overlays as registers.

@@ -98,7 +98,7 @@ func (r *run) publishVM(vm *virtualMachine) {
 		response, err := r.operator.Admin().PublishService(r.t.Context(), &ovgatev1.PublishServiceRequest{
 			Name: name, Tenant: vm.tenant, Publication: &ovgatev1.Publication{HealthIntervalMs: 1000},
 		})
-		vm.publication, vm.publishTime = response.GetService().GetPublication(), time.Now()
+		vm.publication = response.GetService().GetPublication()
 		return err
 	})
 }
@@ -112,7 +112,7 @@ func (r *run) deleteService(vm *virtualMachine) {
 
 // resolveService asks one broker's name server, and records the answer as an offer.
 func (r *run) resolveService(broker string, vm *virtualMachine) (addresses []string) {
-	record := offerRecord{Broker: broker, VM: vm.name, PublishTime: vm.publishTime, Request: span{Start: time.Now()}}
+	record := offerRecord{Broker: broker, VM: vm.name, Request: span{Start: time.Now()}}
 	query := new(dns.Msg).SetQuestion(dns.Fqdn(vm.publication.GetDnsName()), dns.TypeA)
 	response, _, err := (&dns.Client{Timeout: time.Second}).Exchange(query, net.JoinHostPort(r.nodeAddresses[broker], dnsPort))
 	if record.Request.End = time.Now(); err != nil {

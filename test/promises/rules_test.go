@@ -183,9 +183,7 @@ func (c *checker) checkOffer(o offerRecord) {
 		return
 	}
 	if o.Code != "" {
-		// A name server answers from its copy until it notices that it has no quorum.
-		mayLackService := o.Request.Start.Before(o.PublishTime.Add(quorumLimit+deliveryAllowance)) && len(c.findFaults(o.Broker, o.Request, controlCut, controlFreeze)) > 0
-		c.expect(ruleRefusal, isUnavailable || isNotFound && (mayLackService || c.isRemovedBy(o.VM, o.Request.End)), "%+v", o)
+		c.expect(ruleRefusal, isUnavailable || isNotFound && c.isRemovedBy(o.VM, o.Request.End), "%+v", o)
 	}
 	for _, fault := range c.findFaults("", o.Request, append(slices.Clip(gatewayLosses), gatewayControlCut, gatewayDrain)...) {
 		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) {

@@ -26,7 +26,6 @@ type slot struct {
 type virtualMachine struct {
 	name, tenant string
 	publication  *ovgatev1.Publication
-	publishTime  time.Time
 	// host and residenceStart belong to the slot's goroutine.
 	host           string
 	residenceStart time.Time

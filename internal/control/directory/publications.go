@@ -41,16 +41,21 @@ type publicationIndex struct {
 	byPort    map[uint32]*ovgatev1.Service
 	byDNSName map[string]*ovgatev1.Service
 	released  map[uint32]*ovgatev1.ReleasedPort
+	// subdomainCounts has the number of published names below each domain that has any.
+	subdomainCounts map[string]int
 }
 
 func newPublicationIndex() publicationIndex {
-	return publicationIndex{map[uint32]*ovgatev1.Service{}, map[string]*ovgatev1.Service{}, map[uint32]*ovgatev1.ReleasedPort{}}
+	return publicationIndex{map[uint32]*ovgatev1.Service{}, map[string]*ovgatev1.Service{}, map[uint32]*ovgatev1.ReleasedPort{}, map[string]int{}}
 }
 
 func (index publicationIndex) updateService(service *ovgatev1.Service, add bool) {
 	if publication := service.Publication; publication != nil {
 		updateIndex(index.byPort, publication.PublicPort, service, add)
 		updateIndex(index.byDNSName, publication.DnsName, service, add)
+		for _, domain, found := strings.Cut(publication.DnsName, "."); found; _, domain, found = strings.Cut(domain, ".") {
+			updateCount(index.subdomainCounts, domain, add)
+		}
 	}
 }
 
@@ -77,6 +82,11 @@ func formatPortKey(prefix string, port uint32) string { return prefix + strconv.
 // GetPublishedService returns the service with the given DNS name in lower case, or nil.
 func (state *State) GetPublishedService(dnsName string) *ovgatev1.Service {
 	return state.publications.byDNSName[dnsName]
+}
+
+// HasPublishedSubdomain reports whether a service is published below dnsName, which is in lower case.
+func (state *State) HasPublishedSubdomain(dnsName string) bool {
+	return state.publications.subdomainCounts[dnsName] > 0
 }
 
 // PublishService creates or replaces the publication of a service of tenant.

@@ -178,11 +178,7 @@ func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 	if vm.ProviderId != "" {
 		updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
 	}
-	if add {
-		state.vmCountByVNI[vm.Vni]++
-	} else if state.vmCountByVNI[vm.Vni]--; state.vmCountByVNI[vm.Vni] == 0 {
-		delete(state.vmCountByVNI, vm.Vni)
-	}
+	updateCount(state.vmCountByVNI, vm.Vni, add)
 }
 
 // getDrain returns the entry's drain record with its revision.
@@ -202,5 +198,13 @@ func updateIndex[Key comparable, Value any](index map[Key]*Value, key Key, value
 		index[key] = value
 	} else if index[key] == value {
 		delete(index, key)
+	}
+}
+
+func updateCount[Key comparable](counts map[Key]int, key Key, add bool) {
+	if add {
+		counts[key]++
+	} else if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
 }

@@ -47,11 +47,12 @@ type Mirror struct {
 	// different control nodes conflict only on the same record.
 	Reports *Writer
 
-	config       Config
-	store        atomic.Pointer[store.Store]
-	confirmedAt  atomic.Pointer[time.Time] // the start of the last successful quorum round
-	roundTrigger wait.Signal
-	commitCount  *prometheus.CounterVec
+	config      Config
+	store       atomic.Pointer[store.Store]
+	confirmedAt atomic.Pointer[time.Time] // the start of the last successful quorum round
+	commitCount *prometheus.CounterVec
+
+	roundTrigger, pacedRoundTrigger wait.Signal
 
 	stateMutex sync.RWMutex
 	state      *directory.State
@@ -67,11 +68,12 @@ type Mirror struct {
 // New returns a Mirror without a store.
 func New(config Config) *Mirror {
 	mirror := &Mirror{
-		config:           config,
-		state:            directory.NewState(),
-		roundTrigger:     wait.NewSignal(),
-		revisionAdvanced: make(chan struct{}),
-		nextRound:        make(chan struct{}),
+		config:            config,
+		state:             directory.NewState(),
+		roundTrigger:      wait.NewSignal(),
+		pacedRoundTrigger: wait.NewSignal(),
+		revisionAdvanced:  make(chan struct{}),
+		nextRound:         make(chan struct{}),
 		commitCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "ovgate_control_commits_total", Help: "Store transactions by result: committed, conflict or failed.",
 		}, []string{"result"}),

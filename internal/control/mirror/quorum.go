@@ -15,6 +15,8 @@ const (
 	roundInterval   = 500 * time.Millisecond
 	roundTimeout    = 2 * time.Second
 	roundRetryDelay = 50 * time.Millisecond
+	// pacedRoundInterval is the minimum time between the starts of two rounds for SynchronizePaced.
+	pacedRoundInterval = 10 * time.Millisecond
 	// synchronizeTimeout covers one leader election.
 	synchronizeTimeout = 3 * time.Second
 )
@@ -33,13 +35,24 @@ func (mirror *Mirror) CheckQuorum() (time.Duration, error) {
 // Synchronize returns once the State holds every change that was committed before the call.
 // It fails at once if CheckQuorum does.
 func (mirror *Mirror) Synchronize(ctx context.Context) error {
+	return mirror.waitForRound(ctx, mirror.roundTrigger)
+}
+
+// SynchronizePaced is Synchronize for requests that anybody can send. Together they cause at most
+// one read of the store in each pacedRoundInterval, and they never delay a call of Synchronize by
+// more than the round in progress.
+func (mirror *Mirror) SynchronizePaced(ctx context.Context) error {
+	return mirror.waitForRound(ctx, mirror.pacedRoundTrigger)
+}
+
+func (mirror *Mirror) waitForRound(ctx context.Context, trigger wait.Signal) error {
 	if _, err := mirror.CheckQuorum(); err != nil {
 		return err
 	}
 	mirror.progressMutex.Lock()
 	round := mirror.nextRound
 	mirror.progressMutex.Unlock()
-	mirror.roundTrigger.Notify()
+	trigger.Notify()
 	select {
 	case <-round:
 		return nil
@@ -57,13 +70,20 @@ func (mirror *Mirror) runQuorumRounds(ctx context.Context, source *store.Store) 
 		round := mirror.nextRound
 		mirror.nextRound = make(chan struct{})
 		mirror.progressMutex.Unlock()
+		startTime := time.Now()
 		for mirror.confirmQuorum(ctx, source) != nil {
 			if !wait.Sleep(ctx, roundRetryDelay) {
 				return
 			}
 		}
 		close(round)
-		mirror.roundTrigger.WaitUntil(ctx, time.Now().Add(roundInterval))
+		select {
+		case <-ctx.Done():
+		case <-time.After(roundInterval):
+		case <-mirror.roundTrigger:
+		case <-mirror.pacedRoundTrigger:
+			mirror.roundTrigger.WaitUntil(ctx, startTime.Add(pacedRoundInterval))
+		}
 	}
 }
 

@@ -1,0 +1,49 @@
+package mirror
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store/storetest"
+)
+
+func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
+	source := storetest.Open(t)
+	mirror := New(Config{OnChanges: func([]directory.Change) {}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer source.Close()
+	group.Go(func() { mirror.Run(t.Context(), source) })
+	for deadline := time.Now().Add(time.Minute); mirror.Synchronize(t.Context()) != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timeout while waiting for the first quorum round")
+		}
+	}
+
+	written, err := source.Client().Put(t.Context(), keyPrefix+versionKey, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Each sequential call needs a round of its own.
+	const callCount = 20
+	startTime := time.Now()
+	for range callCount {
+		if err := mirror.SynchronizePaced(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		mirror.Read(func(state *directory.State) {
+			if revision := state.GetEntry(versionKey).Revision; revision != written.Header.Revision {
+				t.Errorf("revision of the record is %d, expected %d", revision, written.Header.Revision)
+			}
+		})
+	}
+	// A pending trigger of Synchronize may start one round early.
+	if elapsed, minimum := time.Since(startTime), (callCount-2)*pacedRoundInterval; elapsed < minimum {
+		t.Errorf("%d rounds took %v, expected at least %v", callCount, elapsed, minimum)
+	}
+}
