@@ -163,7 +163,7 @@ func (pool *brokerPool) listByPreference() []*broker {
 }
 
 // callBrokers sends an idempotent request to the brokers until one answers with anything but
-// ingress_unavailable, and returns that broker. A refusal by admission control is final too,
+// ingress_unavailable, and returns that broker. A refusal with a retry delay is final too,
 // because trying the others at once would multiply the load of a stampede.
 func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
 	brokers := pool.listByPreference()
@@ -171,7 +171,10 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 	response, index, err := (&hedge[Response]{
 		latency: &pool.latency,
 		count:   len(brokers),
-		isFinal: func(err error) bool { return GetCode(err) != CodeIngressUnavailable },
+		isFinal: func(err error) bool {
+			failure, _ := errors.AsType[*Error](err)
+			return failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0
+		},
 		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (Response, error) {
 			attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			defer cancel()
@@ -190,7 +193,7 @@ func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential
 		},
 	}).run(ctx)
 	failure, _ := errors.AsType[*Error](err)
-	if failure != nil && failure.Code == CodeIngressUnavailable {
+	if failure != nil && failure.Code == CodeIngressUnavailable && failure.RetryAfter == 0 {
 		// A broker's own reason says more than another broker's being unreachable.
 		failure = cmp.Or(cmp.Or(refusals...), failure)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,14 @@ const (
 // resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
 const resultTimeout = 7 * time.Second
 
+const (
+	// maxRestartCount limits the restarts of one Dial's connect timeout.
+	maxRestartCount           = 3
+	initialOfferTimeoutFactor = 4
+)
+
+var errOfferTimeout = errors.New("no answer to the handshake")
+
 // Target names the far end of a session.
 type Target struct {
 	// Name is a VM's name, or service/NAME.
@@ -35,25 +44,33 @@ type Target struct {
 	Tenant string
 }
 
+// dialState is what the attempts of one Dial share.
+type dialState struct {
+	// deadline, a value of readClock, ends the search for a gateway.
+	deadline     time.Duration
+	restartCount int
+	// offerTimeoutFactor times the expected latency is the wait for the remaining offers after one has
+	// failed. It doubles each time that wait ends an attempt. Zero selects no such limit.
+	offerTimeoutFactor time.Duration
+}
+
 // Dial opens a session. It retries CodeIngressUnavailable and CodeResourceExhausted with jitter
 // until Options.ConnectTimeout, and then returns the last failure. Once a gateway has accepted
 // the ticket, Dial waits for the guest beyond that timeout, and for as long as the VM is paused.
-// A pause does not count toward the timeout. The error is an *Error, or wraps the error of ctx.
+// A pause does not count toward the timeout, and the loss of that gateway restarts it, up to three
+// times. The error is an *Error, or wraps the error of ctx.
 func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
-	deadline := time.Now().Add(client.options.ConnectTimeout)
+	state := &dialState{deadline: readClock() + client.options.ConnectTimeout, offerTimeoutFactor: initialOfferTimeoutFactor}
 	var previous *Error
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		setupCtx, cancel := context.WithDeadline(ctx, deadline)
-		conn, pausedFor, failure := client.attemptSession(ctx, setupCtx, target)
-		cancel()
+		conn, failure := client.attemptSession(ctx, target, state)
 		if failure == nil {
 			return conn, nil
 		}
 		if !failure.isTransient() {
 			return nil, explainFailure(ctx, failure)
 		}
-		deadline = deadline.Add(pausedFor)
-		remaining := time.Until(deadline)
+		remaining := state.deadline - readClock()
 		if ctx.Err() != nil || remaining <= 0 {
 			// An attempt that the timeout interrupted says less than the one before it.
 			return nil, explainFailure(ctx, cmp.Or(previous, failure))
@@ -74,7 +91,7 @@ func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
 // start again. It returns within 7 s, plus the time for which the VM is paused.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
-	conn, _, failure := client.attemptSession(ctx, ctx, target)
+	conn, failure := client.attemptSession(ctx, target, &dialState{deadline: readClock() + resultTimeout})
 	if failure != nil {
 		return nil, explainFailure(ctx, failure)
 	}
@@ -88,20 +105,20 @@ func explainFailure(ctx context.Context, failure *Error) error {
 	return failure
 }
 
-// attemptSession uses setupCtx until it sends a ticket, and ctx while it waits for the guest. It
-// also returns the time for which it has waited for a paused VM.
-func (client *Client) attemptSession(ctx, setupCtx context.Context, target Target) (*Conn, time.Duration, *Error) {
-	deadline := readClock() + resultTimeout
-	initialDeadline := deadline
-	brokerCtx, cancel := context.WithDeadline(setupCtx, clockOrigin.Add(deadline))
+// attemptSession requests tickets once, and tries their gateways.
+func (client *Client) attemptSession(ctx context.Context, target Target, state *dialState) (*Conn, *Error) {
+	start := readClock()
+	deadline := start + resultTimeout
+	brokerCtx, cancel := context.WithTimeout(ctx, min(deadline, state.deadline)-start)
 	defer cancel()
 	request := &ovgatev1.IssueTicketsRequest{Target: target.Name, Port: uint32(target.Port), Tenant: cmp.Or(target.Tenant, client.defaultTenant)}
 	tickets, _, failure := callBrokers(brokerCtx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
 		return client.brokers.service.IssueTickets(ctx, request)
 	})
 	if failure != nil {
-		return nil, 0, failure
+		return nil, failure
 	}
+	brokerLatency := readClock() - start
 	tlsConfig := client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	tlsConfig.ServerName = admission.FormatServerName(tickets.AdmissionHint, tlsConfig.ServerName)
 	tlsConfig.NextProtos = []string{frame.ALPN}
@@ -110,36 +127,73 @@ func (client *Client) attemptSession(ctx, setupCtx context.Context, target Targe
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 
 	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}
-	for offers := tickets.Offers; len(offers) > 0; {
-		// Only the handshakes are hedged. One ticket is presented at a time, so that the guest
-		// never sees a second connection.
-		conn, index, err := (&hedge[*Conn]{
-			latency: client.gatewayLatency,
-			count:   len(offers),
-			discard: (*Conn).Abort,
-			attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (*Conn, error) {
-				return client.connectGateway(ctx, offers[index], tlsConfig, deadline, waitForHandshakeTurn)
-			},
-		}).run(setupCtx)
-		if failure, ok := errors.AsType[*Error](err); ok {
-			return nil, deadline - initialDeadline, failure
+	for offers, hasFailure := tickets.Offers, false; len(offers) > 0; hasFailure = true {
+		setupCtx, cancel := context.WithTimeout(ctx, min(deadline, state.deadline)-readClock())
+		offerTimeout := state.offerTimeoutFactor * max(brokerLatency, client.gatewayLatency.getHedgeDelay())
+		conn, index, isExpired, err := client.connectAnyGateway(setupCtx, offers, tlsConfig, offerTimeout, hasFailure)
+		if cancel(); isExpired {
+			state.offerTimeoutFactor *= 2
 		}
+		if failure, ok := errors.AsType[*Error](err); ok {
+			return nil, failure
+		}
+		previousDeadline := deadline
 		if failure = conn.openSession(ctx, offers[index].Ticket, tickets.Witnesses, &deadline); failure == nil {
 			client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
-			return conn, deadline - initialDeadline, nil
+			return conn, nil
 		}
-		if !failure.isTransient() || setupCtx.Err() != nil || readClock() >= deadline {
+		state.deadline += deadline - previousDeadline
+		if failure.Code == CodeGatewayLost {
+			// The caller has no session yet, so another gateway serves as well.
+			failure.Code = CodeIngressUnavailable
+			if state.restartCount++; state.restartCount <= maxRestartCount {
+				state.deadline = max(state.deadline, readClock()+client.options.ConnectTimeout)
+			}
+		}
+		if !failure.isTransient() || ctx.Err() != nil || readClock() >= min(deadline, state.deadline) {
 			break
 		}
 		// The offers before index have failed or were silent, so they go last.
 		offers = slices.Concat(offers[index+1:], offers[:index])
 	}
-	return nil, deadline - initialDeadline, failure
+	return nil, failure
+}
+
+// connectAnyGateway returns the first Conn that completes its handshake, and its index in offers. Once
+// an offer has failed, or if hasFailure is set, it waits for offerTimeout at most, unless that is zero:
+// the network then works, so a silent gateway has probably failed too. The error is an *Error.
+func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.Offer, tlsConfig *tls.Config, offerTimeout time.Duration, hasFailure bool) (conn *Conn, index int, isExpired bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startOfferTimer := sync.OnceFunc(func() {
+		if offerTimeout > 0 {
+			timer := time.AfterFunc(offerTimeout, func() { cancel(errOfferTimeout) })
+			context.AfterFunc(ctx, func() { timer.Stop() })
+		}
+	})
+	if hasFailure {
+		startOfferTimer()
+	}
+	// Only the handshakes are hedged. One ticket is presented at a time, so that the guest
+	// never sees a second connection.
+	conn, index, err = (&hedge[*Conn]{
+		latency: client.gatewayLatency,
+		count:   len(offers),
+		discard: (*Conn).Abort,
+		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (*Conn, error) {
+			conn, err := client.connectGateway(ctx, offers[index], tlsConfig, waitForHandshakeTurn)
+			if err != nil {
+				startOfferTimer()
+			}
+			return conn, err
+		},
+	}).run(ctx)
+	return conn, index, errors.Is(context.Cause(ctx), errOfferTimeout), err
 }
 
 // connectGateway returns a Conn that has completed its TLS handshake. The error is an *Error.
-func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config, deadline time.Duration, waitForHandshakeTurn turnFunction) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(attemptTimeout, deadline-readClock()))
+func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config, waitForHandshakeTurn turnFunction) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	socket, err := client.options.dialServer(ctx, offer.Endpoint, waitForHandshakeTurn)
 	if err == nil {
@@ -151,13 +205,15 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 	failure := &Error{Code: CodeIngressUnavailable, Step: StepGateway, Gateway: offer.Gateway, Incarnation: offer.Incarnation}
 	if delay, ok := admission.ParseRefusal(err); ok {
 		failure.RetryAfter, err = delay, errors.New("overloaded")
+	} else if errors.Is(context.Cause(ctx), errOfferTimeout) {
+		err = errOfferTimeout
 	}
 	failure.Message = fmt.Sprintf("gateway %s at %s: %v", offer.Gateway, offer.Endpoint, err)
 	return nil, failure
 }
 
 // openSession presents ticket and waits until the guest accepts. It postpones deadline, a value of
-// readClock, by the VM's pauses. The Conn has ended if it fails.
+// readClock, by the VM's pauses. The Conn has ended if it fails. A gateway that gives no result is lost.
 func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witnesses []string, deadline *time.Duration) *Error {
 	// The session ID serves error messages until Opened confirms it; the gateway checks the ticket.
 	var content ovgatev1.Ticket
@@ -186,14 +242,10 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 	}
 	if ctx.Err() == nil {
 		// This has no effect if the session has already ended.
-		conn.failSession(CodeIngressUnavailable, "gateway %s did not open the session within %v", conn.info.Gateway, resultTimeout)
+		conn.failSession(CodeGatewayLost, "gateway %s did not open the session within %v", conn.info.Gateway, resultTimeout)
 	}
 	<-conn.done
 	failure := *conn.failure
-	if failure.Code == CodeGatewayLost {
-		// The caller has no session yet, so another gateway serves as well.
-		failure.Code = CodeIngressUnavailable
-	}
 	return &failure
 }
 
