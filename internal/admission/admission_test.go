@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/pki"
 )
@@ -125,6 +127,7 @@ func TestSilentConnectionHoldsNoSlot(t *testing.T) {
 func TestRefusalCarriesRetryDelay(t *testing.T) {
 	for reason, config := range map[Reason]Config{
 		ReasonFull:         {IsFull: func() bool { return true }},
+		ReasonOverloaded:   {GetRateLimit: func() rate.Limit { return 0 }},
 		ReasonQueueTimeout: {MaxActive: 1, MaxWait: time.Millisecond},
 		ReasonQueueFull:    {MaxActive: 1, MaxConnections: 1},
 	} {
@@ -133,8 +136,12 @@ func TestRefusalCarriesRetryDelay(t *testing.T) {
 		server.controller.activeCount++
 		server.controller.mutex.Unlock()
 		err := server.checkEcho("a")
-		if delay, ok := ParseRefusal(err); !ok || delay != minRetryDelay {
-			t.Fatalf("%s: error %v has retry delay %v, expected %v", reason, err, delay, minRetryDelay)
+		expected := minRetryDelay
+		if reason == ReasonOverloaded {
+			expected = OverloadRetryDelay
+		}
+		if delay, ok := ParseRefusal(err); !ok || delay != expected {
+			t.Fatalf("%s: error %v has retry delay %v, expected %v", reason, err, delay, expected)
 		}
 		server.expectRefusal(t, reason)
 	}

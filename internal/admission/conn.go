@@ -117,7 +117,11 @@ func (conn *admittedConn) releaseSlot() {
 
 // sendRefusal does not block, since the socket's send buffer is empty.
 func (conn *admittedConn) sendRefusal(reason Reason) {
-	_, _ = conn.Conn.Write(encodeRefusal(conn.controller.scheduleRetry(time.Now()))) // A client that has gone needs no answer.
+	retryDelay := conn.controller.scheduleRetry(time.Now())
+	if reason == ReasonOverloaded {
+		retryDelay = max(retryDelay, OverloadRetryDelay)
+	}
+	_, _ = conn.Conn.Write(encodeRefusal(retryDelay)) // A client that has gone needs no answer.
 	conn.closeFor(reason)
 }
 

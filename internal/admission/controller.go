@@ -56,6 +56,8 @@ type Config struct {
 	Classify func(hint string) (tenant string)
 	// IsFull, if set, refuses every handshake while it returns true.
 	IsFull func() bool
+	// GetRateLimit, if set, returns a further limit on the handshakes per second. 0 refuses all as overloaded.
+	GetRateLimit func() rate.Limit
 	// OnRefusal, if set, is called once for each connection that is evicted or does not complete its handshake.
 	OnRefusal func(Reason)
 }
@@ -89,8 +91,10 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	if config.OnRefusal == nil {
 		config.OnRefusal = func(Reason) {}
 	}
-	return &Controller{config: config, tlsConfig: tlsConfig, limiter: rate.NewLimiter(rate.Limit(config.MaxRate), max(1, config.MaxRate/burstsPerSecond))}
+	return &Controller{config: config, tlsConfig: tlsConfig, limiter: rate.NewLimiter(rate.Limit(config.MaxRate), computeBurstSize(rate.Limit(config.MaxRate)))}
 }
+
+func computeBurstSize(limit rate.Limit) int { return max(1, int(limit/burstsPerSecond)) }
 
 func (controller *Controller) getConnectionLimit() int {
 	return max(1, min(controller.config.MaxConnections, controller.config.GetDescriptorBudget()))
@@ -133,6 +137,17 @@ func (controller *Controller) admitConnection(conn *admittedConn) {
 	if controller.config.IsFull != nil && controller.config.IsFull() {
 		conn.sendRefusal(ReasonFull)
 		return
+	}
+	if controller.config.GetRateLimit != nil {
+		limit := controller.config.GetRateLimit()
+		if limit == 0 {
+			conn.sendRefusal(ReasonOverloaded)
+			return
+		}
+		if limit = min(limit, rate.Limit(controller.config.MaxRate)); limit != controller.limiter.Limit() {
+			controller.limiter.SetLimit(limit)
+			controller.limiter.SetBurst(computeBurstSize(limit))
+		}
 	}
 	tenant := parseHint(parseServerName(conn.hello))
 	if controller.config.Classify != nil {

@@ -11,9 +11,10 @@ import (
 // Reason names why a Controller closed a connection.
 type Reason string
 
-// The reasons. The client receives a retry delay for the first three.
+// The reasons. The client receives a retry delay for the first four.
 const (
 	ReasonFull             Reason = "full"
+	ReasonOverloaded       Reason = "overloaded"
 	ReasonQueueFull        Reason = "queue_full"
 	ReasonQueueTimeout     Reason = "queue_timeout"
 	ReasonEvicted          Reason = "evicted"
@@ -31,6 +32,9 @@ const refusalPrefix = "OV\x01"
 
 // maxRetryDelay also limits what a client accepts, because a refusal is not authenticated.
 const maxRetryDelay = 2 * time.Second
+
+// OverloadRetryDelay is the shortest retry delay for an overloaded gateway, which takes that long to admit sessions again.
+const OverloadRetryDelay = 500 * time.Millisecond
 
 func encodeRefusal(retryDelay time.Duration) []byte {
 	return binary.BigEndian.AppendUint16([]byte(refusalPrefix), uint16(retryDelay.Milliseconds()))

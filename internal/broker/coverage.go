@@ -25,6 +25,7 @@ const (
 	ReasonNotReady          Reason = "not_ready"
 	ReasonDraining          Reason = "draining"
 	ReasonNoCapacity        Reason = "no_session_capacity"
+	ReasonOverloaded        Reason = "overloaded"
 	ReasonFeedLag           Reason = "feed_lag"
 	ReasonListenerUnreached Reason = "listener_unreached"
 	ReasonOverlayPending    Reason = "overlay_not_applied"
@@ -64,6 +65,8 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 		return ReasonDraining
 	case report.SessionCount >= report.SessionCapacity:
 		return ReasonNoCapacity
+	case report.Overloaded:
+		return ReasonOverloaded
 	case report.FeedLagMs > uint64(feed.MaxLag.Milliseconds()):
 		return ReasonFeedLag
 	case now.Sub(gateway.ReachedAt) > maxProbeAge:

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -151,6 +152,9 @@ func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *r
 	}
 	denied := newUnavailable("no gateway covers VM %q (%s)", vm.Name, strings.Join(parts, ", "))
 	denied.isPending = counts[ReasonOverlayPending] > 0
+	if counts[ReasonOverloaded] > 0 {
+		denied.retryAfter = admission.OverloadRetryDelay
+	}
 	if counts[ReasonHostUnheard] > 0 {
 		denied.cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 	}

@@ -43,6 +43,7 @@ func (inc *incarnation) acceptClients(listener *net.TCPListener) {
 	admission.New(admission.Config{
 		Classify:            inc.gate.classifyHint,
 		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
+		GetRateLimit:        inc.GetAdmissionRate,
 		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
 		OnRefusal:           func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
 	}, inc.credentials.NewServerTLS(frame.ALPN)).Serve(transportListener{listener}, inc.serveClient)
@@ -107,7 +108,11 @@ func sendRefusal(conn *tls.Conn, failure *ovgatev1.Failure) {
 }
 
 func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
-	return &ovgatev1.Failure{Code: code, Message: err.Error()}
+	failure := &ovgatev1.Failure{Code: code, Message: err.Error()}
+	if errors.Is(err, errOverloaded) {
+		failure.RetryAfterMs = uint32(admission.OverloadRetryDelay.Milliseconds())
+	}
+	return failure
 }
 
 // admitSession verifies the ticket of open into ticket, and checks the conditions of coverage again.

@@ -59,6 +59,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		DrainRevision:       status.drain.GetRevision(),
 		SessionCount:        uint32(status.sessionCount),
 		SessionCapacity:     uint32(inc.gate.capacity),
+		Overloaded:          status.isRefusing(),
 		FeedLagMs:           uint64(inc.subscription.Lag().Milliseconds()),
 		OverlayRevision:     inc.subscription.OverlayRevision(),
 		HeardHostsVersion:   hosts.version,

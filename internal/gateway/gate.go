@@ -16,6 +16,7 @@ var (
 	errStarting      = errors.New("the gateway has not applied the directory yet")
 	errDraining      = errors.New("the gateway is draining")
 	errFull          = errors.New("the gateway has no session capacity")
+	errOverloaded    = errors.New("the gateway's event loops are overloaded")
 	errTicketExpired = errors.New("the ticket has expired")
 	errTicketUsed    = errors.New("the ticket has been used")
 )
@@ -27,6 +28,7 @@ type gateStatus struct {
 	isTerminating bool
 	drain         *ovgatev1.Drain
 	sessionCount  int
+	loadControl
 }
 
 func (status gateStatus) isDraining() bool { return status.isTerminating || status.drain.GetDraining() }
@@ -58,6 +60,15 @@ func (g *gate) setReady() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.status.isReady = true
+}
+
+// updateLoad takes one sample of the loops' state, and returns the status before and after it.
+func (g *gate) updateLoad(isOverloaded bool, medianDelay time.Duration) (previous, current gateStatus) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	previous = g.status
+	g.status.addSample(isOverloaded, medianDelay, g.status.sessionCount)
+	return previous, g.status
 }
 
 func (g *gate) markTerminating() {
@@ -130,6 +141,8 @@ func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
+	case g.status.isOverloaded:
+		return errOverloaded
 	}
 	for _, target := range ticket.Targets {
 		if overlay := g.overlays[model.VNI(target.Vni)]; overlay == nil || overlay.Tenant != ticket.Tenant {

@@ -52,7 +52,7 @@ type incarnation struct {
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
 	reporter     *feed.Reporter
-	loops        []*relay.Loop
+	loops        []*monitoredLoop
 	gate         *gate
 	locations    *locations
 	peers        peerViews
@@ -182,7 +182,7 @@ func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress
 			}
 			return err
 		}
-		inc.loops = append(inc.loops, loop)
+		inc.loops = append(inc.loops, &monitoredLoop{Loop: loop})
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func (p *process) registerIncarnation(ctx context.Context, request *ovgatev1.Reg
 	}
 }
 
-// runSupervision runs the locator's timers and the conditions that end the incarnation, until ctx ends.
+// runSupervision runs the locator's timers, the overload detection and the conditions that end the incarnation, until ctx ends.
 func (inc *incarnation) runSupervision(ctx context.Context) {
 	for ticks := time.Tick(locator.ProbeInterval); ; {
 		select {
@@ -229,6 +229,7 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 		default:
 			inc.lastSupervision.Store(int64(now))
 			inc.locations.runTimers()
+			inc.sampleLoopDelays()
 		}
 	}
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	refusals, closes *prometheus.CounterVec
 	lostAuditRecords prometheus.Counter
 	synFloods        prometheus.Counter
+	loopDelay        prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarnation]) *metrics {
@@ -30,6 +31,12 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	addGauge("sessions", "Open sessions.", func(inc *incarnation) float64 { return float64(inc.gate.getStatus().sessionCount) })
 	addGauge("session_capacity", "The most sessions that the process accepts.", func(inc *incarnation) float64 { return float64(inc.gate.capacity) })
 	addGauge("stalled_sessions", "Sessions whose VM is paused or whose host is silent.", func(inc *incarnation) float64 { return float64(inc.stalledCount.Load()) })
+	addGauge("overloaded", "1 while the process refuses sessions because of its event loops' delay.", func(inc *incarnation) float64 {
+		if inc.gate.getStatus().isRefusing() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("heard_hosts", "Hosts that answer heartbeats.", func(inc *incarnation) float64 { return float64(len(inc.peers.heardHosts.Load().names)) })
 	addGauge("feed_lag_seconds", "Age of the oldest gap or backlog in the directory feed.", func(inc *incarnation) float64 { return inc.subscription.Lag().Seconds() })
 	newCounterOptions := func(name, help string) prometheus.CounterOpts {
@@ -45,5 +52,10 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		closes:           closes,
 		synFloods:        factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		lostAuditRecords: factory.NewCounter(newCounterOptions("lost_audit_records", "Audit records dropped because stderr was blocked.")),
+		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "ovgate_gateway_loop_delay_seconds",
+			Help:    "Time for which input waits for an event loop, sampled 10 times a second for each loop.",
+			Buckets: []float64{0.001, 0.005, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2},
+		}),
 	}
 }

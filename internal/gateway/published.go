@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
-	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/public"
@@ -106,8 +104,3 @@ func (inc *incarnation) CountRefusal(reason string) {
 
 // CountSYNFlood implements public.Gateway.
 func (inc *incarnation) CountSYNFlood() { inc.metrics.synFloods.Inc() }
-
-// selectLoop returns the loop with the fewest sessions.
-func (inc *incarnation) selectLoop() *relay.Loop {
-	return slices.MinFunc(inc.loops, func(a, b *relay.Loop) int { return cmp.Compare(a.SessionCount(), b.SessionCount()) })
-}

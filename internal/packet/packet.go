@@ -111,7 +111,7 @@ const EmptySegmentSize = header.IPv4MinimumSize + header.TCPMinimumSize
 type EmptySegment struct {
 	Source, Destination         Address
 	SourcePort, DestinationPort uint16
-	Sequence                    uint32
+	Sequence, Acknowledgment    uint32
 	Flags                       header.TCPFlags
 }
 
@@ -125,7 +125,7 @@ func NewTickle(source, destination Address, sourcePort, destinationPort uint16) 
 	}
 }
 
-// Encode returns the packet, with an acknowledgment number and a window of 0.
+// Encode returns the packet, with a window of 0.
 func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
 	header.IPv4(data[:]).Encode(&header.IPv4Fields{
 		TotalLength: EmptySegmentSize, Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: uint8(header.TCPProtocolNumber),
@@ -133,7 +133,7 @@ func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
 	copy(data[12:], segment.Source[:])
 	copy(data[16:], segment.Destination[:])
 	header.TCP(data[header.IPv4MinimumSize:]).Encode(&header.TCPFields{
-		SrcPort: segment.SourcePort, DstPort: segment.DestinationPort, SeqNum: segment.Sequence,
+		SrcPort: segment.SourcePort, DstPort: segment.DestinationPort, SeqNum: segment.Sequence, AckNum: segment.Acknowledgment,
 		DataOffset: header.TCPMinimumSize, Flags: segment.Flags,
 	})
 	setChecksums(data[:])

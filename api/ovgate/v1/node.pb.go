@@ -342,6 +342,8 @@ type ReportGatewayRequest struct {
 	PublicPorts []byte `protobuf:"bytes,13,opt,name=public_ports,json=publicPorts,proto3" json:"public_ports,omitempty"`
 	// The incarnations of control nodes whose tickets may carry a message authentication code.
 	TicketIssuers []uint64 `protobuf:"fixed64,14,rep,packed,name=ticket_issuers,json=ticketIssuers,proto3" json:"ticket_issuers,omitempty"`
+	// Set while the gateway refuses sessions because input waits too long for its event loops.
+	Overloaded    bool `protobuf:"varint,15,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *ReportGatewayRequest) GetTicketIssuers() []uint64 {
 		return x.TicketIssuers
 	}
 	return nil
+}
+
+func (x *ReportGatewayRequest) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // HeardHosts lists the hosts that answer a gateway's heartbeats.
@@ -939,7 +948,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
-	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\"\xaf\x04\n" +
+	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\"\xcf\x04\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -956,7 +965,10 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"heardHosts\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12!\n" +
 	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\x12%\n" +
-	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\"\"\n" +
+	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x0f \x01(\bR\n" +
+	"overloaded\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/mesh"
@@ -34,6 +36,8 @@ const (
 type Gateway interface {
 	// CheckAvailability fails unless the gateway is ready, not draining and current with its feed.
 	CheckAvailability() error
+	// GetAdmissionRate returns the limit on new connections, which is 0 during an overload.
+	GetAdmissionRate() rate.Limit
 	// LocateVM returns a VM's newest location, and whether the gateway covers the VM.
 	LocateVM(vm model.VMID) (model.Location, bool)
 	// AdmitPublicSession counts a session, which StartPublicSession or ReleasePublicSession must follow.

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/packet"
 )
 
@@ -26,6 +28,8 @@ const (
 	releaseMarker = 0x6f76
 	// maxSYNBatchSize is the number of SYNs that share one update to the backups, at most.
 	maxSYNBatchSize = 64
+	// synBurstSize SYNs may exceed the gateway's admission rate.
+	synBurstSize = 8
 	// maxBacklogSYNCount SYNs without an empty socket in between mean that they arrive faster than they are read.
 	maxBacklogSYNCount = 1 << 14
 	// floodBypassDuration is how long a SYN flood leaves all SYNs to the kernel and its SYN cookies.
@@ -105,6 +109,7 @@ func parseSYN(data []byte) (syn heldSYN, ok bool) {
 func (server *Server) captureSYNs() {
 	raw, err := server.synSocket.SyscallConn()
 	buffer, batch, backlogCount := make([]byte, 1<<16), []heldSYN(nil), 0
+	limiter := rate.NewLimiter(rate.Inf, synBurstSize)
 	for err == nil {
 		err = raw.Read(func(handle uintptr) (isBatchFull bool) {
 			batch, isBatchFull = batch[:0], true
@@ -119,7 +124,7 @@ func (server *Server) captureSYNs() {
 					batch = append(batch, syn)
 				}
 			}
-			if !server.replicator.holdSYNs(server.selectServedSYNs(batch)) || backlogCount > maxBacklogSYNCount {
+			if !server.replicator.holdSYNs(server.refuseExcessSYNs(server.selectServedSYNs(batch), limiter)) || backlogCount > maxBacklogSYNCount {
 				server.isFlooded.Store(true)
 				server.requestReview()
 			}
@@ -137,6 +142,25 @@ func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 		_, _, port := syn.tuple.getParts()
 		service := server.services[port]
 		return service == nil || service.listener == nil && now >= service.closedAt+closedListenerGracePeriod
+	})
+}
+
+// refuseExcessSYNs removes the SYNs beyond the gateway's admission rate. It answers them like a
+// closed port, which makes a client try the next address of its DNS answer.
+func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []heldSYN {
+	limit := server.config.Gateway.GetAdmissionRate()
+	limiter.SetLimit(limit)
+	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
+		if limit > 0 && limiter.Allow() {
+			return false
+		}
+		clientAddress, clientPort, publicPort := syn.tuple.getParts()
+		sendSegment(server.synSocket, packet.EmptySegment{
+			Source: server.address.As4(), Destination: clientAddress, SourcePort: publicPort, DestinationPort: clientPort,
+			Acknowledgment: header.TCP(header.IPv4(syn.data).Payload()).SequenceNumber() + 1, Flags: header.TCPFlagRst | header.TCPFlagAck,
+		})
+		server.config.Gateway.CountRefusal(string(admission.ReasonOverloaded))
+		return true
 	})
 }
 

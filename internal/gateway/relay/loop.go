@@ -94,6 +94,7 @@ type Loop struct {
 	sessionCount                    atomic.Int32
 	// needsIteration and isSleeping let wake skip its system call while the loop runs.
 	needsIteration, isSleeping atomic.Bool
+	probe                      delayProbe
 
 	mutex    sync.Mutex
 	tasks    []func()
@@ -146,9 +147,7 @@ func NewLoop(config Config) (*Loop, error) {
 	if loop.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	if loop.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err == nil {
-		err = errors.Join(loop.watchDescriptor(loop.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET), loop.watchDescriptor(config.Socket.Descriptor(), unix.EPOLLIN))
-	}
+	err = errors.Join(loop.openEventDescriptor(&loop.wakeDescriptor), loop.openEventDescriptor(&loop.probe.descriptor), loop.watchDescriptor(config.Socket.Descriptor(), unix.EPOLLIN))
 	if err == nil {
 		loop.engine, err = config.NewEngine(engine.Config{
 			Address: config.IngressAddress,
@@ -168,19 +167,32 @@ func (loop *Loop) watchDescriptor(descriptor int, events uint32) error {
 	return unix.EpollCtl(loop.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
+// openEventDescriptor stores a watched eventfd in descriptor, or -1.
+func (loop *Loop) openEventDescriptor(descriptor *int) (err error) {
+	if *descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return err
+	}
+	return loop.watchDescriptor(*descriptor, unix.EPOLLIN|unix.EPOLLET)
+}
+
 func (loop *Loop) closeDescriptors() {
 	unix.Close(loop.epollDescriptor)
 	unix.Close(loop.wakeDescriptor)
+	unix.Close(loop.probe.descriptor)
 }
 
 func (loop *Loop) wake() {
 	if !loop.needsIteration.Swap(true) && loop.isSleeping.Load() {
-		loop.mutex.Lock()
-		defer loop.mutex.Unlock()
-		if !loop.isClosed {
-			// The descriptor is edge-triggered and never read: its counter cannot overflow in practice.
-			_, _ = unix.Write(loop.wakeDescriptor, binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
-		}
+		loop.signalDescriptor(loop.wakeDescriptor)
+	}
+}
+
+func (loop *Loop) signalDescriptor(descriptor int) {
+	loop.mutex.Lock()
+	defer loop.mutex.Unlock()
+	if !loop.isClosed {
+		// The descriptor is edge-triggered and never read: its counter cannot overflow in practice.
+		_, _ = unix.Write(descriptor, binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
 	}
 }
 
@@ -225,9 +237,12 @@ func (loop *Loop) Run() {
 		loop.runTasks()
 		hasDatagrams := count == len(events)
 		for _, event := range events[:count] {
-			if descriptor := int(event.Fd); descriptor == loop.config.Socket.Descriptor() {
+			switch descriptor := int(event.Fd); {
+			case descriptor == loop.config.Socket.Descriptor():
 				hasDatagrams = true
-			} else if descriptor < len(loop.clients) && loop.clients[descriptor] != nil {
+			case descriptor == loop.probe.descriptor:
+				loop.probe.isReached = true
+			case descriptor < len(loop.clients) && loop.clients[descriptor] != nil:
 				loop.clients[descriptor].handleSocketEvents(event.Events)
 			}
 		}
@@ -245,6 +260,12 @@ func (loop *Loop) Run() {
 			loop.engine.RunTimers()
 		}
 		deadline = loop.finishIteration(count)
+		if loop.probe.isReached && !hasDatagrams {
+			loop.probe.recordCompletion(time.Since(loop.config.StartTime))
+		} else if loop.probe.isReached {
+			// A socket that the last batch has just emptied causes no further event.
+			deadline = loop.now
+		}
 		if loop.now-lastYield >= yieldInterval {
 			lastYield = loop.now
 			runtime.Gosched()
