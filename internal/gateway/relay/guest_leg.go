@@ -119,7 +119,11 @@ func (leg *guestLeg) OnAcknowledged(count int) {
 }
 
 func (leg *guestLeg) AllowRetransmission() bool {
-	return leg.route.retransmissions.takeCredit(leg.loop.now)
+	loop, r := leg.loop, leg.route
+	if r.retransmissions.countTimer(loop.now) {
+		loop.config.Gateway.ReportTimeout(r.location.VM)
+	}
+	return r.retransmissions.takeCredit(loop.now)
 }
 
 func (leg *guestLeg) OnTimeout() {

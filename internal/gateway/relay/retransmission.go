@@ -8,6 +8,8 @@ const (
 	idleCredit     = 4
 	ackCredit      = 2
 	maxCredit      = 16
+	// silenceReportInterval equals the minimum retransmission timeout.
+	silenceReportInterval = 200 * time.Millisecond
 )
 
 // retransmissionBudget limits the retransmissions that the timers of a route's connections cause. If
@@ -17,6 +19,18 @@ type retransmissionBudget struct {
 	// surplus is the credit minus idleCredit, as of refilledAt.
 	surplus    int
 	refilledAt time.Duration
+	// silentSince is the time of the first timer since the VM's last packet or the last report, or zero.
+	silentSince time.Duration
+}
+
+// countTimer reports whether the VM's silence is due to be reported. A connection's own timeout
+// comes too late for that, because it and each probe before it may wait for credit.
+func (budget *retransmissionBudget) countTimer(now time.Duration) bool {
+	isDue := budget.silentSince != 0 && now-budget.silentSince >= silenceReportInterval
+	if isDue || budget.silentSince == 0 {
+		budget.silentSince = now
+	}
+	return isDue
 }
 
 func (budget *retransmissionBudget) countAck() {

@@ -54,7 +54,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 			leg.session.handleRefusal()
 		}
 	case leg.conn != nil:
-		leg.unansweredSince = 0
+		leg.unansweredSince, r.retransmissions.silentSince = 0, 0
 		leg.conn.Input(inner.Data)
 	case inner.TCP.Flags().Contains(header.TCPFlagRst):
 		leg.release()
