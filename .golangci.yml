@@ -27,6 +27,7 @@ linters:
             - "**/internal/packet/*.go"
             - "**/internal/session/*.go"
             - "**/internal/tcp/*.go"
+            - "**/internal/tcp/restart/*.go"
             - "**/internal/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
             - "**/internal/gateway/engine/*.go"

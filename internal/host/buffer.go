@@ -50,7 +50,7 @@ func (buffers *packetBuffers) add(id model.VMID, inbound inboundPacket, now time
 	return true
 }
 
-// isStale reports whether the packets of id would harm a guest whose TCP ran during the pause. Their
+// isStale reports whether the packets of id would harm a guest whose clock is stepped at the resume. Their
 // ACKs would enter the pause into its RTT estimate and pacing rate, with a window for a whole burst.
 func (buffers *packetBuffers) isStale(id model.VMID, now time.Time) bool {
 	queue := buffers.queues[id]

@@ -116,7 +116,8 @@ func (agent *Agent) addAttachment(attached *attachment, port Port, apply func(no
 	agent.updateTable(func(now time.Time) {
 		if err = apply(now); err == nil {
 			agent.state.restoreConnections(id, &attached.connections)
-			isStale = hasGuestSent && agent.buffers.isStale(id, now)
+			// The clock of a guest that has sent during the pause has run.
+			isStale = hasGuestSent || agent.buffers.isStale(id, now)
 			agent.attachments[id], buffered = attached, agent.buffers.take(id)
 		}
 	})

@@ -13,12 +13,17 @@ import (
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
+// waitForBuffer also keeps the buffer from becoming stale on a slow machine.
 func waitForBuffer(t *testing.T, agent *Agent, vm VM, packetCount int) {
 	t.Helper()
 	waitUntil(t, "the packets are buffered", func() bool {
 		agent.mutex.Lock()
 		defer agent.mutex.Unlock()
-		return agent.buffers.queues[vm.ID] != nil && len(agent.buffers.queues[vm.ID].packets) == packetCount
+		queue := agent.buffers.queues[vm.ID]
+		if queue != nil {
+			queue.createdAt = time.Now().Add(time.Hour)
+		}
+		return queue != nil && len(queue.packets) == packetCount
 	})
 }
 

@@ -33,7 +33,6 @@ func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
 	handoff, _ := pauseVM(t, path.agent, destination, vm)
 	gateway.sendSegment(path.agent, vm, 1, 1)
 	waitForBuffer(t, destination, vm, 1)
-	time.Sleep(maxBufferAge + time.Millisecond)
 
 	resumeVM(t, destination, handoff, queuedPort{memoryDevice{guest.MemoryPort}, newSegment(vm.Address, ingressAddress, 1), func() {
 		if entry, _ := destination.getVM(vm.ID); entry.Location.State == model.StateRunning {
@@ -43,6 +42,23 @@ func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
 	if queued := receiveValue(t, gateway.packets); queued.header != gateway.newHeader(vm, 0) {
 		t.Fatalf("the queued packet has header %+v, expected epoch 0", queued.header)
 	}
+	waitForDrop(t, destination, "buffer_stale")
+	gateway.sendSegment(destination, vm, 2, 2)
+	guest.expectSequence(t, 2)
+}
+
+func TestResumeDropsAnOldBuffer(t *testing.T) {
+	guest := newRecordingGuest()
+	path := newTestPath(t, newRecordingGuest())
+	destination, gateway, vm := path.cluster.startHost("b"), path.gateway, path.vm
+	handoff, _ := pauseVM(t, path.agent, destination, vm)
+	gateway.sendSegment(path.agent, vm, 1, 1)
+	waitForBuffer(t, destination, vm, 1)
+	destination.mutex.Lock()
+	destination.buffers.queues[vm.ID].createdAt = time.Now().Add(-maxBufferAge)
+	destination.mutex.Unlock()
+
+	resumeVM(t, destination, handoff, guest.MemoryPort)
 	waitForDrop(t, destination, "buffer_stale")
 	gateway.sendSegment(destination, vm, 2, 2)
 	guest.expectSequence(t, 2)

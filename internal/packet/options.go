@@ -11,8 +11,9 @@ import (
 
 const (
 	// timestampPrefix is two NOPs, and the kind and length of the timestamps option.
-	timestampPrefix     = 0x0101080A
-	timestampOptionSize = 12
+	timestampPrefix = 0x0101080A
+	// TimestampOptionSize includes the two NOPs.
+	TimestampOptionSize = 12
 )
 
 // GetSequenceRange returns the sequence numbers that a TCP packet occupies, SYN and FIN included.
@@ -28,10 +29,10 @@ func (packet *Packet) GetSequenceRange() (start, end seqnum.Value) {
 // getTimestampFields returns TSval and TSecr, or nil unless the options start as in RFC 7323, appendix A.
 func (packet *Packet) getTimestampFields() []byte {
 	options := packet.TCP.Options()
-	if len(options) < timestampOptionSize || binary.BigEndian.Uint32(options) != timestampPrefix {
+	if len(options) < TimestampOptionSize || binary.BigEndian.Uint32(options) != timestampPrefix {
 		return nil
 	}
-	return options[4:timestampOptionSize]
+	return options[4:TimestampOptionSize]
 }
 
 // GetTimestampValue returns the TSval of a TCP packet, or 0 if it has none.
@@ -45,8 +46,11 @@ func (packet *Packet) GetTimestampValue() uint32 {
 // SetTimestampValue replaces the TSval of a TCP packet that has one.
 func (packet *Packet) SetTimestampValue(value uint32) { packet.setTimestampField(0, value) }
 
+// SetTimestampEcho replaces the TSecr of a TCP packet that has one.
+func (packet *Packet) SetTimestampEcho(value uint32) { packet.setTimestampField(4, value) }
+
 // ClearTimestampEcho sets the TSecr of a TCP packet to 0, from which its receiver takes no RTT sample.
-func (packet *Packet) ClearTimestampEcho() { packet.setTimestampField(4, 0) }
+func (packet *Packet) ClearTimestampEcho() { packet.SetTimestampEcho(0) }
 
 // setTimestampField updates the checksum incrementally (RFC 1624), so that a corrupted packet stays invalid.
 func (packet *Packet) setTimestampField(offset int, value uint32) {
@@ -67,7 +71,7 @@ func (packet *Packet) setTimestampField(offset int, value uint32) {
 func (packet *Packet) ListSACKBlocks() []header.SACKBlock {
 	options := packet.TCP.Options()
 	if packet.getTimestampFields() != nil {
-		options = options[timestampOptionSize:]
+		options = options[TimestampOptionSize:]
 	}
 	if len(options) == 0 {
 		return nil

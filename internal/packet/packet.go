@@ -156,3 +156,22 @@ func setIPChecksum(ip header.IPv4) {
 func sumPseudoHeader(ip header.IPv4, tcpSize int) uint16 {
 	return checksum.Sum(ip[12:20], checksum.Combine(uint16(header.TCPProtocolNumber), uint16(tcpSize)))
 }
+
+// UnreachableSize is the size of an ICMP error that quotes an EmptySegment.
+const UnreachableSize = header.IPv4MinimumSize + header.ICMPv4MinimumSize + EmptySegmentSize
+
+// EncodeUnreachable returns the ICMP error "network unreachable" that the segment's destination sends to its source.
+func (segment EmptySegment) EncodeUnreachable() (data [UnreachableSize]byte) {
+	header.IPv4(data[:]).Encode(&header.IPv4Fields{
+		TotalLength: UnreachableSize, Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: uint8(header.ICMPv4ProtocolNumber),
+	})
+	copy(data[12:], segment.Destination[:])
+	copy(data[16:], segment.Source[:])
+	setIPChecksum(data[:])
+	message, quoted := header.ICMPv4(data[header.IPv4MinimumSize:]), segment.Encode()
+	message.SetType(header.ICMPv4DstUnreachable)
+	message.SetCode(header.ICMPv4NetUnreachable)
+	copy(message.Payload(), quoted[:])
+	message.SetChecksum(^checksum.Sum(message, 0))
+	return data
+}

@@ -10,7 +10,7 @@
 //   - The retransmission timeout lies between 200 ms and engine.MaxRetransmissionTimeout.
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
-//   - The window shrinks for a guest's first transmission after a pause that interrupted its bulk data.
+//   - The window shrinks for a guest's first transmission after a pause that interrupted its bulk data (package restart).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the engine.Owner. Flush then emits the packets.
@@ -24,6 +24,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tcp/restart"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
@@ -62,8 +63,7 @@ type Conn struct {
 	timestamps timestamps
 	send       sender
 	receive    receiver
-	// restart is not nil from a guest's timeout during a pause until its first new data after the resume.
-	restart *restart
+	guard      restart.Guard
 }
 
 // Open starts the handshake. The connection is paused until Resume.
@@ -104,7 +104,9 @@ func (c *Conn) Resume(now, backlog time.Duration) {
 	c.isPaused = false
 	c.send.handleResume()
 	c.send.backlogEnd = now + backlog
-	c.restart.repeatPhase(now)
+	if c.state == stateSynchronized && !c.receive.hasFin {
+		c.guard.Resume(c.pausedAt, now)
+	}
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
 	if c.state == stateSynchronized || c.state == stateTimeWait {
@@ -138,7 +140,8 @@ func (c *Conn) Release() {
 func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
-	c.send.flights, c.send.timerAt, c.receive.fragments, c.restart = nil, 0, nil, nil
+	c.send.flights, c.send.timerAt, c.receive.fragments = nil, 0, nil
+	c.guard.Close()
 }
 
 // finishConnection reports the end of the connection.
@@ -157,7 +160,7 @@ func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
 		return 0
 	}
-	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.restart.getDeadline())
+	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.guard.GetDeadline())
 }
 
 // RunTimers handles the timers that have expired.
@@ -180,8 +183,8 @@ func (c *Conn) Flush(now time.Duration) {
 	case c.state == stateSynSent:
 		c.flushSyn(now)
 	default:
-		if c.restart != nil {
-			if c.advanceRestart(now); c.restart.isWithholding() {
+		if c.guard.IsActive() {
+			if c.advanceRestart(now); c.guard.IsWithholding() {
 				return
 			}
 		}

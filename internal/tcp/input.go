@@ -20,9 +20,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.state == stateClosed || !c.parseSegment(packet, &in) {
 		return
 	}
-	if c.isPaused {
-		c.detectRestart(&in)
-	}
+	c.observeSegment(&in, now)
 	switch {
 	case c.state == stateSynSent:
 		c.handleSynSent(&in, now)
@@ -67,9 +65,6 @@ func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
 func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
-	}
-	if c.restart != nil && c.restart.phase == restartProbing {
-		c.handleProbeAnswer(in, now)
 	}
 	if count := c.send.handleAck(in, c.hasSACK, now); count > 0 {
 		c.owner.OnAcknowledged(count)

@@ -52,10 +52,6 @@ type receiver struct {
 	timerAt                  time.Duration
 	lastData, nextChallenge  time.Duration
 
-	// fullSegmentEnd ends the last full segment that arrived in order, and fullSegmentSize is the largest one's size.
-	fullSegmentEnd  seqnum.Value
-	fullSegmentSize uint16
-
 	// fragments are ordered, and neither overlap nor touch. latestFragment lies in the one that grew last.
 	fragments      []fragment
 	latestFragment seqnum.Value
@@ -65,7 +61,7 @@ type receiver struct {
 }
 
 func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duration) {
-	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, advertisedEdge: next, fullSegmentEnd: next - 1, isAckDue: true, lastData: now}
+	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
 	if hasWindowScale {
 		r.windowScale = receiveWindowScale
 	}
@@ -169,7 +165,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if start != r.next {
 		r.storeFragment(start, data)
 		r.isSACKDue = true
-		if !c.isPaused && !c.restart.isWithholding() {
+		if !c.isPaused && !c.guard.IsWithholding() {
 			c.flushAck(now) // Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2).
 		}
 		return
@@ -177,7 +173,6 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if len(data) > 0 {
 		r.isSACKDue = r.isSACKDue || len(r.fragments) > 0
 		r.scheduleAck(now)
-		c.trackBulkData(start, len(data))
 		c.deliverData(data)
 	}
 	for len(r.fragments) > 0 && r.fragments[0].start.LessThanEq(r.next) {
@@ -191,22 +186,9 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 	if c.state == stateSynchronized && r.hasEarlyFin && r.finSequence == r.next {
 		r.next, r.edge, r.fragments = r.next+1, r.edge+1, nil
-		r.hasFin, r.isAckDue, r.repeatsLeft, c.restart = true, true, 0, nil
+		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
+		c.guard.Close()
 		c.owner.OnFin()
-	}
-}
-
-// trackBulkData takes new data that arrived in order.
-func (c *Conn) trackBulkData(start seqnum.Value, size int) {
-	r := &c.receive
-	// A delayed ACK would leave the end of a burst unacknowledged for most of the time, and so at most pauses.
-	r.isAckDue = r.isAckDue || start == r.fullSegmentEnd
-	if size >= int(c.send.mss)-header.TCPOptionsMaximumSize {
-		r.fullSegmentEnd, r.fullSegmentSize, r.isAckDue = start.Add(seqnum.Size(size)), max(r.fullSegmentSize, uint16(size)), true
-	}
-	if c.restart != nil && !c.restart.isWithholding() {
-		// This data has waited like a full segment, and the next pause may interrupt it.
-		c.restart, r.fullSegmentEnd, r.isAckDue = nil, start.Add(seqnum.Size(size)), true
 	}
 }
 

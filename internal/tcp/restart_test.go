@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/tcp/restart"
 )
 
 const (
 	// fullSize is the payload of a full segment with timestamps.
 	fullSize = testMSS - timestampOptionSize
 	// The guest's timestamps of its data, of the retransmission and of the answer to the probe.
-	dataTimestamp, retransmissionTimestamp, answerTimestamp = 1000, 1200, 4000
+	dataTimestamp, retransmissionTimestamp, answerTimestamp = 1000, 1200, 4100
 )
 
 // expectFields is expect for packets whose last one has a window between minWindow and maxWindow, and echoes timestamp.
@@ -30,6 +32,7 @@ func (s *script) expectFields(expected string, minWindow, maxWindow int, timesta
 // pauseWithData resumes after 3 s, in which the guest sent segments of the given sizes and repeated the first with timestamp.
 func pauseWithData(t *testing.T, timestamp uint32, sizes ...int) *script {
 	s := connect(t, encodeTimestamp(100)...)
+	s.now -= time.Minute // The guest's clock has run since the handshake.
 	s.Pause(s.now)
 	offset := 0
 	for _, size := range sizes {
@@ -47,17 +50,18 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.Write([]byte("x"))
 	s.expect("A -2+1 ack 1000")
 	s.inject(ack, 1000, 0, nil, encodeTimestamp(answerTimestamp))
-	s.expectFields("A 0+1 ack 1000", smallRestartWindow, smallRestartWindow, answerTimestamp)
+	s.expectFields("A 0+1 ack 1000", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
 	s.inject(ack, 1000, 1, nil, encodeTimestamp(answerTimestamp))
 	s.expect("acked 1")
 	s.expectTimer(20*time.Millisecond, "A 1+0 ack 1000")
 	s.expectTimer(40*time.Millisecond, "A 1+0 ack 999")
+	s.now += time.Second
+	s.expectFields("A 1+0 ack 1000", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
 
-	s.now += smallWindowTimeout
-	s.expectFields("A 1+0 ack 1000", fullSize, fullSize, answerTimestamp)
+	s.now += time.Hour
 	s.Write([]byte("y"))
-	s.expectFields("A 1+1 ack 1000", smallRestartWindow, smallRestartWindow, answerTimestamp)
-	s.inject(ack, 1000, 2, make([]byte, smallRestartWindow), encodeTimestamp(answerTimestamp+1))
+	s.expectFields("A 1+1 ack 999", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
+	s.inject(ack, 1000, 2, make([]byte, restart.SmallWindow), encodeTimestamp(answerTimestamp+1))
 	s.expectFields("acked 1, A 2+0 ack 1032", 60000, 0xFFFF, answerTimestamp+1)
 }
 
@@ -89,7 +93,7 @@ func TestRestartOfAnInteractiveGuestOnlyRenewsTheEcho(t *testing.T) {
 }
 
 func TestDuplicateOfTheNetworkCausesNoRestart(t *testing.T) {
-	pauseWithData(t, dataTimestamp, fullSize).expectFields("A 0+0 ack 988", 60000, 0xFFFF, dataTimestamp)
+	pauseWithData(t, dataTimestamp, 10).expectFields("A 0+0 ack 10", 60000, 0xFFFF, dataTimestamp)
 }
 
 func TestEndOfABurstIsAcknowledgedAtOnce(t *testing.T) {

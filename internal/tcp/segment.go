@@ -91,8 +91,9 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
 	if outgoing.flags.Contains(header.TCPFlagAck) {
 		acknowledgment, window = c.receive.advertiseWindow()
-		if c.restart != nil {
-			acknowledgment, window = c.limitAck(acknowledgment, window, now)
+		if c.guard.IsActive() {
+			fields := c.guard.LimitAck(acknowledgment, window, c.receive.windowScale, now)
+			acknowledgment, window, c.timestamps.recent = fields.Acknowledgment, fields.Window, fields.TimestampEcho
 		}
 	}
 	data := packet[ipHeaderSize:]

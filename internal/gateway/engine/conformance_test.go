@@ -35,6 +35,8 @@ type driver struct {
 	outgoing   [][]byte
 	// reordered holds the packets that follow the next one: toward the guest, and from it.
 	reordered [2][][]byte
+	// filter may modify each packet of either direction, and reports whether to pass it on.
+	filter func(direction int, data []byte) bool
 
 	isConnected, hasFin, isClosed bool
 	closeErr                      error
@@ -60,6 +62,8 @@ func (d *driver) ReservePacket(size int) []byte {
 
 func (d *driver) transmit(direction int, data []byte, deliver func([]byte)) {
 	switch draw := d.random.Float64(); {
+	case d.filter != nil && !d.filter(direction, data):
+		return
 	case draw < d.impairment.loss:
 		return
 	case draw < d.impairment.loss+d.impairment.reordering:

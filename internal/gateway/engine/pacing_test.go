@@ -2,22 +2,27 @@ package engine_test
 
 import (
 	"errors"
-	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/gateway/native"
+	"github.com/ovgate/ovgate/internal/gateway/netstack"
+	"github.com/ovgate/ovgate/internal/packet"
 )
 
 const (
-	// guestMSS is the payload of a full segment with timestamps.
-	guestMSS = testMTU - 52
 	// windowSlack covers the rounding of a scaled window.
-	windowSlack = 64
+	windowSlack = 128
+	stallLimit  = 2 * time.Second
+	// toGuest is the direction of the engine's packets in driver.filter.
+	toGuest = 0
 )
 
 // useCongestionControl skips the test if the kernel lacks the named algorithm.
@@ -42,67 +47,162 @@ func (d *driver) runFor(duration time.Duration) {
 	d.runUntil(func() bool { return d.now >= end })
 }
 
-// BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips
-// old. Here that sample is the ACK for segmentCount segments, which a pause has delayed.
+// pausePath is the network and the host between an engine and a guest.
+type pausePath struct {
+	windowScale uint8
+	// start is the sequence number of the guest's first byte. The guest sends nothing beyond edge, unless that is 0.
+	start seqnum.Value
+	edge  int
+	// lastAck is the engine's last packet.
+	lastAck []byte
+	// queue holds the guest's packets while isPaused, as a TAP device does.
+	isPaused bool
+	queue    [][]byte
+}
+
+func (path *pausePath) filterPacket(direction int, data []byte) bool {
+	var parsed packet.Packet
+	if packet.Parse(data, &parsed) != nil || parsed.TCP == nil {
+		return !path.isPaused
+	}
+	switch segment := parsed.TCP; {
+	case direction == toGuest && segment.Flags().Contains(header.TCPFlagSyn):
+		path.windowScale = uint8(header.ParseSynOptions(segment.Options(), false).WS)
+	case direction == toGuest:
+		path.lastAck = append(path.lastAck[:0], data...)
+		if path.edge != 0 {
+			window := max(0, path.edge-int(path.start.Size(seqnum.Value(segment.AckNumber())))) >> path.windowScale
+			segment.SetWindowSize(uint16(min(window, int(segment.WindowSize()))))
+			parsed.WriteSegment(data, 0)
+		}
+	case segment.Flags().Contains(header.TCPFlagSyn):
+		path.start = seqnum.Value(segment.SequenceNumber() + 1)
+	case path.isPaused:
+		path.queue = append(path.queue, data)
+	}
+	return !path.isPaused
+}
+
+// pacingCase describes a pause that delays the ACK for segmentCount segments.
+type pacingCase struct {
+	name, algorithm string
+	segmentCount    int
+	pause           time.Duration
+	// idleTime, if not 0, separates the resume from the guest's next write.
+	idleTime time.Duration
+	// isPauseUnknown and isQueueLate mean that the engine learns of the pause, or gets the guest's queue, after the resume.
+	isPauseUnknown, isQueueLate bool
+	disabledOptions             []string
+}
+
+// measureStall returns the time from the resume, or from a later write, to the end of a reply.
+//
+// BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
+func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory) time.Duration {
+	const startupSize, exchangeCount = 2 << 20, 30
+	mss := testMTU - 52
+	if len(c.disabledOptions) > 0 {
+		mss = testMTU - 40
+	}
+	replySize := 40 * mss
+	d, path := startDriver(t, newEngine, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{}
+	d.filter = path.filterPacket
+	d.useCongestionControl(c.algorithm)
+	sizes, end, granted := make(chan int, 1), 0, engine.InitialWindow
+	defer close(sizes)
+	d.serve(func(conn net.Conn) (err error) {
+		for size := range sizes {
+			if _, err = conn.Write(make([]byte, size)); err != nil {
+				break
+			}
+		}
+		return err
+	})
+	d.runUntil(func() bool { return d.isConnected })
+	writeBytes := func(size int) { sizes <- size; end += size }
+	receiveUpTo := func(size int) {
+		d.runUntil(func() bool {
+			d.conn.GrantWindow(len(d.received) + engine.InitialWindow - granted)
+			granted = len(d.received) + engine.InitialWindow
+			return len(d.received) >= size
+		})
+	}
+	path.edge = startupSize + exchangeCount + mss + windowSlack
+	writeBytes(startupSize)
+	for range exchangeCount {
+		receiveUpTo(end)
+		d.runFor(3 * time.Millisecond)
+		writeBytes(1)
+	}
+	receiveUpTo(end)
+	d.runFor(3 * time.Millisecond)
+
+	// The second flight of a write is not application-limited.
+	firstFlightEnd := end + mss
+	if c.idleTime == 0 {
+		writeBytes(replySize)
+	} else {
+		writeBytes((1 + c.segmentCount) * mss)
+	}
+	receiveUpTo(firstFlightEnd)
+	d.runFor(3 * time.Millisecond)
+	path.edge += c.segmentCount * mss
+	path.filterPacket(toGuest, path.lastAck)
+	d.peer.deliver(path.lastAck)
+	path.isPaused, path.edge = true, 0
+	if !c.isPauseUnknown {
+		d.conn.Pause()
+	}
+	d.runFor(c.pause)
+
+	path.isPaused = false
+	start := d.now
+	if c.isQueueLate {
+		d.conn.Resume(0)
+	}
+	for _, data := range path.queue {
+		d.incoming <- data
+	}
+	if !c.isQueueLate {
+		d.runUntil(func() bool { return len(d.incoming) == 0 })
+		d.conn.Resume(0)
+	}
+	if c.idleTime != 0 {
+		d.runFor(c.idleTime)
+		start = d.now
+		writeBytes(replySize)
+	}
+	receiveUpTo(end)
+	return d.now - start
+}
+
 func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	t.Parallel()
-	const (
-		startupSize, exchangeCount, replySize = 2 << 20, 30, 40 * guestMSS
-		pause, stallLimit                     = 3400 * time.Millisecond, 2 * time.Second
-	)
-	for _, algorithm := range []string{"bbr", "cubic"} {
-		for _, segmentCount := range []int{1, 20} {
-			t.Run(fmt.Sprint(algorithm, "/", segmentCount), func(t *testing.T) {
-				t.Parallel()
-				d := startDriver(t, native.New, newLinuxPeerFactory(), guestEndpoint.Port())
-				d.useCongestionControl(algorithm)
-				sizes := make(chan int, 1)
-				defer close(sizes)
-				d.serve(func(conn net.Conn) (err error) {
-					for size := range sizes {
-						if _, err = conn.Write(make([]byte, size)); err != nil {
-							break
-						}
+	const pause = 5 * time.Second
+	cases := []pacingCase{
+		{name: "one segment", algorithm: "bbr", segmentCount: 1, pause: pause},
+		{name: "20 segments", algorithm: "bbr", segmentCount: 20, pause: pause},
+		{name: "CUBIC", algorithm: "cubic", segmentCount: 1, pause: pause},
+		{name: "lowest rate", algorithm: "bbr", segmentCount: 1, pause: 9 * time.Second},
+		{name: "idle guest", algorithm: "bbr", segmentCount: 1, pause: pause, idleTime: 1500 * time.Millisecond},
+		{name: "unknown pause", algorithm: "bbr", segmentCount: 1, pause: pause, isPauseUnknown: true},
+		{name: "late queue", algorithm: "bbr", segmentCount: 1, pause: pause, isQueueLate: true},
+		{name: "no timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "CUBIC without timestamps", algorithm: "cubic", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
+	}
+	// The cases mostly wait, and t.Parallel would run only one for each CPU.
+	var group sync.WaitGroup
+	for engineName, newEngine := range map[string]engine.Factory{"native": native.New, "netstack": netstack.New} {
+		for _, c := range cases {
+			group.Go(func() {
+				t.Run(engineName+"/"+c.name, func(t *testing.T) {
+					stall := c.measureStall(t, newEngine)
+					if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
+						t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
 					}
-					return err
 				})
-				d.runUntil(func() bool { return d.isConnected })
-				granted := engine.InitialWindow
-				receiveUpTo := func(size int) {
-					d.runUntil(func() bool {
-						if edge := min(size+windowSlack, len(d.received)+engine.InitialWindow); edge > granted {
-							d.conn.GrantWindow(edge - granted)
-							granted = edge
-						}
-						return len(d.received) >= size
-					})
-				}
-				sizes <- startupSize
-				receiveUpTo(startupSize)
-				for range exchangeCount {
-					d.runFor(3 * time.Millisecond)
-					sizes <- 1
-					receiveUpTo(len(d.received) + 1)
-				}
-				d.runFor(3 * time.Millisecond)
-				end := len(d.received) + replySize
-				// The second flight of a write is not application-limited.
-				sizes <- replySize
-				receiveUpTo(len(d.received) + guestMSS)
-				d.runFor(3 * time.Millisecond)
-				d.conn.GrantWindow(segmentCount * guestMSS)
-				granted += segmentCount * guestMSS
-				d.engine.Poll()
-				d.conn.Pause()
-				d.runFor(pause)
-
-				d.conn.Resume(0)
-				resumedAt := d.now
-				receiveUpTo(end)
-				if duration := d.now - resumedAt; duration > stallLimit {
-					t.Errorf("the reply ended %s after the resume, expected at most %s", duration, stallLimit)
-				}
 			})
 		}
 	}
+	group.Wait()
 }

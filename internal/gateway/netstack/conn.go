@@ -56,6 +56,8 @@ type conn struct {
 	// isGuestWindowZero describes the guest's last packet that acknowledged highestAck.
 	isGuestWindowZero bool
 	update            windowUpdate
+	restart           restartState
+	pausedAt          time.Duration
 }
 
 func getSegment(data []byte) header.TCP { return header.TCP(header.IPv4(data).Payload()) }
@@ -76,6 +78,7 @@ func (c *conn) Input(packet []byte) {
 	if len(segment.Payload()) > 1 || segment.Flags().Contains(header.TCPFlagFin) { // A window probe has at most one byte.
 		c.update.repeatsLeft = 0
 	}
+	c.observeSegment(packet)
 	buffered := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
 	c.engine.link.InjectInbound(ipv4.ProtocolNumber, buffered)
 	buffered.DecRef()
@@ -89,6 +92,7 @@ func (c *conn) emitPacket(view *buffer.View) {
 	}
 	segment := getSegment(view.AsSlice())
 	c.makeAckAcceptable(segment)
+	c.restart.recordFields(segment)
 	c.transmitPacket(view.AsSlice())
 	c.trackWindow(segment.WindowSize())
 	size, flags := len(segment.Payload()), segment.Flags()
@@ -115,14 +119,31 @@ func (c *conn) emitPacket(view *buffer.View) {
 }
 
 func (c *conn) transmitPacket(packet []byte) {
-	if !c.isPaused && len(packet) > 0 {
+	switch {
+	case c.isPaused || len(packet) == 0:
+	case !c.restart.guard.IsActive() || getSegment(packet).Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst):
 		copy(c.owner.ReservePacket(len(packet)), packet)
+	case c.restart.guard.IsWithholding():
+		c.needsReplay = true
+	default:
+		c.emitLimited(packet)
 	}
 }
 
-func (c *conn) Pause() { c.isPaused = true }
+func (c *conn) Pause() {
+	if !c.isPaused {
+		c.isPaused, c.pausedAt = true, c.engine.config.Now()
+	}
+}
 
 func (c *conn) Resume(time.Duration) {
+	now := c.engine.config.Now()
+	if !c.isPaused {
+		c.pausedAt = now
+	}
+	if !c.hasReceivedFin {
+		c.restart.guard.Resume(c.pausedAt, now)
+	}
 	c.isPaused, c.needsReplay = false, true
 	c.engine.markReady(c)
 }
@@ -146,7 +167,11 @@ func (c *conn) GrantWindow(increment int) {
 func (c *conn) isActive() bool { return c.owner != nil && !c.isClosed }
 
 func (c *conn) processEvents() {
-	if c.needsReplay && c.owner != nil {
+	if c.restart.guard.IsActive() && !c.isPaused && c.isActive() {
+		c.advanceRestart()
+		c.scheduleRestart()
+	}
+	if c.needsReplay && c.owner != nil && !c.restart.guard.IsWithholding() {
 		c.needsReplay = false
 		for _, packet := range c.unacknowledged {
 			c.transmitPacket(packet.data.AsSlice())
@@ -183,6 +208,7 @@ func (c *conn) processEvents() {
 func (c *conn) reportClosed(err error) {
 	if c.isActive() {
 		c.isClosed = true
+		c.restart.guard.Close()
 		c.owner.OnClosed(err)
 	}
 }

@@ -67,6 +67,8 @@ func New(config engine.Config) (engine.Engine, error) {
 		new(tcpip.TCPSACKEnabled(true)),
 		new(tcpip.TCPMaxRTOOption(engine.MaxRetransmissionTimeout)),
 		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)),
+		// The maximum sets the window scale, which must be able to express restart.SmallWindow.
+		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: engine.MaxWindow, Max: engine.MaxWindow},
 	} {
 		if err := e.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
 			return nil, fmt.Errorf("set netstack option %T: %s", option, err)
@@ -144,6 +146,8 @@ func (e *netstackEngine) Poll() time.Duration {
 		c.isReady = false
 	}
 	e.mutex.Unlock()
+	// A restart needs the newest acknowledgment.
+	e.emitPackets()
 	for _, c := range ready {
 		c.processEvents()
 	}

@@ -27,8 +27,12 @@ func (c *conn) trackWindow(window uint16) {
 
 func (c *conn) scheduleRepeat() {
 	c.update.repeatAt = c.engine.config.Now() + engine.MaxRetransmissionTimeout
-	// The loop's clock is that of its iteration, so it has reached repeatAt only in a later one.
-	time.AfterFunc(engine.MaxRetransmissionTimeout+time.Millisecond, func() { c.engine.markReady(c) })
+	c.markReadyAfter(engine.MaxRetransmissionTimeout)
+}
+
+func (c *conn) markReadyAfter(delay time.Duration) {
+	// The loop's clock is that of its iteration, so it has advanced by delay only in a later one.
+	time.AfterFunc(delay+time.Millisecond, func() { c.engine.markReady(c) })
 }
 
 // repeatWindowUpdate has nothing to send if a data packet carried the update, since gVisor retransmits that.

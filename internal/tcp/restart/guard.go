@@ -1,0 +1,182 @@
+// Package restart keeps a pause out of the estimates of a guest whose clock ran during it. It is a
+// state machine without I/O or a clock, which each engine runs beside a connection.
+//
+// An ACK that echoes an old timestamp, or covers only part of the data, would raise the guest's
+// retransmission timeout to about the length of the pause. So the engine withholds its output until
+// a probe has obtained a current timestamp.
+//
+// The ACK for N segments of bulk data also tells BBR that the path delivers N segments per pause. Linux sends its
+// next burst at once, and then waits for the burst's size divided by that rate: up to several times
+// the pause. No later packet shortens that wait. A first transmission that is small keeps it short,
+// and its ACK corrects the rate. journal/linux-guest-timers.md has the measurements.
+package restart
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+const (
+	// minRetransmissionDelay separates a timeout's retransmission from a duplicate of the network.
+	minRetransmissionDelay = 100 * time.Millisecond
+	// minGuestTimeout is Linux's shortest retransmission timeout.
+	minGuestTimeout = 200 * time.Millisecond
+)
+
+// Segment describes a packet from the guest. Timestamp is 0 without the option.
+type Segment struct {
+	Sequence    seqnum.Value
+	PayloadSize int
+	Timestamp   uint32
+	HasFin      bool
+}
+
+// Guard watches one connection for the signs of a pause. Every time is monotonic and positive.
+type Guard struct {
+	// restart is not nil from such a sign until the guest's first new data after the probe.
+	restart *restart
+	// next is the end of the data that has arrived in order.
+	next seqnum.Value
+	// fullSegmentEnd ends the last full segment, and fullSegmentSize is the largest one's size.
+	fullSegmentEnd seqnum.Value
+	// lastData and lastBulkData are the arrival times of new data.
+	lastData, lastBulkData time.Duration
+	// timestamp is the guest's newest, and dataTimestamp that of its last new data.
+	timestamp, dataTimestamp uint32
+	// clockOffset is the guest's timestamp minus the time of its arrival, in milliseconds.
+	clockOffset          uint32
+	mss, fullSegmentSize uint16
+	hasTimestamps        bool
+	isLinux              bool
+}
+
+// Open takes the guest's SYN-ACK. mss is the payload size of a full segment.
+func (g *Guard) Open(sequence seqnum.Value, options []byte, mss int, now time.Duration) {
+	parsed := header.ParseSynOptions(options, true)
+	*g = Guard{
+		next: sequence + 1, fullSegmentEnd: sequence, lastData: now, mss: uint16(mss),
+		hasTimestamps: parsed.TS, timestamp: parsed.TSVal, dataTimestamp: parsed.TSVal, clockOffset: parsed.TSVal - convertToTicks(now),
+		// Linux puts the window scale last. The BSDs, macOS and Windows, whose persist timers differ, do not.
+		isLinux: parsed.WS < 0 || options[len(options)-header.TCPOptionWSLength] == header.TCPOptionWS,
+	}
+}
+
+func convertToTicks(now time.Duration) uint32 { return uint32(now / time.Millisecond) }
+
+func subtractTicks(later, earlier uint32) time.Duration {
+	return time.Duration(int32(later-earlier)) * time.Millisecond
+}
+
+// Observe takes each segment after the handshake. received is the engine's RCV.NXT, which may lag.
+// It reports whether the segment is a full one or directly follows one, which the engine should acknowledge at once:
+// a delayed ACK would leave the end of a burst unacknowledged for most of the time, and so at most pauses.
+func (g *Guard) Observe(in Segment, received seqnum.Value, isPaused bool, now time.Duration) (isBurst bool) {
+	if g.next.LessThan(received) {
+		g.next = received
+	}
+	end := in.Sequence.Add(seqnum.Size(in.PayloadSize))
+	isNew := in.Sequence.LessThanEq(g.next) && g.next.LessThan(end)
+	if !isNew && g.hasTimestamps && subtractTicks(in.Timestamp, g.timestamp) < 0 {
+		return false
+	}
+	// The segment has waited in the host's queue, or the guest's clock was stopped. A probe settles which.
+	offset := in.Timestamp - convertToTicks(now)
+	isDelayed := g.hasTimestamps && g.isLinux && subtractTicks(g.clockOffset, offset) >= minGuestTimeout && (g.restart == nil || g.IsWithholding())
+	if g.timestamp = in.Timestamp; !isDelayed {
+		g.clockOffset = offset
+	}
+	switch {
+	case isNew:
+		if isBurst = g.handleNewData(in, end, now); isDelayed && g.isBulkFrom(in.Sequence) {
+			g.requestProbe(now)
+		}
+	case in.PayloadSize > 0 && end.LessThanEq(g.next):
+		g.handleDuplicate(in, isPaused, now)
+	case in.PayloadSize == 0 && g.restart != nil:
+		g.handleEmptySegment(in, g.hasTimestamps && !isDelayed, now)
+	}
+	if in.HasFin && end == g.next {
+		g.restart = nil
+	}
+	return isBurst
+}
+
+func (g *Guard) handleNewData(in Segment, end seqnum.Value, now time.Duration) (isBurst bool) {
+	isBurst = g.next == g.fullSegmentEnd
+	if in.PayloadSize >= int(g.mss)-header.TCPOptionsMaximumSize {
+		isBurst, g.fullSegmentEnd, g.fullSegmentSize = true, end, max(g.fullSegmentSize, uint16(in.PayloadSize))
+	}
+	if g.restart != nil && !g.IsWithholding() {
+		if g.restart.phase != phaseFullWindow {
+			// This data has waited like a full segment, and the next pause may interrupt it.
+			isBurst, g.fullSegmentEnd = true, end
+		}
+		g.restart = nil
+	}
+	if g.next, g.lastData, g.dataTimestamp = end, now, in.Timestamp; g.isBulkFrom(in.Sequence) {
+		g.lastBulkData = now
+	}
+	return isBurst
+}
+
+// isBulkFrom reports whether data from sequence on may have waited in the guest's queue. BBR ignores
+// the rate of other data. A window can cut a partial segment from the middle of a burst.
+func (g *Guard) isBulkFrom(sequence seqnum.Value) bool {
+	return g.fullSegmentSize != 0 && sequence.LessThan(g.fullSegmentEnd.Add(seqnum.Size(g.mss)))
+}
+
+func (g *Guard) handleDuplicate(in Segment, isPaused bool, now time.Duration) {
+	isInterrupted := isPaused || g.IsWithholding()
+	var timeout time.Duration
+	if g.hasTimestamps {
+		timeout = subtractTicks(in.Timestamp, g.dataTimestamp)
+		if timeout < minRetransmissionDelay || !isInterrupted && !g.isBulkFrom(in.Sequence) {
+			return
+		}
+	} else if !g.isBulkFrom(in.Sequence) || !isInterrupted && now-g.lastData < minRetransmissionDelay {
+		return
+	}
+	if g.restart != nil && g.restart.phase == phaseReverting && g.restart.actionCount > 0 {
+		g.restart.enterPhase(phaseSmallWindow, now)
+		return
+	}
+	g.requestProbe(now)
+	if r := g.restart; !r.hasRetransmission {
+		r.hasRetransmission, r.firstTimeout = true, timeout
+	}
+	g.restart.sequence = in.Sequence
+}
+
+// requestProbe begins a restart, or returns to its first phase.
+func (g *Guard) requestProbe(now time.Duration) {
+	if g.restart == nil {
+		g.restart = &restart{startTime: g.lastData}
+	} else if g.IsWithholding() {
+		return
+	}
+	g.restart.enterPhase(phaseProbing, now)
+}
+
+// Resume takes each resume of the connection. pausedAt equals now if there was no pause.
+func (g *Guard) Resume(pausedAt, now time.Duration) {
+	if g.restart != nil && g.restart.phase == phaseFullWindow {
+		g.restart = nil
+	}
+	// The guest's retransmission may arrive after the resume, but precedes the answer to a probe.
+	if g.restart == nil && now-pausedAt >= minGuestTimeout && g.lastBulkData != 0 && pausedAt-g.lastBulkData < minGuestTimeout {
+		g.requestProbe(now)
+	}
+	switch r := g.restart; {
+	case r == nil:
+	case g.IsWithholding() || !r.isAnswered:
+		r.startTime, r.hasDoubtfulAnswer = min(r.startTime, pausedAt), false
+		r.enterPhase(phaseProbing, now)
+	default:
+		r.enterPhase(r.phase, now) // The pause may have lost its packets.
+	}
+}
+
+// Close ends a restart, because the connection has ended.
+func (g *Guard) Close() { g.restart = nil }
