@@ -94,6 +94,7 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 
 // dialSession is a dialFunction.
 func (dialer *productDialer) dialSession(ctx context.Context, destination target, attempt *record.Attempt) (clientConnection, error) {
+	dialer.pacer.waitForTurn(attempt.ScheduledTime)
 	if destination.isPublished {
 		return dialer.dialPublished(ctx, destination, attempt)
 	}
@@ -101,7 +102,6 @@ func (dialer *productDialer) dialSession(ctx context.Context, destination target
 	if destination.token != "" {
 		user, productTarget.Tenant = user.WithToken(destination.token), ""
 	}
-	dialer.pacer.waitForTurn(attempt.ScheduledTime)
 	trace := &dialTrace{}
 	connection, err := user.DialOnce(context.WithValue(ctx, (*dialTrace)(nil), trace), productTarget)
 	trace.mutex.Lock()
