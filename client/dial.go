@@ -235,15 +235,17 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 	conn.transport.isQueued = true
 	go conn.receiveFrames()
 
-	stop := context.AfterFunc(ctx, func() { conn.failSession(CodeConnectionReset, "cancelled while waiting for the guest") })
+	failAsCancelled := func() { conn.failSession(CodeConnectionReset, "cancelled while waiting for the guest") }
+	stop := context.AfterFunc(ctx, failAsCancelled)
 	isOpened := conn.waitUntilOpened(deadline)
 	if stop() && isOpened {
 		return nil
 	}
-	if ctx.Err() == nil {
-		// This has no effect if the session has already ended.
-		conn.failSession(CodeGatewayLost, "gateway %s did not open the session within %v", conn.info.Gateway, resultTimeout)
+	// Neither call has an effect if the session has already ended. stop may have preceded a cancellation.
+	if ctx.Err() != nil {
+		failAsCancelled()
 	}
+	conn.failSession(CodeGatewayLost, "gateway %s did not open the session within %v", conn.info.Gateway, resultTimeout)
 	<-conn.done
 	failure := *conn.failure
 	return &failure

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,5 +119,33 @@ func TestRefusalWithRetryDelayIsNotSentToOtherBrokers(t *testing.T) {
 	expectCode(t, err, CodeIngressUnavailable)
 	if count := cluster.broker.connectionCount.Load(); count != 0 {
 		t.Fatalf("the second broker had %d connections, expected 0", count)
+	}
+}
+
+// cancellingContext has an error from isCancelled on, and has not yet told anyone. A real context is
+// in that state while it cancels its children in turn.
+type cancellingContext struct {
+	context.Context
+	isCancelled atomic.Bool
+}
+
+func (ctx *cancellingContext) Err() error {
+	if ctx.isCancelled.Load() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestCancellationAtTheAttemptsDeadlineResetsTheSession(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := newFakeCluster(t), &cancellingContext{Context: context.Background()}
+	results := cluster.startDial(ctx, cluster.newClient(Options{}))
+	leg := cluster.acceptTicket()
+	ctx.isCancelled.Store(true)
+	if err := receive(t, results).err; !errors.Is(err, context.Canceled) {
+		t.Fatalf("got error %v, expected the cancellation", err)
+	}
+	if _, err := io.ReadAll(leg); err == nil {
+		t.Fatal("the gateway read EOF, expected a reset")
 	}
 }
