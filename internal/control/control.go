@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,11 +46,12 @@ type node struct {
 	bootstrap   *ovgatev1.StoredToken
 	registry    *prometheus.Registry
 
-	self   *ovgatev1.Registration
-	mesh   *mesh.Mesh
-	mirror *mirror.Mirror
-	hub    *feed.Hub
-	fleet  *broker.Fleet
+	self     *ovgatev1.Registration
+	mesh     *mesh.Mesh
+	mirror   *mirror.Mirror
+	hub      *feed.Hub
+	fleet    *broker.Fleet
+	hostGate *hostGate
 
 	rebootQueries admin.RebootQueries
 
@@ -148,6 +150,8 @@ func (n *node) createComponents(public, cluster listeners) error {
 	n.mirror = mirror.New(mirror.Config{MaxOperationCount: operationLimit, OnChanges: n.publishChanges, Metrics: n.registry, Logger: n.logger})
 	n.registry.MustRegister(stateCollector{n})
 	n.storeConfig.OnWait("starting")
+	n.hostGate = newHostGate(runtime.GOMAXPROCS(0),
+		n.newReasonCounter("ovgate_control_refused_host_handshakes_total", "Connections of hosts that were closed before their TLS handshake."))
 
 	identity, err := mesh.NewIdentity()
 	if err != nil {

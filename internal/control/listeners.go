@@ -99,14 +99,15 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	n.serveHTTP(ctx, &http.Server{Handler: mux, ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout}, controller.Listen(listener))
 }
 
-// serveClusterAPI serves NodeService and FeedService, until ctx ends. It has no admission control,
-// so that a flood of clients cannot cost a gateway its coverage.
+// serveClusterAPI serves NodeService and FeedService, until ctx ends. It is outside the clients'
+// admission control, so that a flood of them cannot cost a gateway its coverage.
 func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithReadMaxBytes(maxNodeRequestBytes))
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewNodeServiceHandler(service, options))
 	mux.Handle(ovgatev1connect.NewFeedServiceHandler(service, options))
 	tlsConfig := n.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST)
+	tlsConfig.GetConfigForClient = n.hostGate.admitHandshake
 	n.serveHTTP(ctx, &http.Server{
 		Handler: n.authenticatePeer(mux), ReadHeaderTimeout: requestReadTimeout,
 		// Pings end the streams of a subscriber whose machine is lost.

@@ -36,6 +36,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 	}
 	n.isRegistered.Store(true)
+	n.hostGate.open()
 	n.logger.Info("control node ready")
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -39,6 +39,12 @@ const (
 // also cover one label below it, which carries the admission hint.
 func GetServerName(role ovgatev1.Role) string { return wire.FormatRole(role) + ".ovgate" }
 
+// GetMutualServerName returns the TLS server name with which one node connects to another. Its
+// hint is the client's role, so that the server can order its handshakes.
+func GetMutualServerName(clientRole, serverRole ovgatev1.Role) string {
+	return wire.FormatRole(clientRole) + "." + GetServerName(serverRole)
+}
+
 // Authority is the cluster's certificate authority.
 type Authority struct {
 	keyPair tls.Certificate

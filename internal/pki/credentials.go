@@ -145,6 +145,7 @@ func (credentials *Credentials) NewMutualServerTLS(roles ...ovgatev1.Role) *tls.
 // NewMutualClientTLS returns the configuration for connections to nodes with the given role.
 func (credentials *Credentials) NewMutualClientTLS(role ovgatev1.Role) *tls.Config {
 	config := credentials.NewClientTLS(role)
+	config.ServerName = GetMutualServerName(credentials.Role, role)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &credentials.current.Load().keyPair, nil
 	}
