@@ -22,16 +22,17 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 )
 
 const (
 	// A follower starts an election after 1 to 2 s without a heartbeat.
-	raftTickMilliseconds = 50
-	raftElectionTicks    = 20
-	// A single member has no leader to wait for, so it uses Raft's minimum.
-	singleMemberElectionTicks = 2
+	raftTickMilliseconds    = 50
+	raftElectionTicks       = 20
+	firstElectionRetryDelay = 30 * time.Millisecond
 
 	// defaultCompactionRetention is both the minimum age of compacted history
 	// and the interval between compactions.
@@ -56,10 +57,6 @@ type etcdMember struct {
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
 func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMember, error) {
 	logger := newEtcdLogger(config.Logger)
-	electionTicks := raftElectionTicks
-	if len(config.Members) == 1 {
-		electionTicks = singleMemberElectionTicks
-	}
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                        config.Name,
 		DataDir:                     replicaPath,
@@ -68,7 +65,7 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		Logger:                      logger,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(config.Name, logger),
 		TickMs:                      raftTickMilliseconds,
-		ElectionTicks:               electionTicks,
+		ElectionTicks:               raftElectionTicks,
 		InitialElectionTickAdvance:  true,
 		PreVote:                     true,
 		BackendFreelistType:         bbolt.FreelistMapType,
@@ -92,6 +89,10 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		clientPipe:  bufconn.Listen(clientPipeBytes),
 	}
 	member.goroutines.Go(func() { _ = member.grpcServer.Serve(member.clientPipe) }) // Only stop closes the pipe.
+	// Several early candidates would split the vote.
+	if config.Name == config.memberNames()[0] {
+		member.goroutines.Go(member.holdEarlyElections)
+	}
 	member.goroutines.Go(func() {
 		member.compactHistory(cmp.Or(config.compactionRetention, defaultCompactionRetention), config.Logger)
 	})
@@ -136,6 +137,21 @@ func (m *etcdMember) connectClient() (*clientv3.Client, error) {
 }
 
 func (m *etcdMember) isLeader() bool { return m.server.Leader() == m.server.MemberID() }
+
+// holdEarlyElections spares a cold start the election timeout. Each attempt begins with a pre-vote, so it
+// changes nothing unless a majority runs without a leader. The delays double so that a slow vote can finish.
+func (m *etcdMember) holdEarlyElections() {
+	for delay := firstElectionRetryDelay; delay < raftElectionTicks*raftTickMilliseconds*time.Millisecond && m.server.Lead() == raft.None; delay *= 2 {
+		// etcd does not export Raft's Campaign, and Raft accepts this message only from a local sender.
+		message := &raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(m.server.MemberID()))}
+		_ = m.server.Process(context.Background(), message) // It fails only if etcd has stopped.
+		select {
+		case <-m.server.StoppingNotify():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
 
 // commitBarrier returns when an entry proposed during this call is committed
 // and is in the local WAL. etcd may apply an entry before writing it there,
