@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	registrationRetryInterval = 250 * time.Millisecond
+	registrationRetryInterval = 50 * time.Millisecond
 	// retirementTimeout bounds the report of the final verdict. The mesh carries it as well.
 	retirementTimeout = time.Second
 )
@@ -201,7 +201,7 @@ func (p *process) registerIncarnation(ctx context.Context, request *ovgatev1.Reg
 			// The reply to an earlier attempt was lost, and the incarnation has been declared dead since.
 			return nil, context.Canceled
 		}
-		if attempt%40 == 0 {
+		if attempt%200 == 0 {
 			slog.Warn("waiting for the control plane to lease an ingress address", "error", err)
 		}
 		if !wait.Sleep(ctx, registrationRetryInterval) {
