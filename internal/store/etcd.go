@@ -38,6 +38,10 @@ const (
 	// and the interval between compactions.
 	defaultCompactionRetention = time.Minute
 
+	// snapshotEntryCount is the number of Raft entries after which the WAL before them can be
+	// deleted. A start also copies and replays up to this many.
+	snapshotEntryCount = 1000
+
 	leadershipTransferTimeout = 500 * time.Millisecond
 	clientPipeBytes           = 256 << 10
 )
@@ -70,7 +74,8 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		PreVote:                     true,
 		BackendFreelistType:         bbolt.FreelistMapType,
 		MaxSnapFiles:                2,
-		MaxWALFiles:                 2,
+		MaxWALFiles:                 1, // Segments that the last snapshot needs are retained in addition.
+		SnapshotCount:               snapshotEntryCount,
 		MaxTxnOps:                   1024,
 		MaxRequestBytes:             1536 << 10,
 		MaxConcurrentStreams:        math.MaxUint32,
