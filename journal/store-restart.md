@@ -70,8 +70,18 @@ With 40,000 records and 10,000 writes a minute (five per migration at 2,000 migr
 
 etcd starts its periodic compactor inside `NewServer`, and that proposes through a table that only `Start` creates. If the time between the two exceeded the retention, for example because the process was frozen there, the process ended with a nil dereference. A logger that takes 10 ms for each record reproduces it with a retention of 5 ms. The store now runs its own loop after `Start`, which compacts while the member leads, and `stop` waits for it. etcd's compactor could be started later by hand, but then nothing pauses it on followers, and nothing joins its goroutine.
 
+## Growth in the soak
+
+In the second hour's soak, a control node's resident memory rose from 97 to 103 MB and its directory from 33.6 to 42.0 MB ([independent-check.md](independent-check.md)). We suspected a leak, the Raft log in memory and bbolt's free pages.
+
+An accelerated run kept tombstones and verdicts for 15 s and history for 2 s. In 142 s it made 75,731 location reports, deleted 2,704 VMs, issued 37,473 tickets on new connections, and restarted a gateway and a host 468 times each. That is about three times the soak's deletions and twice its dead gateways, and nine retention periods. From the 24th second on, the collector's heap target stayed between 35.1 and 36.5 MB, anonymous memory between 31.5 and 39.0 MiB, and goroutines between 136 and 145. Heap profiles of the 36th and 132nd second differed by less than their sampling error, apart from 1.5 MB in the Raft log, which holds 5,100 entries at most. The database stayed at its initial size.
+
+So we found no leak. In the soak, the heap target rose by 4 MB in step with the records of its first hour, which is the likely cause of the rise there; the soak had no heap profile.
+
+The step of the directory was one log segment. etcd retained two, plus a preallocated one, and the second appeared when the first was full, after 40 minutes. It also released a segment only at a snapshot, after 10,000 entries of any size. The store now retains one, and takes a snapshot every 1,000 entries. In the same run, the directory then returned to 33.6 MB within 48 s of the step, where it had stayed at 42.0 MB before. A single member and then all three restarted from such logs.
+
 ## Mistakes
 
-- A single member took 800 ms (median) to start. etcd advances its election clock by one tick less than the minimum timeout, but the timeout is randomized up to twice that. A single member now uses a timeout of two ticks.
+- A single member took 800 ms (median) to start. etcd advances its election clock by one tick less than the minimum timeout, but the timeout is randomized up to twice that. A single member then used a timeout of two ticks; [cold-start.md](cold-start.md) has the later, general fix.
 - The directory lock was released by closing the file. A concurrent `fork` shares the descriptor until `exec`, so a reopen failed with "already locked" as soon as the tests started processes. It is now unlocked explicitly.
 - Fuzzing found member addresses that etcd re-encodes (`\xff:1`), which would have failed the check of the sender's address. They are now rejected.
