@@ -18,6 +18,8 @@ import (
 
 const testTimeout = 3 * time.Minute
 
+var engines = map[string]engine.Factory{"native": native.New, "netstack": netstack.New}
+
 // impairment holds the fractions of packets that are affected, in each direction.
 type impairment struct{ loss, duplication, reordering float64 }
 
@@ -133,7 +135,7 @@ func forEachPair(t *testing.T, port uint16, test func(*testing.T, *driver)) {
 		"Linux":                 newLinuxPeerFactory(),
 		"Linux without options": newLinuxPeerFactory("tcp_sack", "tcp_timestamps", "tcp_window_scaling"),
 	}
-	for engineName, newEngine := range map[string]engine.Factory{"native": native.New, "netstack": netstack.New} {
+	for engineName, newEngine := range engines {
 		for peerName, startPeer := range peers {
 			t.Run(engineName+"/"+peerName, func(t *testing.T) {
 				t.Parallel()

@@ -12,8 +12,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/gateway/engine"
-	"github.com/ovgate/ovgate/internal/gateway/native"
-	"github.com/ovgate/ovgate/internal/gateway/netstack"
 	"github.com/ovgate/ovgate/internal/packet"
 )
 
@@ -192,7 +190,7 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.
 	var group sync.WaitGroup
-	for engineName, newEngine := range map[string]engine.Factory{"native": native.New, "netstack": netstack.New} {
+	for engineName, newEngine := range engines {
 		for _, c := range cases {
 			group.Go(func() {
 				t.Run(engineName+"/"+c.name, func(t *testing.T) {
@@ -205,4 +203,33 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		}
 	}
 	group.Wait()
+}
+
+// The loop's clock is that of its iteration, so it can be behind a timer that has expired.
+func TestLostRestartProbeIsRepeatedAfterALongIteration(t *testing.T) {
+	t.Parallel()
+	for engineName, newEngine := range engines {
+		t.Run(engineName, func(t *testing.T) {
+			t.Parallel()
+			d := startDriver(t, newEngine, startGVisorPeer, guestEndpoint.Port())
+			d.serve(echo)
+			d.runUntil(func() bool { return d.isConnected })
+			d.conn.Write(make([]byte, 2*testMTU))
+			d.runUntil(func() bool { return len(d.received) == 2*testMTU })
+			d.conn.Pause()
+			d.conn.Write([]byte("x"))
+			d.runFor(300 * time.Millisecond)
+			d.conn.Resume(0)
+			for range 3 {
+				d.engine.Poll()
+				d.outgoing = nil
+				time.Sleep(30 * time.Millisecond)
+			}
+			d.engine.Poll()
+			deadline := d.now + 10*time.Second
+			if d.runUntil(func() bool { return len(d.received) > 2*testMTU || d.now > deadline }); d.now > deadline {
+				t.Error("the byte has no echo 10 s after the resume")
+			}
+		})
+	}
 }

@@ -57,7 +57,9 @@ type conn struct {
 	isGuestWindowZero bool
 	update            windowUpdate
 	restart           restartState
-	pausedAt          time.Duration
+	// nextVisit is the time of the earliest scheduled HandleTimer, or zero.
+	nextVisit time.Duration
+	pausedAt  time.Duration
 }
 
 func getSegment(data []byte) header.TCP { return header.TCP(header.IPv4(data).Payload()) }
@@ -169,7 +171,6 @@ func (c *conn) isActive() bool { return c.owner != nil && !c.isClosed }
 func (c *conn) processEvents() {
 	if c.restart.guard.IsActive() && !c.isPaused && c.isActive() {
 		c.advanceRestart()
-		c.scheduleRestart()
 	}
 	if c.needsReplay && c.owner != nil && !c.restart.guard.IsWithholding() {
 		c.needsReplay = false
@@ -179,6 +180,7 @@ func (c *conn) processEvents() {
 		c.transmitPacket(c.lastAck)
 	}
 	c.repeatWindowUpdate()
+	c.scheduleVisit()
 	state := c.endpoint.EndpointState()
 	if !c.isActive() || state == tcp.StateSynSent || state == tcp.StateSynRecv || state == tcp.StateConnecting {
 		return

@@ -22,6 +22,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
 const nicID = 1
@@ -43,6 +44,7 @@ type netstackEngine struct {
 	config     engine.Config
 	stack      *stack.Stack
 	readBuffer []byte
+	timers     *timerwheel.Wheel
 
 	mutex    sync.Mutex
 	conns    map[uint16]*conn // by local port
@@ -55,6 +57,7 @@ func New(config engine.Config) (engine.Engine, error) {
 	e := &netstackEngine{
 		config:     config,
 		readBuffer: make([]byte, engine.InitialWindow),
+		timers:     timerwheel.New(time.Millisecond),
 		conns:      map[uint16]*conn{},
 		stack: stack.New(stack.Options{
 			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
@@ -135,8 +138,8 @@ func (e *netstackEngine) markReady(c *conn) {
 	e.config.Wake()
 }
 
-// RunTimers has nothing to do: gVisor's timers run on its own goroutines.
-func (e *netstackEngine) RunTimers() {}
+// RunTimers runs the timers of this package. gVisor's run on its own goroutines.
+func (e *netstackEngine) RunTimers() { e.timers.Advance(e.config.Now()) }
 
 func (e *netstackEngine) Poll() time.Duration {
 	e.mutex.Lock()
@@ -152,7 +155,7 @@ func (e *netstackEngine) Poll() time.Duration {
 		c.processEvents()
 	}
 	e.emitPackets()
-	return 0
+	return e.timers.GetDeadline()
 }
 
 func (e *netstackEngine) emitPackets() {

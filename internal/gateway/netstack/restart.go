@@ -2,7 +2,6 @@ package netstack
 
 import (
 	"encoding/binary"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
@@ -21,8 +20,6 @@ type restartState struct {
 	windowScale    uint8
 	timestamp      uint32
 	hasTimestamps  bool
-	// deadline is that of the last timer that was started for guard.
-	deadline time.Duration
 }
 
 // observeSegment takes each packet from the guest.
@@ -82,14 +79,6 @@ func (c *conn) advanceRestart() {
 	}
 }
 
-// scheduleRestart makes Poll run at the guard's deadline.
-func (c *conn) scheduleRestart() {
-	if r, deadline := &c.restart, c.restart.guard.GetDeadline(); deadline != 0 && deadline != r.deadline {
-		r.deadline = deadline
-		c.markReadyAfter(deadline - c.engine.config.Now())
-	}
-}
-
 // emitGenerated sends an ACK with payloadSize zeros.
 func (c *conn) emitGenerated(sequence seqnum.Value, payloadSize int) {
 	segment := c.reset
@@ -117,5 +106,5 @@ func (c *conn) emitLimited(data []byte) {
 	limited.SetTimestampValue(r.timestamp)
 	limited.SetTimestampEcho(fields.TimestampEcho)
 	limited.WriteSegment(output, 0)
-	c.scheduleRestart()
+	c.scheduleVisit()
 }

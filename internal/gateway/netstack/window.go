@@ -7,6 +7,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
 // windowUpdate is the state for repeating the ACK that opens a zero window. gVisor sends it once.
@@ -27,12 +28,29 @@ func (c *conn) trackWindow(window uint16) {
 
 func (c *conn) scheduleRepeat() {
 	c.update.repeatAt = c.engine.config.Now() + engine.MaxRetransmissionTimeout
-	c.markReadyAfter(engine.MaxRetransmissionTimeout)
+	c.scheduleVisit()
 }
 
-func (c *conn) markReadyAfter(delay time.Duration) {
-	// The loop's clock is that of its iteration, so it has advanced by delay only in a later one.
-	time.AfterFunc(delay+time.Millisecond, func() { c.engine.markReady(c) })
+// scheduleVisit makes Poll process the connection at its next window update or action of a restart.
+func (c *conn) scheduleVisit() {
+	var deadline time.Duration
+	if c.update.repeatsLeft > 0 {
+		deadline = c.update.repeatAt
+	}
+	if !c.isPaused {
+		deadline = timerwheel.GetEarlier(deadline, c.restart.guard.GetDeadline())
+	}
+	if deadline != 0 && c.isActive() && (c.nextVisit == 0 || deadline+time.Millisecond <= c.nextVisit) {
+		c.nextVisit = c.engine.timers.Schedule(c, deadline)
+	}
+}
+
+// HandleTimer implements timerwheel.Timer.
+func (c *conn) HandleTimer() {
+	if c.nextVisit != 0 && c.nextVisit <= c.engine.config.Now() {
+		c.nextVisit = 0
+		c.engine.markReady(c)
+	}
 }
 
 // repeatWindowUpdate has nothing to send if a data packet carried the update, since gVisor retransmits that.
