@@ -27,7 +27,7 @@ These steps are from the kernel's algorithm; the experiment below stages them. T
 | 3 (with the first threshold, below) | 1.88 s | 229 ms | about 1 ms | 226 ms |
 | 20 | 198 ms | 135 ms | 0.5 ms | 0.4 ms |
 
-The staging does not always succeed: the second row stalled in 2 of 4 connections with one segment, and in none of 4 with two. The tests in `internal/tcp/restart_test.go` are deterministic.
+The staging does not always succeed: the second row stalled in 2 of 4 connections with one segment, and in none of 4 with two. The tests in `internal/tcp` and `internal/tcp/restart` are deterministic.
 
 **Whether the soak's stall was this one is not proven**, since the soak has no capture or socket state. It matches in every recorded respect: a single burst, silence that two further resumes did not end, all input read, and a length of the same order.
 
@@ -79,6 +79,65 @@ The runs used 8 CPUs that other work shared, with the traffic and delay above. T
 
 Without saturation, stalls over 2 s fell from 21 in 6,942 cases to none in 6,960, and the longest new one was 810 ms. The cost is that 5 to 15% of these busy sessions now wait over 200 ms after a pause of seconds. On saturated CPUs, with round trips of 100 to 400 ms, the new build has more long stalls: the probe and the small window add two round trips and a retransmission timeout that the load has raised.
 
+## The remaining cases, staged
+
+That first version left cases that were only reasoned about. All of them were real. The test now holds the guest's packets in a queue during the pause, and stages the unacknowledged segment with a window that the path rewrites, so that it works with both engines. The pause is 5 s and one segment is unacknowledged. The staging fails in some runs, which then take milliseconds.
+
+| Case | `native` before, 4 runs | `netstack` before, 4 runs | After, longest of 8 runs for each engine |
+| --- | --- | --- | --- |
+| The plain case | 0.26 to 0.27 s | 4.9 to 5.0 s in 3 | 0.35 s |
+| A pause of 9 s | 0.29 to 0.32 s | 8.8 to 11.0 s in 3 | 0.29 s |
+| The guest writes 1.5 s after the resume | 15.5 s in 3 | 13.9 s in 3 | 0.30 s |
+| The engine does not know of the pause | 12.9 to 13.0 s | 5.0 to 5.2 s in 3 | 0.32 s |
+| It reads the queue after the resume | 12.9 s in 3 | 5.0 to 5.2 s | 0.31 s |
+| No timestamps | 12.0 s in 3 | 5.0 s in 1 | 0.34 s |
+| CUBIC without timestamps | 1 ms | 2 to 47 ms | 0.30 s |
+
+### Is there a simpler mechanism?
+
+These were reasoned from `tcp_rate.c`, `tcp_bbr.c` and `tcp_input.c`, and not tried.
+
+| Option | Why not |
+| --- | --- |
+| No sample | Linux takes none after SACK reneging, which needs a SACKed first segment, or if the interval is below the minimum RTT. A peer can cause neither. |
+| An application-limited sample | The mark is set when the segment is sent. |
+| Inflate the sample with D-SACKs | They count as delivered only up to the number of retransmissions. |
+| Acknowledge before the freeze | The guest can always send between the last ACK and the freeze. With QEMU the agent learns of the pause afterwards. |
+| A fresh sample from retransmissions | It needs three transmissions after the resume. Only a window below one segment splits a single segment, and the guest still has to wait for its timer. |
+| Rewrite windows in the host agent | It sees every ACK, but not the handshake's window scale or the data before the pause. Those, and the state of an idle guest, would have to travel in each handoff, which a QEMU migration does not have. |
+
+So the window stays. It moved into `internal/tcp/restart`, which both engines use, with these changes:
+
+- **Idle guests.** The small window stays until the guest sends. Its timeout of 1 s served stacks whose persist timer takes seconds, so only a guest with Linux's order of SYN-ACK options, and with a first timeout of at most 700 ms, gets it now.
+- **An unknown pause.** Bulk data whose timestamp is 200 ms older than expected causes a probe, and so does any timeout of bulk data. The answer follows the whole queue. The pause's length comes from the guest's timestamps.
+- **A late queue.** A resume within whose pause, or the 200 ms before, bulk data arrived begins with a probe. If the answer's timestamp is not current, it may be a delayed ACK from the queue, and a second probe follows. A guest whose clock was stopped therefore pays two round trips on such a connection.
+- **No timestamps.** The first ACK cannot reset the guest's backed-off timeout, which is also its persist timer. ICMP "network unreachable" does (RFC 6069), and makes the guest retransmit. Only that confirmation leads to the small window, so a firewall cannot turn it into a long stall.
+- **The host** drops its buffer if the guest has sent, whatever its age, and any buffer older than 200 ms, for stepped clocks.
+
+### What went wrong
+
+- The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. Bulk data now reaches one segment's size beyond the last full segment.
+- The stress with loss found a `netstack` session that stayed silent. Its probe was lost, and the timer for the repeat had expired while the loop's clock was still before the deadline. The engine now has a timer wheel on that clock.
+
+### Stress, first and second version
+
+Six VMs, pauses of 3.4 s, both versions at the same time on three CPUs each, one run for each row. The second network also has 1% loss, 5% duplicates and 2% reordering.
+
+| Engine, network | Version | Cases | Median | Over 200 ms | Over 500 ms | Longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| `native`, 2 ms | first | 596 | 23 ms | 13 | 0 | 267 ms |
+| | second | 598 | 24 ms | 32 | 0 | 289 ms |
+| `netstack`, 2 ms | first | 608 | 20 ms | 0 | 0 | 88 ms |
+| | second, before the timer wheel | 588 | 28 ms | 21 | 0 | 260 ms |
+| `native`, lossy | first | 1,188 | 32 ms | 110 | 0 | 304 ms |
+| | second | 1,194 | 37 ms | 187 | 0 | 432 ms |
+| `netstack`, lossy | first | 1,127 | 72 ms | 121 | 33 | 1,282 ms |
+| | second, before the timer wheel | 1,210 | 90 ms | 215 | 4 | over 2,500 ms |
+| `netstack`, lossy | first | 1,183 | 57 ms | 136 | 37 | 1,020 ms |
+| | second | 1,169 | 66 ms | 272 | 7 | 673 ms |
+
+These runs are too short to meet the pacing stall, so they show only the cost: about twice as many busy sessions wait for one timeout. Saturated CPUs were not measured again.
+
 ## Not covered
 
-[guarantees.md](../docs/guarantees.md#guests-whose-clock-runs-during-a-pause) lists the remaining cases; they are reasoned. The `netstack` engine has only the host's part of the change, and was not measured. No guest with a stepped clock, and no other operating system, was tested. The stress showed no stall from a lost tail or FIN, a backed-off window probe, SACK reneging or PAWS, but it injected no loss.
+[guarantees.md](../docs/guarantees.md#guests-whose-clock-runs-during-a-pause) has the conditions that remain; they are reasoned. No guest with a stepped clock, and no other operating system, was tested.
