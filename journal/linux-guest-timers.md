@@ -108,7 +108,7 @@ These were reasoned from `tcp_rate.c`, `tcp_bbr.c` and `tcp_input.c`, and not tr
 
 So the window stays. It moved into `internal/tcp/restart`, which both engines use, with these changes:
 
-- **Idle guests.** The small window stays until the guest sends. Its timeout of 1 s served stacks whose persist timer takes seconds, so only a guest with Linux's order of SYN-ACK options, and with a first timeout of at most 700 ms, gets it now.
+- **Idle guests.** The small window stays until the guest sends, or for a minute. Its timeout of 1 s served stacks whose persist timer takes seconds, so only a guest with Linux's order of SYN-ACK options, and with a first timeout of at most 700 ms, gets it now.
 - **An unknown pause.** Bulk data whose timestamp is 200 ms older than expected causes a probe, and so does any timeout of bulk data. The answer follows the whole queue. The pause's length comes from the guest's timestamps.
 - **A late queue.** A resume within whose pause, or the 200 ms before, bulk data arrived begins with a probe. If the answer's timestamp is not current, it may be a delayed ACK from the queue, and a second probe follows. A guest whose clock was stopped therefore pays two round trips on such a connection.
 - **No timestamps.** The first ACK cannot reset the guest's backed-off timeout, which is also its persist timer. ICMP "network unreachable" does (RFC 6069), and makes the guest retransmit. Only that confirmation leads to the small window, so a firewall cannot turn it into a long stall.
@@ -118,6 +118,7 @@ So the window stays. It moved into `internal/tcp/restart`, which both engines us
 
 - The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. Bulk data now reaches one segment's size beyond the last full segment.
 - The stress with loss found a `netstack` session that stayed silent. Its probe was lost, and the timer for the repeat had expired while the loop's clock was still before the deadline. The engine now has a timer wheel on that clock.
+- A download to a slow reader stopped for good in a workload with reordering. The gVisor guest had sent beyond the window, the guard took that data as received and the guest's one-byte window probes as retransmissions, and gVisor never fills a small window while it has data outstanding. The guard now ignores both. The small window, which had no end in that draft, has one.
 
 ### Stress, first and second version
 

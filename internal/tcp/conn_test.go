@@ -399,3 +399,11 @@ func (s *script) checkInvariants() {
 		s.t.Fatalf("%d bytes were delivered beyond the window", len(s.received)-engine.InitialWindow)
 	}
 }
+
+func TestBareAckBeyondTheWindowIsProcessed(t *testing.T) {
+	s := connect(t)
+	s.Write([]byte("x"))
+	s.expect("A 0+1 ack 0")
+	s.inject(ack, engine.InitialWindow+testMSS, 1, nil, nil)
+	s.expect("acked 1")
+}

@@ -52,13 +52,17 @@ func (c *Conn) handleReset(in *incoming) {
 }
 
 // isAcceptable checks the timestamp (RFC 7323, section 5.3), the sequence number and the
-// acknowledgment number (RFC 5961, section 5.2). It accepts a segment at the edge of a zero
-// window, for the sake of its acknowledgment.
+// acknowledgment number (RFC 5961, section 5.2). For the sake of its acknowledgment, it accepts a
+// segment at the edge of a zero window, and a bare ACK from a guest that has sent beyond the edge.
 func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
 	isOld := in.hasTimestamp && now < c.timestamps.validUntil && int32(in.timestamp-c.timestamps.recent) < 0
 	// Both ends of the segment derive from one signed offset: modular comparisons are ambiguous at a distance of 2^31.
 	offset := int64(int32(in.sequence - c.receive.next))
-	return !isOld && offset+int64(len(in.payload)) >= 0 && offset <= int64(c.receive.next.Size(c.receive.edge)) &&
+	maxOffset := int64(c.receive.next.Size(c.receive.edge))
+	if len(in.payload) == 0 && !in.flags.Contains(header.TCPFlagFin) {
+		maxOffset += engine.MaxWindow
+	}
+	return !isOld && offset+int64(len(in.payload)) >= 0 && offset <= maxOffset &&
 		in.acknowledgment.InRange(c.send.unacknowledged-seqnum.Value(c.send.maxWindow), c.send.next+1)
 }
 

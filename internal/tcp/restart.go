@@ -16,7 +16,7 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 		return
 	}
 	observed := restart.Segment{Sequence: in.sequence, PayloadSize: len(in.payload), Timestamp: in.timestamp, HasFin: in.flags.Contains(header.TCPFlagFin)}
-	if c.guard.Observe(observed, c.receive.next, c.isPaused, now) {
+	if c.guard.Observe(observed, c.receive.next, c.receive.edge, c.isPaused, now) {
 		c.receive.isAckDue = true
 	}
 }

@@ -58,7 +58,7 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.now += time.Second
 	s.expectFields("A 1+0 ack 1000", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
 
-	s.now += time.Hour
+	s.now += 50 * time.Second
 	s.Write([]byte("y"))
 	s.expectFields("A 1+1 ack 999", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
 	s.inject(ack, 1000, 2, make([]byte, restart.SmallWindow), encodeTimestamp(answerTimestamp+1))

@@ -44,7 +44,7 @@ func (c *conn) observeSegment(data []byte) {
 	case kind == header.TCPFlagAck && r.isOpen && !c.hasReceivedFin:
 		wasActive := r.guard.IsActive()
 		observed := restart.Segment{Sequence: sequence, PayloadSize: len(in.TCP.Payload()), Timestamp: in.GetTimestampValue(), HasFin: flags.Contains(header.TCPFlagFin)}
-		if r.guard.Observe(observed, r.acknowledgment, c.isPaused, now); wasActive || r.guard.IsActive() {
+		if r.guard.Observe(observed, r.acknowledgment, r.acknowledgment.Add(seqnum.Size(r.window)<<r.windowScale), c.isPaused, now); wasActive || r.guard.IsActive() {
 			c.engine.markReady(c)
 		}
 	}

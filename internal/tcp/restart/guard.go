@@ -50,6 +50,8 @@ type Guard struct {
 	mss, fullSegmentSize uint16
 	hasTimestamps        bool
 	isLinux              bool
+	// isLastDataOneByte tells a retransmission of one byte from a window probe.
+	isLastDataOneByte bool
 }
 
 // Open takes the guest's SYN-ACK. mss is the payload size of a full segment.
@@ -69,14 +71,17 @@ func subtractTicks(later, earlier uint32) time.Duration {
 	return time.Duration(int32(later-earlier)) * time.Millisecond
 }
 
-// Observe takes each segment after the handshake. received is the engine's RCV.NXT, which may lag.
+// Observe takes each segment after the handshake. received is the engine's RCV.NXT, which may lag, and edge the end of its window.
 // It reports whether the segment is a full one or directly follows one, which the engine should acknowledge at once:
 // a delayed ACK would leave the end of a burst unacknowledged for most of the time, and so at most pauses.
-func (g *Guard) Observe(in Segment, received seqnum.Value, isPaused bool, now time.Duration) (isBurst bool) {
+func (g *Guard) Observe(in Segment, received, edge seqnum.Value, isPaused bool, now time.Duration) (isBurst bool) {
 	if g.next.LessThan(received) {
 		g.next = received
 	}
 	end := in.Sequence.Add(seqnum.Size(in.PayloadSize))
+	if in.PayloadSize > 0 && edge.LessThan(end) {
+		return false // The engine keeps a part at most, which received will show.
+	}
 	isNew := in.Sequence.LessThanEq(g.next) && g.next.LessThan(end)
 	if !isNew && g.hasTimestamps && subtractTicks(in.Timestamp, g.timestamp) < 0 {
 		return false
@@ -92,10 +97,15 @@ func (g *Guard) Observe(in Segment, received seqnum.Value, isPaused bool, now ti
 		if isBurst = g.handleNewData(in, end, now); isDelayed && g.isBulkFrom(in.Sequence) {
 			g.requestProbe(now)
 		}
+	case in.PayloadSize <= 1 && in.Sequence == g.next-1 && (in.PayloadSize == 0 || !g.isLastDataOneByte):
+		// This is a window probe or a keepalive, for which the guest ignores an old ACK.
+		if r := g.restart; r != nil && r.phase == phaseSmallWindow {
+			r.enterPhase(r.phase, now)
+		}
 	case in.PayloadSize > 0 && end.LessThanEq(g.next):
 		g.handleDuplicate(in, isPaused, now)
-	case in.PayloadSize == 0 && g.restart != nil:
-		g.handleEmptySegment(in, g.hasTimestamps && !isDelayed, now)
+	case in.PayloadSize == 0 && g.restart != nil && g.restart.phase == phaseProbing && g.restart.actionCount > 0:
+		g.handleProbeAnswer(in, g.hasTimestamps && !isDelayed, now)
 	}
 	if in.HasFin && end == g.next {
 		g.restart = nil
@@ -104,7 +114,7 @@ func (g *Guard) Observe(in Segment, received seqnum.Value, isPaused bool, now ti
 }
 
 func (g *Guard) handleNewData(in Segment, end seqnum.Value, now time.Duration) (isBurst bool) {
-	isBurst = g.next == g.fullSegmentEnd
+	isBurst, g.isLastDataOneByte = g.next == g.fullSegmentEnd, in.PayloadSize == 1
 	if in.PayloadSize >= int(g.mss)-header.TCPOptionsMaximumSize {
 		isBurst, g.fullSegmentEnd, g.fullSegmentSize = true, end, max(g.fullSegmentSize, uint16(in.PayloadSize))
 	}

@@ -9,6 +9,7 @@ import (
 
 const (
 	testMSS   = 1000
+	testEdge  = 10 * testMSS
 	ms        = time.Millisecond
 	longPause = 3 * time.Second
 )
@@ -41,7 +42,7 @@ func (f *fixture) receive(sequence seqnum.Value, size int, sentAt time.Duration)
 	if f.hasTimestamps {
 		in.Timestamp = convertToTicks(sentAt)
 	}
-	f.Observe(in, 0, f.isPaused, f.now)
+	f.Observe(in, 0, testEdge, f.isPaused, f.now)
 }
 
 // pauseGuest resumes after longPause, in which the guest sent a full segment and retransmitted it after timeout.
@@ -100,7 +101,8 @@ func TestSmallWindowIsOfferedAgainWhenTheGuestNeedsIt(t *testing.T) {
 	f := newFixture(t, linuxOptions)
 	f.pauseGuest(200 * ms)
 	f.answerProbe(longPause)
-	for ; f.GetDeadline() != 0; f.now += time.Second {
+	for range 3 {
+		f.now += time.Second
 		f.expectAction(ActionAck)
 		f.expectFields(0, testMSS, 0)
 	}
@@ -156,5 +158,29 @@ func TestGuestWithoutTimestampsMustConfirmItsRevertedTimeout(t *testing.T) {
 		}
 		f.expectAction(ActionAck)
 		f.expectFields(60000, testMSS, expectedWindow)
+	}
+}
+
+func TestSmallWindowEnds(t *testing.T) {
+	f := newFixture(t, linuxOptions)
+	f.pauseGuest(200 * ms)
+	f.answerProbe(longPause)
+	for f.GetDeadline() != 0 {
+		f.now = f.GetDeadline()
+		f.expectAction(ActionAck)
+	}
+	f.expectFields(60000, testMSS, testMSS)
+}
+
+func TestDataBeyondTheWindowAndWindowProbesCauseNoRestart(t *testing.T) {
+	f := newFixture(t, linuxOptions)
+	for sequence := seqnum.Value(0); sequence <= testEdge; sequence += testMSS {
+		f.receive(sequence, testMSS, 0)
+	}
+	f.now += longPause
+	f.receive(testEdge, testMSS, longPause)
+	f.receive(testEdge-1, 1, longPause)
+	if f.IsActive() || f.next != testEdge {
+		t.Errorf("IsActive is %t and next %d, expected false and %d", f.IsActive(), f.next, testEdge)
 	}
 }

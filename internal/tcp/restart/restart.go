@@ -14,6 +14,8 @@ const (
 	maxGuestTimeout = 700 * time.Millisecond
 	// SmallWindow takes 0.52 s at BBR's lowest rate, which is 0.75 segments in 16.8 s.
 	SmallWindow = 32
+	// smallWindowTimeout ends the wait for a guest that only resembles Linux, and never fills a small window.
+	smallWindowTimeout = time.Minute
 	// UnreachableCount exceeds the backoff that Linux's default tcp_retries2 allows.
 	UnreachableCount = 16
 )
@@ -46,11 +48,11 @@ const (
 	phaseFullWindow
 )
 
-// schedules lists the times of each phase's actions after its start. A phase that withholds output ends at its last time.
+// schedules lists the times of each phase's actions after its start. The phases before phaseSegmentWindow end at their last time.
 var schedules = [...][]time.Duration{
 	phaseProbing:       {0, 20 * time.Millisecond, 60 * time.Millisecond, 140 * time.Millisecond, 300 * time.Millisecond},
 	phaseReverting:     {0, 20 * time.Millisecond, 500 * time.Millisecond},
-	phaseSmallWindow:   {0, 20 * time.Millisecond, 500 * time.Millisecond},
+	phaseSmallWindow:   {0, 20 * time.Millisecond, 500 * time.Millisecond, smallWindowTimeout},
 	phaseSegmentWindow: {0, 20 * time.Millisecond, 60 * time.Millisecond},
 	phaseFullWindow:    {0, 20 * time.Millisecond, 60 * time.Millisecond},
 }
@@ -101,7 +103,7 @@ func (g *Guard) Advance(now time.Duration) Action {
 	}
 	if r.actionCount == 0 {
 		r.phaseStart = now
-	} else if g.IsWithholding() && int(r.actionCount) == len(schedules[r.phase])-1 {
+	} else if r.phase < phaseSegmentWindow && int(r.actionCount) == len(schedules[r.phase])-1 {
 		r.enterPhase(g.chooseWindow(), now)
 	}
 	r.actionCount, r.actionTime = r.actionCount+1, now
@@ -123,21 +125,13 @@ func (g *Guard) chooseWindow() phase {
 	return phaseFullWindow
 }
 
-func (g *Guard) handleEmptySegment(in Segment, isCurrent bool, now time.Duration) {
-	switch r := g.restart; {
-	case r.phase == phaseProbing && r.actionCount > 0 && (isCurrent || r.hasDoubtfulAnswer):
-		g.handleProbeAnswer(in, now)
-	case r.phase == phaseProbing && r.actionCount > 0:
-		// This may be the guest's delayed ACK from the pause, with retransmissions behind it.
-		r.hasDoubtfulAnswer, r.phaseStart = true, now-schedules[phaseProbing][1]
-		r.actionCount = 1
-	case r.phase == phaseSmallWindow && in.Sequence == g.next-1:
-		r.enterPhase(r.phase, now) // The guest ignores an old ACK for its window probe or keepalive.
-	}
-}
-
-func (g *Guard) handleProbeAnswer(in Segment, now time.Duration) {
+func (g *Guard) handleProbeAnswer(in Segment, isCurrent bool, now time.Duration) {
 	r := g.restart
+	if !isCurrent && !r.hasDoubtfulAnswer {
+		// This may be the guest's delayed ACK from the pause, with retransmissions behind it.
+		r.hasDoubtfulAnswer, r.phaseStart, r.actionCount = true, now-schedules[phaseProbing][1], 1
+		return
+	}
 	r.isAnswered, g.clockOffset = true, in.Timestamp-convertToTicks(now)
 	r.enterPhase(g.chooseWindow(), now)
 	// After a gap in the data, a second ACK would give the guest a sample of the whole pause for its persist timer.
