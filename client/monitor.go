@@ -130,6 +130,7 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, clien
 	case now-silence.start >= clientTimeout:
 		return actionResetTimeout
 	case silence.newAddress != "" && now-silence.changedAt >= addressChangeDelay:
+		silence.changedAt = now // A session that survives the check continues with its probes.
 		return actionResetMoved
 	case now-evidence.answeredAt < queryTimeout && now-silence.probedAt >= probeInterval:
 		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only
@@ -316,7 +317,11 @@ func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
 	case actionResetTimeout:
 		conn.failSession(CodeClientTimeout, "gateway %s was silent for %v", gateway, monitor.options.ClientTimeout)
 	case actionResetMoved:
-		conn.failSession(CodeConnectionReset, "the client's address has changed")
+		// A NAT with several addresses can give the queries another one than the session, whose
+		// probes are then still acknowledged.
+		if !hasRecentAcknowledgment(conn.transport.Conn, probeInterval+queryTimeout) {
+			conn.failSession(CodeConnectionReset, "the client's address has changed")
+		}
 	}
 }
 

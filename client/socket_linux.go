@@ -16,23 +16,33 @@ const (
 	maxRetransmissionTimeout = 2 * time.Second
 )
 
+// controlSocket calls function, unless socket is closed or has no descriptor.
+func controlSocket(socket net.Conn, function func(descriptor uintptr)) {
+	if conn, ok := socket.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(function)
+		}
+	}
+}
+
 // configureRetransmission makes the kernel retransmit often during an outage, and for longer than
 // clientTimeout, after which the monitor ends the session. It ignores errors: without the options
 // the session works too, and recovers later.
 func configureRetransmission(socket net.Conn, clientTimeout time.Duration) {
-	conn, ok := socket.(syscall.Conn)
-	if !ok {
-		return
-	}
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = raw.Control(func(descriptor uintptr) {
+	controlSocket(socket, func(descriptor uintptr) {
 		// Without a user timeout, the kernel would give up after 15 of the shorter timeouts.
 		userTimeout := min(clientTimeout.Milliseconds()+time.Minute.Milliseconds(), math.MaxInt32)
 		if unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout)) == nil {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, tcpRTOMaxMillis, int(maxRetransmissionTimeout.Milliseconds()))
 		}
 	})
+}
+
+// hasRecentAcknowledgment reports whether the peer's TCP has sent an ACK within interval.
+func hasRecentAcknowledgment(socket net.Conn, interval time.Duration) (isRecent bool) {
+	controlSocket(socket, func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO)
+		isRecent = err == nil && int64(info.Last_ack_recv) < interval.Milliseconds()
+	})
+	return isRecent
 }
