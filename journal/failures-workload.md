@@ -50,5 +50,30 @@ The first two stampedes became slower, probably because the brokers now refuse w
 None lost a session or a byte, and guests were reset within 3.8 s. Three weaknesses showed:
 
 - **A late client lost its verdicts.** A query closed its socket after 1 s, even if the answer was in it. A worker that lagged by a second therefore learned nothing until its overload ended. That was found by reading, and a test reproduces it. The query now reads once more. We took that for the cause of the late resets, but the third run had the fix.
-- **Resets waited for each other.** One goroutine closed all sessions of a dead gateway, and each close waits for the socket's reader, which by then is queued behind the reconnects of the earlier sessions. The clue was that a freeze during an outage, where reconnects cost nothing, was never late. The sessions now close concurrently. The last run had that fix and a quieter machine, so its gain is not separated. It still had 897 resets after 5 s, which were not examined.
+- **Resets waited for each other.** One goroutine closed all sessions of a dead gateway, and each close waits for the socket's reader, which by then is queued behind the reconnects of the earlier sessions. The clue was that a freeze during an outage, where reconnects cost nothing, was never late. The sessions now close concurrently. The last run had that fix and a quieter machine, so its gain is not separated. It still had 897 resets after 5 s; see below.
 - **An overloaded gateway process keeps accepting sessions.** All stalls above 5 s were on one node. Of its three processes, the one that held the public address logged half as many sessions again as the others. The run had 183,000 dropped datagrams, which fits a full tunnel socket and the guests' backoff. Admission counts sessions and handshakes, but not whether the event loops keep up. Not fixed: the next step is to refuse new sessions while a loop has not emptied its tunnel socket for some hundred milliseconds, and to check that bulk transfers never cause that.
+
+## The late resets
+
+Half of `failures-published.yaml` (60,000 sessions, one of four gateway nodes lost) was run with the times of each verdict query printed. On 16 cores the slowest reset took 3.8 s, and on 11 cores 4.4 s. The verdicts were issued on time. But a worker then needed up to 0.9 s to read one, and up to 0.9 s more to reset that gateway's 420 sessions. Published clients are reset first, and their reconnects bypassed the generator's pacer, so hundreds of them stood in the run queue. With the pacer (d259c66), two runs on 11 cores had 3.7 and 3.6 s.
+
+## Latency against reconnect time
+
+Shares of a stampede on 16 cores, at about 1,700 setups a second:
+
+| Role | Cores for setups | Largest parts |
+| --- | --- | --- |
+| Clients | 2.5 | Four signature checks 0.6, ML-KEM 0.4, sockets 0.3 |
+| Brokers | 1.2 | Handshake 0.4, HTTP and the ticket 0.4 |
+| Gateways | 1.1 | Handshake 0.7 |
+
+That is 2.8 ms for a setup without the hosts' part. Two cores were idle while threads waited for 46 others. The established sessions take about 11 cores, so 15,000 reconnects in 8 s leave nothing for short queues. The pacer only chooses which goal suffers. Half of `failures.yaml`, one run each, with a machine loss and then a freeze during an outage:
+
+| Cores | Dials in a turn, longest wait | Others' p99, ms | Longest stall, ms | Slowest reconnect, s | Attempts without a result |
+| --- | --- | --- | --- | --- | --- |
+| 16 | **8, 2.5 s** | 577, 569 | 1,859 | 7.1, 7.5 | 0 |
+| 16 | 2, 12 s | 102, 327 | 709 | 9.8, 12.2 | 219 |
+| 14 | **8, 2.5 s** | 876, 1,146 | 2,871 | 8.8, 10.7 | 0 |
+| 14 | 2, 7 s | 480, 649 | 1,151 | 9.7, 11.3 | 78 |
+
+These phases consist mostly of the stampedes, have six times the migration rate, and meet brokers of the full size, so they are harsher than the workload. A worker's lag follows its dials in flight: it had 500 of them and 1,500 runnable goroutines once the wait for a turn had expired. The short wait stays, because only with it does every attempt end within 10 s.

@@ -61,7 +61,7 @@ A simulated gateway got an equal share of all cores, which is 8 loops in `storm.
 
 ## `gentrix.yaml` does not fit
 
-A quarter of it on 8 cores (75,000 sessions, 300 hosts) saturated them from about 45,000 sessions, with a latency p99 of 0.9 s and 21,000 attempts without a result. Hosts took 3 cores, gateways and clients 2 each. Those two runs had the scheduling bug above and the older workers, so they are only a bound. `storm.yaml`, which has that load, still takes about 16 cores. The full size was not run on one machine.
+See [fleet-on-one-machine.md](fleet-on-one-machine.md).
 
 ## adf03dc against c7910fa
 
