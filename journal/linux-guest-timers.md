@@ -116,7 +116,7 @@ So the window stays. It moved into `internal/tcp/restart`, which both engines us
 
 ### What went wrong
 
-- The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. Bulk data now reaches one segment's size beyond the last full segment.
+- The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. The first fix counted one segment's size beyond the last full segment as bulk data. That cost the benchmark's 8 s cell a p99 of 240 ms instead of about 12, because small messages follow the large echo of each resume. Such data must now also come within 200 ms, or follow a segment that filled the window. The stress below ran before that correction.
 - The stress with loss found a `netstack` session that stayed silent. Its probe was lost, and the timer for the repeat had expired while the loop's clock was still before the deadline. The engine now has a timer wheel on that clock.
 - A download to a slow reader stopped for good in a workload with reordering. The gVisor guest had sent beyond the window, the guard took that data as received and the guest's one-byte window probes as retransmissions, and gVisor never fills a small window while it has data outstanding. The guard now ignores both. The small window, which had no end in that draft, has one.
 

@@ -41,10 +41,12 @@ type Guard struct {
 	next seqnum.Value
 	// fullSegmentEnd ends the last full segment, and fullSegmentSize is the largest one's size.
 	fullSegmentEnd seqnum.Value
+	// bulkEnd ends the last data that may have waited in the guest's queue.
+	bulkEnd seqnum.Value
 	// lastData and lastBulkData are the arrival times of new data.
 	lastData, lastBulkData time.Duration
-	// timestamp is the guest's newest, and dataTimestamp that of its last new data.
-	timestamp, dataTimestamp uint32
+	// timestamp is the guest's newest, dataTimestamp that of its last new data, and burstTimestamp that of its last burst.
+	timestamp, dataTimestamp, burstTimestamp uint32
 	// clockOffset is the guest's timestamp minus the time of its arrival, in milliseconds.
 	clockOffset          uint32
 	mss, fullSegmentSize uint16
@@ -52,6 +54,8 @@ type Guard struct {
 	isLinux              bool
 	// isLastDataOneByte tells a retransmission of one byte from a window probe.
 	isLastDataOneByte bool
+	// isAtEdge means that the last new data filled the window.
+	isAtEdge bool
 }
 
 // Open takes the guest's SYN-ACK. mss is the payload size of a full segment.
@@ -94,7 +98,7 @@ func (g *Guard) Observe(in Segment, received, edge seqnum.Value, isPaused bool, 
 	}
 	switch {
 	case isNew:
-		if isBurst = g.handleNewData(in, end, now); isDelayed && g.isBulkFrom(in.Sequence) {
+		if isBurst = g.handleNewData(in, end, edge, now); isDelayed && g.isBulkFrom(in.Sequence) {
 			g.requestProbe(now)
 		}
 	case in.PayloadSize <= 1 && in.Sequence == g.next-1 && (in.PayloadSize == 0 || !g.isLastDataOneByte):
@@ -113,7 +117,7 @@ func (g *Guard) Observe(in Segment, received, edge seqnum.Value, isPaused bool, 
 	return isBurst
 }
 
-func (g *Guard) handleNewData(in Segment, end seqnum.Value, now time.Duration) (isBurst bool) {
+func (g *Guard) handleNewData(in Segment, end, edge seqnum.Value, now time.Duration) (isBurst bool) {
 	isBurst, g.isLastDataOneByte = g.next == g.fullSegmentEnd, in.PayloadSize == 1
 	if in.PayloadSize >= int(g.mss)-header.TCPOptionsMaximumSize {
 		isBurst, g.fullSegmentEnd, g.fullSegmentSize = true, end, max(g.fullSegmentSize, uint16(in.PayloadSize))
@@ -125,16 +129,22 @@ func (g *Guard) handleNewData(in Segment, end seqnum.Value, now time.Duration) (
 		}
 		g.restart = nil
 	}
-	if g.next, g.lastData, g.dataTimestamp = end, now, in.Timestamp; g.isBulkFrom(in.Sequence) {
-		g.lastBulkData = now
+	if isBurst {
+		g.burstTimestamp = in.Timestamp
 	}
+	// A partial segment need not end a burst. The rest follows promptly, or when the window opens.
+	isContinued := g.next == g.bulkEnd && g.next.LessThan(g.fullSegmentEnd.Add(seqnum.Size(g.mss))) &&
+		(g.isAtEdge || subtractTicks(in.Timestamp, g.burstTimestamp) < minGuestTimeout)
+	if isBurst || isContinued && g.fullSegmentSize != 0 {
+		g.bulkEnd, g.lastBulkData = end, now
+	}
+	g.next, g.lastData, g.dataTimestamp, g.isAtEdge = end, now, in.Timestamp, end.Size(edge) < SmallWindow
 	return isBurst
 }
 
-// isBulkFrom reports whether data from sequence on may have waited in the guest's queue. BBR ignores
-// the rate of other data. A window can cut a partial segment from the middle of a burst.
+// isBulkFrom reports whether data from sequence on may have waited in the guest's queue. BBR ignores the rate of other data.
 func (g *Guard) isBulkFrom(sequence seqnum.Value) bool {
-	return g.fullSegmentSize != 0 && sequence.LessThan(g.fullSegmentEnd.Add(seqnum.Size(g.mss)))
+	return g.fullSegmentSize != 0 && sequence.LessThan(g.bulkEnd)
 }
 
 func (g *Guard) handleDuplicate(in Segment, isPaused bool, now time.Duration) {

@@ -184,3 +184,19 @@ func TestDataBeyondTheWindowAndWindowProbesCauseNoRestart(t *testing.T) {
 		t.Errorf("IsActive is %t and next %d, expected false and %d", f.IsActive(), f.next, testEdge)
 	}
 }
+
+func TestOnlyAPromptSegmentContinuesABurst(t *testing.T) {
+	for sentAt, expectedWindow := range map[time.Duration]uint16{5 * ms: SmallWindow, 400 * ms: 60000} {
+		f := newFixture(t, linuxOptions)
+		f.receive(0, testMSS, 0)
+		f.receive(testMSS, 100, 0)
+		f.isPaused, f.now = true, f.now+longPause
+		f.receive(testMSS+100, 64, sentAt)
+		f.receive(testMSS+100, 64, sentAt+200*ms)
+		f.isPaused = false
+		f.Resume(handshakeTime, f.now)
+		f.answerProbe(longPause)
+		f.expectAction(ActionAck)
+		f.expectFields(60000, testMSS, expectedWindow)
+	}
+}
