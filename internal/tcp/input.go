@@ -46,6 +46,7 @@ func (c *Conn) handleReset(in *incoming) {
 	case in.sequence == receive.next:
 		c.finishConnection(stateClosed, engine.ErrReset)
 	case in.sequence.InRange(receive.next-1, receive.edge+1):
+		c.guard.Close()
 		receive.isAckDue = true
 		receive.repeatAck(shortRepeatCount)
 	}

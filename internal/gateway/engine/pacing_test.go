@@ -233,3 +233,45 @@ func TestLostRestartProbeIsRepeatedAfterALongIteration(t *testing.T) {
 		})
 	}
 }
+
+// A guest without the connection takes the sequence number of its RST from the ACK that it answers.
+func TestLostResetIsNoticedDuringASmallWindow(t *testing.T) {
+	t.Parallel()
+	for engineName, newEngine := range engines {
+		t.Run(engineName, func(t *testing.T) {
+			t.Parallel()
+			d, path := startDriver(t, newEngine, newLinuxPeerFactory(), guestEndpoint.Port()), &pausePath{}
+			d.filter = path.filterPacket
+			steps := make(chan struct{}, 1)
+			d.serve(func(conn net.Conn) error {
+				<-steps
+				_, err := conn.Write(make([]byte, testMTU-52))
+				<-steps
+				return errors.Join(err, conn.(*net.TCPConn).SetLinger(0))
+			})
+			d.runUntil(func() bool { return d.isConnected })
+			d.runFor(50 * time.Millisecond)
+			path.isPaused = true
+			d.conn.Pause()
+			steps <- struct{}{}
+			d.runFor(time.Second)
+			path.isPaused = false
+			for _, data := range path.queue {
+				d.incoming <- data
+			}
+			d.runUntil(func() bool { return len(d.incoming) == 0 })
+			d.conn.Resume(0)
+			d.runFor(time.Second)
+
+			path.isPaused, path.queue = true, nil
+			close(steps)
+			d.runUntil(func() bool { return len(path.queue) > 0 })
+			path.isPaused = false
+			d.conn.Write([]byte("x"))
+			deadline := d.now + 5*time.Second
+			if d.runUntil(func() bool { return d.isClosed || d.now > deadline }); !errors.Is(d.closeErr, engine.ErrReset) {
+				t.Errorf("the connection's error is %v after 5 s, expected %v", d.closeErr, engine.ErrReset)
+			}
+		})
+	}
+}

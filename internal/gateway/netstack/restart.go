@@ -41,6 +41,10 @@ func (c *conn) observeSegment(data []byte) {
 			r.windowScale = 0
 		}
 		r.guard.Open(sequence, in.TCP.Options(), mss, now)
+	case kind&header.TCPFlagRst != 0 && r.guard.IsActive():
+		r.guard.Close()
+		c.needsReplay = true
+		c.engine.markReady(c)
 	case kind == header.TCPFlagAck && r.isOpen && !c.hasReceivedFin:
 		wasActive := r.guard.IsActive()
 		observed := restart.Segment{Sequence: sequence, PayloadSize: len(in.TCP.Payload()), Timestamp: in.GetTimestampValue(), HasFin: flags.Contains(header.TCPFlagFin)}

@@ -198,5 +198,6 @@ func (g *Guard) Resume(pausedAt, now time.Duration) {
 	}
 }
 
-// Close ends a restart, because the connection has ended.
+// Close ends a restart, because the connection has ended or the guest has sent a RST. Only an exact
+// acknowledgment number makes the guest answer with a RST that the engine accepts.
 func (g *Guard) Close() { g.restart = nil }
