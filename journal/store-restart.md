@@ -80,6 +80,8 @@ So we found no leak. In the soak, the heap target rose by 4 MB in step with the 
 
 The step of the directory was one log segment. etcd retained two, plus a preallocated one, and the second appeared when the first was full, after 40 minutes. It also released a segment only at a snapshot, after 10,000 entries of any size. The store now retains one, and takes a snapshot every 1,000 entries. In the same run, the directory then returned to 33.6 MB within 48 s of the step, where it had stayed at 42.0 MB before. A single member and then all three restarted from such logs.
 
+The soak also had bursts of allocation that grew with the hour, up to 1.2 GB in 10 s. A member without a leader reads its whole log for each status request of a starting peer. With a nearly full segment, 3 s of such polling allocated 606 to 609 MB in three trials and raised resident memory by up to 7 MB. Segments now have 2 MiB instead of 8, which gave 173 to 245 MB, and makes the directory's step 2.1 MB. The cost is less preallocated space, so a member on a full disk exits sooner.
+
 ## Mistakes
 
 - A single member took 800 ms (median) to start. etcd advances its election clock by one tick less than the minimum timeout, but the timeout is randomized up to twice that. A single member then used a timeout of two ticks; [cold-start.md](cold-start.md) has the later, general fix.

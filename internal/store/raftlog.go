@@ -16,7 +16,7 @@ import (
 func init() {
 	// etcd preallocates two segments, 64 MB each by default, and a status
 	// request reads all retained ones.
-	wal.SegmentSizeBytes = 8 << 20
+	wal.SegmentSizeBytes = 2 << 20
 }
 
 // raftLog is the content of a write-ahead log (WAL), without the identity and
