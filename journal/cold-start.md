@@ -26,6 +26,8 @@ Three runs each, with two gateways. The hosts share the 4 CPUs, so the gateways'
 | CPU-seconds of a control node until then | 9.5, 6.6, 7.9 | 3.3, 4.2, 2.8 | 3.1, 3.2, 3.2 |
 | CPU-seconds of all hosts until then | 55, 33, 47 | 14, 22, 15 | 14, 13, 14 |
 
+With the hosts in the scheduler's idle class, which slows their retries too, the last gateway was ready after 5.8, 6.8 and 6.8 s before and 4.3, 4.9 and 3.6 s with all changes.
+
 The cost: a host that dials a control node in that node's first seconds waits for it, up to 2.5 s, instead of moving on at once. Its announcements and forwarding do not wait. A host of an older version sends no role and is not held.
 
 ## Two idle waits
@@ -46,3 +48,5 @@ With the full store and no hosts, eight runs each gave 1.51 to 2.14 s for the ga
 ## What remains
 
 In those runs, a control node spends about 0.2 s on its replica, 0.3 s in etcd's index, 0.2 s on the listing and 0.4 s decoding and indexing the records. The gateway then needs 0.4 s, half of it for the 2,400 signatures of the hosts' registrations. These steps follow each other, and each uses about one core. Overlapping the listing with the decoding, and verifying on several cores, were not tried.
+
+**Silence queries can sustain an overload.** With the hosts in the idle class, the gateways did not hear all of them within 30 s in most runs, before and after these changes. The store held two dead incarnations. In a profile of such a run, control nodes spent 22% of their samples on queries that confirmations had triggered. An observer asks all hosts again every 250 ms for each suspect, and a confirmation expires 1 s after its query. So hosts that lag by more than that probably never form a majority, and the queries keep them behind. This is not fixed. Asking only the hosts without a current confirmation, and backing off while confirmations arrive expired, are the next things to try.

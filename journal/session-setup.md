@@ -78,6 +78,23 @@ It trades two things. A ticket ends with a restart of its broker, so the client 
 
 All users of a worker had one verifier, so only the first checked each certificate's signature. Separate processes cannot do that. With `FreshBrokerConnection` every handshake now verifies, which is 8.9% of a worker's samples in a ramp-up and about cancels the gain above. Earlier figures were too low by that much. The users of a worker still share the latency estimates, the brokers' penalties, the verdict queries and the parsed certificates inside `crypto/tls`.
 
+## The broker's share
+
+Measured again with one control node, gateway, host and client on 4 CPUs, at 700 sessions a second, in one run: 1.8 ms of CPU time in the client, 0.8 in the broker and 1.0 in the gateway. In a profile of the broker, system calls were 27%, the key exchange 8%, the certificate's Ed25519 signature 5%, the rest of TLS's handshake about 15%, the ticket request with its audit record 7%, collection 4% and stack growth 4%. Nothing there is worth more than about 2% of a whole setup, so nothing was changed. Session tickets would not help a process that connects once, and a long-lived client already keeps its connection.
+
+## Refusals in the ramp-up of `gentrix.yaml` on one machine
+
+25,514 attempts failed in its first 5 s. One control node's audit log had 72,741 requests after two minutes, and all were issued, so coverage and the store refused nothing. The simulator gives each control node two processors there, which means one handshake at a time, and the ramp-up asks each for 1,111 a second. One such node on two CPUs, beside busy loops, in one run of 5 s for each cell:
+
+| Busy loops | Refused at 1,111 a second | Refused at 1,900 a second |
+| --- | --- | --- |
+| 0 | 0% | 0% |
+| 2 | 0% | 16% |
+| 4 | 18% | 59% |
+| 8 | 70% | 84% |
+
+The ramp-up opened at most 800 sessions a second for each broker, which matches the row with four. So the failures are most likely the brokers' admission control on a saturated machine, with each refused client counted again at its retry. That run's refusal counters were not read.
+
 ## What remains
 
 A worker's samples in a ramp-up: public-key work 26%, the rest of TLS 11%, system calls 19%, allocation, page faults and collection 14%, stack growth 4%, HTTP 3%. No single item is left that is worth a tenth. Only reasoned about: growing the stack once at the start of a dial, a broker protocol without HTTP, and profile-guided optimization, each a few percent.
