@@ -82,8 +82,6 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 	switch client.Code(s.Result) {
 	case client.CodeVMGone, client.CodeNotFound:
 		isExplained = c.isRemovedBy(s.VM, s.EndTime)
-	case client.CodeGatewayLost:
-		isExplained = len(c.findFaults("", s.Dial, gatewayLosses...)) > 0
 	case client.CodeIngressUnavailable:
 		isExplained = c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults("", s.Dial, controlOutage, controlStaleStart)) > 0 ||
 			len(c.findHostFaults(s.VM, s.Dial, hostFreeze, hostCut, hostAgentRestart)) > 0

@@ -91,18 +91,33 @@ func TestCheckDetectsRemovedSafeguards(t *testing.T) {
 	}
 }
 
+// TestSafeguardEditsApply keeps the edits current in the runs without -safeguards.
+func TestSafeguardEditsApply(t *testing.T) {
+	for _, removed := range safeguards {
+		for _, change := range removed.edits {
+			applyEdit(t, change)
+		}
+	}
+}
+
+// applyEdit returns the path of the edited file and its new content, and writes nothing.
+func applyEdit(t *testing.T, change edit) (path, content string) {
+	path = filepath.Join(harness.GetRepositoryRoot(t), "internal", change.file)
+	original, err := os.ReadFile(path)
+	if strings.Count(string(original), change.text) != 1 {
+		t.Fatalf("%s does not contain %q exactly once: %v", path, change.text, err)
+	}
+	return path, strings.Replace(string(original), change.text, change.replacement, 1)
+}
+
 // buildWithout returns a directory with the programs, built without the safeguard.
 func buildWithout(t *testing.T, removed safeguard) string {
 	root, directory := harness.GetRepositoryRoot(t), t.TempDir()
 	replacements := map[string]string{}
 	for index, change := range removed.edits {
-		path := filepath.Join(root, "internal", change.file)
-		original, err := os.ReadFile(path)
-		if strings.Count(string(original), change.text) != 1 {
-			t.Fatalf("%s does not contain %q exactly once: %v", path, change.text, err)
-		}
+		path, content := applyEdit(t, change)
 		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		if err := os.WriteFile(replacements[path], []byte(strings.Replace(string(original), change.text, change.replacement, 1)), 0o600); err != nil {
+		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
