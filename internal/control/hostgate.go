@@ -42,7 +42,7 @@ func newHostGate(processorCount int, onRefusal func(reason string)) *hostGate {
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient that keeps the configuration. The server name
-// is not authenticated, but a peer can only delay itself with it.
+// is not authenticated: a peer on the underlay can delay the hosts with it, but no gateway.
 func (gate *hostGate) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if hello.ServerName != pki.GetMutualServerName(ovgatev1.Role_ROLE_HOST, ovgatev1.Role_ROLE_CONTROL) {
 		return nil, nil
