@@ -73,7 +73,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 	for id, protected := range server.protected {
 		if !protected.isDead && nodes.GetVerdict(id) != nil {
 			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.connections))
-			resetters = append(resetters, &resetter{address: protected.address, connections: protected.connections})
+			resetters = append(resetters, &resetter{address: protected.address, hasSuccessor: server.hasSuccessor(protected.peer, peers), connections: protected.connections})
 			protected.isDead, protected.updatedAt, protected.connections = true, now, nil
 		}
 		switch age := now - protected.updatedAt; {
@@ -85,10 +85,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			holderIndex := slices.IndexFunc(protected.backups, func(backup uint64) bool {
 				return backup == self || nodes.IsHeard(nodes.GetPeer(model.IncarnationID(backup)))
 			})
-			hasOwner := slices.ContainsFunc(peers, func(peer *mesh.Peer) bool {
-				return peer.Registration.PublicAddress == protected.peer.Registration.PublicAddress
-			})
-			if hasOwner || protected.address == server.address {
+			if server.hasSuccessor(protected.peer, peers) {
 				delete(server.protected, id)
 			} else if holderIndex >= 0 && protected.backups[holderIndex] == self {
 				addresses[protected.address] = true
@@ -96,6 +93,15 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 		}
 	}
 	return addresses, resetters
+}
+
+// hasSuccessor reports whether this gateway or one of peers has the public address of dead. peers
+// still includes dead if it was listed just before the verdict.
+func (server *Server) hasSuccessor(dead *mesh.Peer, peers []*mesh.Peer) bool {
+	address := dead.Registration.PublicAddress
+	return address == server.config.Registration.PublicAddress || slices.ContainsFunc(peers, func(peer *mesh.Peer) bool {
+		return peer.Incarnation != dead.Incarnation && peer.Registration.PublicAddress == address
+	})
 }
 
 // runTakeovers holds this gateway's address and those of dead gateways until ctx ends, and then gives them up.

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
 )
@@ -176,5 +177,16 @@ func TestResetterSparesNewConnections(t *testing.T) {
 		if _, isAnswered := r.handleSegment(segment[:]); isAnswered != step.isAnswered {
 			t.Fatalf("step %+v: answered is %t", step, isAnswered)
 		}
+	}
+}
+
+func TestDeadGatewayIsNotItsOwnSuccessor(t *testing.T) {
+	server := &Server{config: Config{Registration: &ovgatev1.Registration{PublicAddress: "192.0.2.1"}}}
+	dead := &mesh.Peer{Incarnation: 2, Registration: &ovgatev1.Registration{PublicAddress: "192.0.2.2"}}
+	if server.hasSuccessor(dead, []*mesh.Peer{dead}) {
+		t.Error("a list from before the verdict prevents the takeover")
+	}
+	if !server.hasSuccessor(dead, []*mesh.Peer{dead, {Incarnation: 3, Registration: dead.Registration}}) {
+		t.Error("a new incarnation with the same address is no successor")
 	}
 }

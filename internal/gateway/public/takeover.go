@@ -54,6 +54,9 @@ func openRawSocket(address netip.Addr) (*os.File, error) {
 // the dead process's socket; so the resetter sends one too.
 type resetter struct {
 	address netip.Addr
+	// hasSuccessor leaves the RSTs to the kernel. A gateway that had the address before the verdict
+	// may have accepted a listed tuple again, and the resetter has not seen that SYN.
+	hasSuccessor bool
 
 	mutex       sync.Mutex
 	connections map[tuple]struct{}
@@ -122,7 +125,7 @@ func (r *resetter) handleSegment(data []byte) (reset packet.EmptySegment, ok boo
 	return packet.EmptySegment{
 		Source: received.Destination, Destination: received.Source, SourcePort: segment.DestinationPort(), DestinationPort: segment.SourcePort(),
 		Sequence: segment.AckNumber(), Flags: header.TCPFlagRst,
-	}, isListed && segment.Flags().Contains(header.TCPFlagAck)
+	}, isListed && !r.hasSuccessor && segment.Flags().Contains(header.TCPFlagAck)
 }
 
 func sendSegment(socket *os.File, segment packet.EmptySegment) {
