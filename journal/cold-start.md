@@ -49,4 +49,4 @@ With the full store and no hosts, eight runs each gave 1.51 to 2.14 s for the ga
 
 In those runs, a control node spends about 0.2 s on its replica, 0.3 s in etcd's index, 0.2 s on the listing and 0.4 s decoding and indexing the records. The gateway then needs 0.4 s, half of it for the 2,400 signatures of the hosts' registrations. These steps follow each other, and each uses about one core. Overlapping the listing with the decoding, and verifying on several cores, were not tried.
 
-**Silence queries can sustain an overload.** With the hosts in the idle class, the gateways did not hear all of them within 30 s in most runs, before and after these changes. The store held two dead incarnations. In a profile of such a run, control nodes spent 22% of their samples on queries that confirmations had triggered. An observer asks all hosts again every 250 ms for each suspect, and a confirmation expires 1 s after its query. So hosts that lag by more than that probably never form a majority, and the queries keep them behind. This is not fixed. Asking only the hosts without a current confirmation, and backing off while confirmations arrive expired, are the next things to try.
+**Silence queries can sustain an overload.** With the hosts in the idle class, the gateways did not hear all of them within 30 s in most runs, before and after these changes. The store held two dead incarnations. In a profile of such a run, control nodes spent 22% of their samples on queries that confirmations had triggered. An observer asks all hosts again every 250 ms for each suspect, and a confirmation expires 1 s after its query. So hosts that lag by more than that probably never form a majority, and the queries keep them behind. This is not fixed. Ignoring expired confirmations, so that they trigger no broadcast, changed nothing in two runs: neither had a verdict within 30 s. So some hosts probably answer in time while the majority does not. Asking only the hosts without a current confirmation, and a backoff between broadcasts, were not tried.
