@@ -96,7 +96,8 @@ func (c *Conn) Pause(now time.Duration) {
 }
 
 // Resume makes the next Flush retransmit everything outstanding and repeat the ACK. Probes, further
-// repeats and the ACK of an idle connection wait until backlog has passed.
+// repeats and the ACK of an idle connection wait until backlog has passed. Other ACKs that
+// travel alone wait for a part of it, because each costs the guest as much as a segment with data.
 func (c *Conn) Resume(now, backlog time.Duration) {
 	if !c.isPaused {
 		c.pausedAt = now
@@ -115,9 +116,14 @@ func (c *Conn) Resume(now, backlog time.Duration) {
 		if c.pausedAt-receive.lastData < recentActivityPeriod {
 			receive.repeatAck(shortRepeatCount)
 		}
-		if backlog == 0 || receive.repeatsLeft > 0 || receive.timerAt != 0 {
+		receive.ackHoldEnd = now + backlog/ackBacklogDivisor
+		switch {
+		case backlog == 0 || receive.acknowledged != receive.next:
 			receive.isAckDue = true
-		} else {
+		case receive.repeatsLeft > 0 || receive.timerAt != 0:
+			// The timer counts this ACK as a repeat.
+			receive.timerAt, receive.repeatsLeft = receive.ackHoldEnd, min(receive.repeatsLeft+1, engine.WindowUpdateRepeatCount)
+		default:
 			receive.timerAt = c.send.backlogEnd
 		}
 	}

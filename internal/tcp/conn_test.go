@@ -179,7 +179,7 @@ func TestResumeRetransmitsAtOnce(t *testing.T) {
 }
 
 func TestBacklogPostponesProbesAndIdleAcks(t *testing.T) {
-	const backlog = 100 * time.Millisecond
+	const backlog, hold = 96 * time.Millisecond, 6 * time.Millisecond
 	s := connect(t, sackOption...)
 	s.Resume(s.now, backlog)
 	s.expect("")
@@ -194,8 +194,18 @@ func TestBacklogPostponesProbesAndIdleAcks(t *testing.T) {
 	s.inject(ack, 0, 10, []byte("abc"), nil)
 	s.expect("acked 10, A 10+0 ack 3")
 	s.Resume(s.now, backlog)
-	s.expect("A 10+0 ack 3")
-	s.expectTimer(backlog+repeatInterval, "A 10+0 ack 3")
+	s.expect("")
+	s.expectTimer(hold, "A 10+0 ack 3")
+	s.expectTimer(backlog-hold+2*repeatInterval, "A 10+0 ack 3")
+
+	// Data from the pause is acknowledged at once, and a prompt answer after the hold.
+	s.Pause(s.now)
+	s.inject(ack, 3, 10, []byte("d"), nil)
+	s.Resume(s.now, backlog)
+	s.expect("A 10+0 ack 4")
+	s.inject(ack, 4, 10, []byte("e"), nil)
+	s.expect("")
+	s.expectTimer(hold, "A 10+0 ack 5")
 }
 
 func TestOwnerDefersRetransmissionsWithinALimit(t *testing.T) {

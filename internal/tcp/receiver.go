@@ -21,6 +21,8 @@ const (
 	longRepeatCount  = 6
 	// recentActivityPeriod bounds the age of the guest's data at a pause, for which the ACK may have been lost.
 	recentActivityPeriod = time.Second
+	// ackBacklogDivisor gives the part of a resumed guest's backlog for which a bare ACK waits.
+	ackBacklogDivisor = 16
 	// smallWindow is a window that may keep the guest from sending.
 	smallWindow = engine.InitialWindow / 4
 	// maxFragmentCount bounds the work for a segment that arrives out of order.
@@ -51,6 +53,8 @@ type receiver struct {
 	repeatsLeft, repeatShift uint8
 	timerAt                  time.Duration
 	lastData, nextChallenge  time.Duration
+	// ackHoldEnd is the time until which a resumed guest's other connections go before a bare ACK.
+	ackHoldEnd time.Duration
 
 	// fragments are ordered, and neither overlap nor touch. latestFragment lies in the one that grew last.
 	fragments      []fragment
@@ -201,7 +205,13 @@ func (c *Conn) deliverData(data []byte) {
 // a guest that uses Nagle's algorithm would wait for it.
 func (r *receiver) scheduleAck(now time.Duration) {
 	r.repeatsLeft, r.timerAt = 0, now+ackDelay
-	if r.unackedSegmentCount > 0 || !r.isInteractive {
+	switch {
+	case r.unackedSegmentCount > 0:
+		r.isAckDue = true
+	case r.isInteractive:
+	case now < r.ackHoldEnd:
+		r.timerAt = r.ackHoldEnd
+	default:
 		r.isAckDue = true
 	}
 	r.unackedSegmentCount = 1
