@@ -12,10 +12,12 @@ import (
 )
 
 // A loop resumes at most resumeBatchSize connections in each resumeInterval, so that a VM with
-// thousands of sessions does not overflow its host's socket buffer.
+// thousands of sessions does not overflow its host's socket buffer. A batch must keep the host busy
+// while the loop relays the first answers. The host starts on it after resumeFlushSize connections.
 const (
-	resumeBatchSize = 128
-	resumeInterval  = time.Millisecond
+	resumeBatchSize = 256
+	resumeInterval  = 2 * time.Millisecond
+	resumeFlushSize = 32
 )
 
 // A resumed guest is assumed to be busy for backlogPerLeg for each connection of one loop, which
@@ -153,8 +155,11 @@ func (loop *Loop) queueResumes(r *route) {
 func (loop *Loop) resumeLegs() time.Duration {
 	if len(loop.resumeQueue) > 0 && loop.now >= loop.nextResume {
 		batch := loop.resumeQueue[:min(len(loop.resumeQueue), resumeBatchSize)]
-		for _, leg := range batch {
-			leg.resumeConnection()
+		for index, leg := range batch {
+			if leg.resumeConnection(); index == resumeFlushSize {
+				loop.engine.Poll()
+				loop.sender.Flush()
+			}
 		}
 		clear(batch)
 		loop.resumeQueue = loop.resumeQueue[len(batch):]
