@@ -13,11 +13,11 @@ import (
 
 // A loop resumes at most resumeBatchSize connections in each resumeInterval, so that a VM with
 // thousands of sessions does not overflow its host's socket buffer. A batch must keep the host busy
-// while the loop relays the first answers. The host starts on it after resumeFlushSize connections.
+// while the loop relays the first answers. The host starts on it at the connection with index resumeFlushIndex.
 const (
-	resumeBatchSize = 256
-	resumeInterval  = 2 * time.Millisecond
-	resumeFlushSize = 32
+	resumeBatchSize  = 256
+	resumeInterval   = 2 * time.Millisecond
+	resumeFlushIndex = 32
 )
 
 // A resumed guest is assumed to be busy for backlogPerLeg for each connection of one loop, which
@@ -156,7 +156,7 @@ func (loop *Loop) resumeLegs() time.Duration {
 	if len(loop.resumeQueue) > 0 && loop.now >= loop.nextResume {
 		batch := loop.resumeQueue[:min(len(loop.resumeQueue), resumeBatchSize)]
 		for index, leg := range batch {
-			if leg.resumeConnection(); index == resumeFlushSize {
+			if leg.resumeConnection(); index == resumeFlushIndex {
 				loop.engine.Poll()
 				loop.sender.Flush()
 			}
