@@ -126,7 +126,7 @@ func (g *gate) admitTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error 
 	return err
 }
 
-// admitPublic is admit for the session of a published service, which description gives as an unsigned ticket.
+// admitPublic is admitTicket for the session of a published service, which description gives as an unsigned ticket.
 func (g *gate) admitPublic(description *ovgatev1.Ticket) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -159,7 +159,7 @@ func (g *gate) releaseSession() {
 	g.status.sessionCount--
 }
 
-// expireTickets keeps a margin, because a concurrent call of admit may have read the clock earlier.
+// expireTickets keeps a margin, because a concurrent call of admitTicket may have read the clock earlier.
 func (g *gate) expireTickets(uptime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -60,10 +61,8 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 		if isDrainConfirmed(current, gateways) || time.Since(commitTime) >= maxWait {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, drainPollInterval) {
 			return directory.NewError(connect.CodeDeadlineExceeded, "the drain state of gateway %q is stored, but the gateway has not confirmed it", drain.Gateway)
-		case <-time.After(drainPollInterval):
 		}
 	}
 }

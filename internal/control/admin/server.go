@@ -13,7 +13,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
@@ -164,21 +163,4 @@ func sortByTenantAndName[Object tenantObject](objects []Object) {
 	slices.SortFunc(objects, func(a, b Object) int {
 		return cmp.Or(cmp.Compare(a.GetTenant(), b.GetTenant()), cmp.Compare(a.GetName(), b.GetName()))
 	})
-}
-
-// backupWriter sends each write as one message.
-type backupWriter struct {
-	stream *connect.ServerStream[ovgatev1.BackupResponse]
-}
-
-func (writer backupWriter) Write(data []byte) (int, error) {
-	if err := writer.stream.Send(&ovgatev1.BackupResponse{Data: data}); err != nil {
-		return 0, err
-	}
-	return len(data), nil
-}
-
-// Backup implements AdminService.
-func (server *Server) Backup(ctx context.Context, _ *ovgatev1.BackupRequest, stream *connect.ServerStream[ovgatev1.BackupResponse]) error {
-	return server.Mirror.Backup(ctx, backupWriter{stream})
 }

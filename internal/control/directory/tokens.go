@@ -3,11 +3,8 @@ package directory
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/hex"
 	"slices"
-	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -105,49 +102,4 @@ func MatchesFilter(filter, value string) bool { return filter == "" || filter ==
 // GetTokenByHint returns the token with the given admission hint, or nil.
 func (state *State) GetTokenByHint(hint string) *ovgatev1.StoredToken {
 	return state.tokensByHint[hint]
-}
-
-// Caller is an authenticated token. Tenant is empty exactly for an operator.
-type Caller struct{ *ovgatev1.Token }
-
-// Authenticate checks the value of an Authorization header.
-func (state *State) Authenticate(authorization string, now time.Time) (Caller, error) {
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return Caller{}, NewError(connect.CodeUnauthenticated, "the request has no bearer token")
-	}
-	hash := sha256.Sum256([]byte(secret))
-	stored := state.Tokens[hex.EncodeToString(hash[:tokenNameSize])]
-	if subtle.ConstantTimeCompare(stored.GetSecretSha256(), hash[:]) != 1 {
-		return Caller{}, NewError(connect.CodeUnauthenticated, "the token is unknown or revoked")
-	}
-	if expiry := stored.Token.ExpiresAt; expiry != nil && !now.Before(expiry.AsTime()) {
-		return Caller{}, NewError(connect.CodeUnauthenticated, "the token expired at %s", expiry.AsTime().Format(time.RFC3339))
-	}
-	return Caller{stored.Token}, nil
-}
-
-// RequireRole fails unless the caller has the rights of role.
-func (caller Caller) RequireRole(role string) error {
-	if slices.Index(roles, caller.Role) < slices.Index(roles, role) {
-		return NewError(connect.CodePermissionDenied, "the token's role is %s, but the operation needs %s", caller.Role, role)
-	}
-	return nil
-}
-
-// SelectTenant returns the tenant to which a request is limited. It is empty, for every tenant,
-// only if an operator requested none. Another tenant looks like one that does not exist.
-func (caller Caller) SelectTenant(requested string) (string, error) {
-	if caller.Role == RoleOperator {
-		return requested, nil
-	}
-	if !MatchesFilter(requested, caller.Tenant) {
-		return "", newNotFoundError("tenant", requested)
-	}
-	return caller.Tenant, nil
-}
-
-// AllowsVM reports whether the token's list of VMs, if it has one, includes name.
-func (caller Caller) AllowsVM(name string) bool {
-	return len(caller.Vms) == 0 || slices.Contains(caller.Vms, name)
 }

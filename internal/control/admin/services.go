@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"context"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+// CreateService implements AdminService.
+func (server *Server) CreateService(ctx context.Context, request *ovgatev1.CreateServiceRequest) (*ovgatev1.CreateServiceResponse, error) {
+	response := &ovgatev1.CreateServiceResponse{}
+	return response, server.writeTenant(ctx, request.Service.GetTenant(), request.Service.GetName(), func(transaction *directory.Transaction, tenant string) (err error) {
+		response.Service, err = transaction.CreateService(tenant, request.Service)
+		return err
+	})
+}
+
+// ListServices implements AdminService.
+func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListServicesRequest) (*ovgatev1.ListServicesResponse, error) {
+	response := &ovgatev1.ListServicesResponse{}
+	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
+		for _, service := range state.Services {
+			if directory.MatchesFilter(tenant, service.Tenant) {
+				response.Services = append(response.Services, getCaller(ctx).DescribeService(service))
+			}
+		}
+	})
+	sortByTenantAndName(response.Services)
+	return response, err
+}
+
+// UpdateServiceBackends implements AdminService.
+func (server *Server) UpdateServiceBackends(ctx context.Context, request *ovgatev1.UpdateServiceBackendsRequest) (*ovgatev1.UpdateServiceBackendsResponse, error) {
+	response := &ovgatev1.UpdateServiceBackendsResponse{}
+	return response, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) (err error) {
+		response.Service, err = transaction.UpdateBackends(tenant, request.Name, request.Add, request.Remove)
+		return err
+	})
+}
+
+// DeleteService implements AdminService.
+func (server *Server) DeleteService(ctx context.Context, request *ovgatev1.DeleteServiceRequest) (*ovgatev1.DeleteServiceResponse, error) {
+	return &ovgatev1.DeleteServiceResponse{}, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) error {
+		return transaction.DeleteService(tenant, request.Name)
+	})
+}
+
+// PublishService implements AdminService.
+func (server *Server) PublishService(ctx context.Context, request *ovgatev1.PublishServiceRequest) (*ovgatev1.PublishServiceResponse, error) {
+	response := &ovgatev1.PublishServiceResponse{}
+	return response, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) (err error) {
+		response.Service, err = transaction.PublishService(tenant, request.Name, request.Publication, server.PublicationPolicy)
+		return err
+	})
+}
+
+// UnpublishService implements AdminService.
+func (server *Server) UnpublishService(ctx context.Context, request *ovgatev1.UnpublishServiceRequest) (*ovgatev1.UnpublishServiceResponse, error) {
+	return &ovgatev1.UnpublishServiceResponse{}, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) error {
+		return transaction.UnpublishService(tenant, request.Name)
+	})
+}
