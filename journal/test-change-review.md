@@ -52,3 +52,32 @@ The same review of the product's changes found two defects, each shown by a test
 - `ovgate connect` read and dropped stdin after its half-close timeout, while it waited for a paused guest, and exited with 0. This was older than c7910fa.
 
 It also ran c7910fa beside the new programs. Forty `connect` streams, half of them from each version, kept their hashes through ten stages of an upgrade and a rollback, with migrations between old and new hosts and one stage of 2% loss. Published sessions worked with an old backup for a new gateway and the reverse. Control nodes of each version started cold from the other's data directories. `TestUpgradeAndRollBack` passed from c7910fa. When a new and then an old gateway froze in a mixed fleet, all 28 of their clients were reset within 3.1 s, and the hosts sent 28 resets. The takeover of a public address across versions is untested.
+
+## Third review
+
+A model that wrote none of the changes read 277a7ed, 25a9ea9, 2755965, 3119ef1, e3abfb4 and the commits after it.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The load generator paces dials to published services too | Yes for the limits, **not equivalent** as a load | Connect and reconnect times, and the 10 s for a result, still count from the scheduled time, and coverage from the real `connect`. But a stampede reaches DNS and the SYN gate up to 2.5 s later and flatter, so fewer attempts meet the dead address and the refusal fraction can fall. A shorter reset time after this change is the generator's gain, not the product's. `TestTakeover` and the independent check still dial through a failure without pacing. |
+| The independent check loses its exemptions for a dial during a pause, for `NXDOMAIN` and for a dial's `gateway_lost` | Stricter | Nothing replaces them. |
+| `TestLinuxGuestIsNotPacedByAPause` is rewritten | Stricter, but for one case | The limit is still 2 s, with pauses of 5 and 9 s in place of 3.4 s and both engines. CUBIC with 20 segments was gone, and is back. |
+| `TestDuplicateOfTheNetworkCausesNoRestart` sends 10 bytes in place of a full segment | Yes | Bulk data before a pause now causes a probe by design. The duplicate arrives during the pause, so its timestamp is still the only reason not to restart. |
+| `TestRestartOffersASmallWindowUntilNewData` no longer expects the small window to expire | Yes | The new limit is a minute, which `TestSmallWindowEnds` checks. The other expectations are exact. |
+| `waitForBuffer` keeps a host's buffer young, and the stale-buffer test does not sleep | Stricter | Each of the two reasons for a drop now has a test in which it is the only one. |
+| The compaction test retains 5 ms of history, with a slow start | Stricter | It provokes the panic that the 5 s avoided. |
+| Added cases in the admission, gate and coverage tests; `SynchronizePaced` in the broker's fixture | Yes | The old cases and their expectations are unchanged. |
+| A deployment test's script dies with its context; a guest sets its alarm after every run | Yes | No assertion or deadline changes. |
+
+The review of the product found three defects:
+
+- During the small window, every packet carried an old acknowledgment number. A guest whose own RST had been lost answered with a RST one byte below the window, which neither engine accepts, and the native one answered each again. `TestLostResetIsNoticedDuringASmallWindow` failed first with both engines. Any such RST now ends the restart.
+- A gateway that restarts within 3 s serves before its predecessor's verdict. If a client reused a listed 4-tuple, a backup in the same network namespace reset the new connection, because its resetter had not seen the SYN. `TestSuccessorKeepsAConnectionWithAListedTuple` failed first. The independent check had missed it: its gateways stay down for 4 s.
+- A backup listed its peers, and then looked for verdicts. After a verdict in between, it found the dead gateway's address in the list and never took it over. This was found by reading; the test covers only the predicate.
+
+Two weaknesses were only reasoned about, and remain:
+
+- After an overload, a gateway whose loop delay stays between 20 and 100 ms refuses sessions for as long, although one that was never overloaded admits them.
+- A backup drops a replica after 15 s in which it hears the gateway but gets no update. If the stream then continues, that backup confirms nothing until its queue reaches 4 MiB.
+
+`TestUpgradeAndRollBack` passed from e3abfb4. `TestTakeover` passed in four fleets that mixed e3abfb4 with the new gateway: each version was killed, frozen and lost while the other was among its backups, and about 1,200 idle clients were reset within 3.8 s each time. Following host-agent.md by hand failed at first, because the test network had no router to answer the guest's ARP request; the pages now state that condition.

@@ -181,6 +181,7 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "one segment", algorithm: "bbr", segmentCount: 1, pause: pause},
 		{name: "20 segments", algorithm: "bbr", segmentCount: 20, pause: pause},
 		{name: "CUBIC", algorithm: "cubic", segmentCount: 1, pause: pause},
+		{name: "CUBIC with 20 segments", algorithm: "cubic", segmentCount: 20, pause: pause},
 		{name: "lowest rate", algorithm: "bbr", segmentCount: 1, pause: 9 * time.Second},
 		{name: "idle guest", algorithm: "bbr", segmentCount: 1, pause: pause, idleTime: 1500 * time.Millisecond},
 		{name: "unknown pause", algorithm: "bbr", segmentCount: 1, pause: pause, isPauseUnknown: true},
