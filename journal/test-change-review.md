@@ -69,15 +69,13 @@ A model that wrote none of the changes read 277a7ed, 25a9ea9, 2755965, 3119ef1, 
 | Added cases in the admission, gate and coverage tests; `SynchronizePaced` in the broker's fixture | Yes | The old cases and their expectations are unchanged. |
 | A deployment test's script dies with its context; a guest sets its alarm after every run | Yes | No assertion or deadline changes. |
 
-The review of the product found three defects:
+The review of the product found four defects:
 
 - During the small window, every packet carried an old acknowledgment number. A guest whose own RST had been lost answered with a RST one byte below the window, which neither engine accepts, and the native one answered each again. `TestLostResetIsNoticedDuringASmallWindow` failed first with both engines. Any such RST now ends the restart.
 - A gateway that restarts within 3 s serves before its predecessor's verdict. If a client reused a listed 4-tuple, a backup in the same network namespace reset the new connection, because its resetter had not seen the SYN. `TestSuccessorKeepsAConnectionWithAListedTuple` failed first. The independent check had missed it: its gateways stay down for 4 s.
 - A backup listed its peers, and then looked for verdicts. After a verdict in between, it found the dead gateway's address in the list and never took it over. This was found by reading; the test covers only the predicate.
+- A backup drops a replica after 15 s in which it hears the gateway but gets no update. If the stream then continued, that backup confirmed nothing until its queue reached 4 MiB. It now answers without a stream, which requests a snapshot. `TestBackupThatDroppedItsReplicaGetsASnapshot` failed first. With 3,000 cases, the log's property test also showed that a lost empty snapshot was repeated only after 1 s; it is now retransmitted like any other.
 
-Two weaknesses were only reasoned about, and remain:
-
-- After an overload, a gateway whose loop delay stays between 20 and 100 ms refuses sessions for as long, although one that was never overloaded admits them.
-- A backup drops a replica after 15 s in which it hears the gateway but gets no update. If the stream then continues, that backup confirms nothing until its queue reaches 4 MiB.
+One weakness was only reasoned about, and remains: after an overload, a gateway whose loop delay stays between 20 and 100 ms refuses sessions for as long, although one that was never overloaded admits them.
 
 `TestUpgradeAndRollBack` passed from e3abfb4. `TestTakeover` passed in four fleets that mixed e3abfb4 with the new gateway: each version was killed, frozen and lost while the other was among its backups, and about 1,200 idle clients were reset within 3.8 s each time. Following host-agent.md by hand failed at first, because the test network had no router to answer the guest's ARP request; the pages now state that condition.

@@ -61,6 +61,8 @@ type backupStream struct {
 	// snapshotCount is the number of operations that precede the log's own.
 	snapshotCount          uint64
 	lastProgress, lastSend time.Duration
+	// hasAnswered ends the retransmission of an empty snapshot, which replaces the backup's earlier stream.
+	hasAnswered bool
 }
 
 func (backup *backupStream) appendOperation(isAddition byte, t tuple) {
@@ -124,9 +126,16 @@ func (log *connectionLog) getConfirmedPosition() (position uint64) {
 }
 
 func (log *connectionLog) applyAck(peer model.IncarnationID, ack *ovgatev1.ConnectionAck, now time.Duration) {
+	// A backup without a stream has dropped what it had confirmed. setBackups starts a new stream.
+	log.backups = slices.DeleteFunc(log.backups, func(backup *backupStream) bool {
+		return backup.peer == peer && ack.Stream == 0 && backup.acknowledged > 0
+	})
 	for _, backup := range log.backups {
-		count := ack.Offset - backup.acknowledged
-		if backup.peer == peer && backup.stream == ack.Stream && ack.Offset > backup.acknowledged && count <= uint64(len(backup.queue)/operationSize) {
+		if backup.peer != peer || backup.stream != ack.Stream {
+			continue
+		}
+		backup.hasAnswered = true
+		if count := ack.Offset - backup.acknowledged; ack.Offset > backup.acknowledged && count <= uint64(len(backup.queue)/operationSize) {
 			backup.queue = backup.queue[int(count)*operationSize:]
 			backup.acknowledged, backup.sentCount, backup.lastProgress = ack.Offset, max(0, backup.sentCount-int(count)), now
 		}
@@ -158,7 +167,8 @@ func (log *connectionLog) takeUpdates(now time.Duration) (updates []addressedUpd
 			continue
 		}
 		limit := min(len(backup.queue)/operationSize, windowOperationCount)
-		for isKeepaliveDue := silence >= keepaliveInterval; backup.sentCount < limit || isKeepaliveDue; isKeepaliveDue = false {
+		isKeepaliveDue := silence >= keepaliveInterval || !backup.hasAnswered && silence >= retransmissionTimeout
+		for ; backup.sentCount < limit || isKeepaliveDue; isKeepaliveDue = false {
 			if backup.sentCount == 0 {
 				backup.lastProgress = now
 			}
@@ -194,9 +204,10 @@ type replica struct {
 	backups        []uint64
 }
 
-// applyUpdate ignores the operations that it has, and an update that follows a gap.
+// applyUpdate ignores the operations that it has, and an update that follows a gap. It acknowledges
+// stream 0 until it has the start of a stream.
 func (r *replica) applyUpdate(update *ovgatev1.ConnectionUpdate) *ovgatev1.ConnectionAck {
-	if update.Stream > r.stream {
+	if update.Stream > r.stream && update.Offset == 0 {
 		*r = replica{connections: map[tuple]struct{}{}, stream: update.Stream}
 	}
 	count := uint64(len(update.Operations) / operationSize)

@@ -190,3 +190,23 @@ func TestDeadGatewayIsNotItsOwnSuccessor(t *testing.T) {
 		t.Error("a new incarnation with the same address is no successor")
 	}
 }
+
+func TestBackupThatDroppedItsReplicaGetsASnapshot(t *testing.T) {
+	const peer = 1
+	log, backup := connectionLog{connections: map[tuple]int{}}, replica{}
+	var now time.Duration
+	for port := range uint16(2) {
+		backup = replica{}
+		position := log.addConnection(newTuple([4]byte{}, port, 80))
+		for range 2 {
+			now += tickInterval
+			log.setBackups([]model.IncarnationID{peer}, now)
+			for _, next := range log.takeUpdates(now) {
+				log.applyAck(peer, backup.applyUpdate(next.update), now)
+			}
+		}
+		if confirmed := log.getConfirmedPosition(); confirmed != position || len(backup.connections) != len(log.connections) {
+			t.Fatalf("position %d is confirmed with %d tuples, expected %d with %d", confirmed, len(backup.connections), position, len(log.connections))
+		}
+	}
+}
