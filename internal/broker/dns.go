@@ -62,7 +62,10 @@ func (server *NameServer) answerQuestion(question dns.Question, response *dns.Ms
 		dnsName := strings.TrimSuffix(name, ".")
 		service, hasSubdomain = state.GetPublishedService(dnsName), state.HasPublishedSubdomain(dnsName)
 		if service != nil && question.Qtype == dns.TypeA {
-			gateways = selectPublicGateways(state, service, server.Fleet.ListGateways(state), time.Now())
+			// No handshake limit paces DNS, so the first gateway to return would get all waiting clients.
+			if fleet, now := server.Fleet.ListGateways(state), time.Now(); !server.Fleet.isReturning(fleet, now) {
+				gateways = selectPublicGateways(state, service, fleet, now)
+			}
 		}
 	}
 	server.Directory.Read(findService)

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 const testZone = "example.com"
@@ -83,4 +85,40 @@ func TestQueriesThatWaitForTheQuorumAreBounded(t *testing.T) {
 	close(roundFinished)
 	queries.Wait()
 	expectResponse(t, server, "absent.red", dns.RcodeNameError, 0)
+}
+
+func TestDNSWaitsForHalfOfTheGatewaysAfterAnOutage(t *testing.T) {
+	f := newFixture(t, 1000)
+	f.commit(func(transaction *directory.Transaction) error {
+		_, err := transaction.PublishService("red", "pool", nil, directory.PublicationPolicy{Zone: testZone, FirstPort: 1, LastPort: 1, TenantPortLimit: 1})
+		return err
+	})
+	for incarnation := range model.IncarnationID(3) {
+		f.addGateway("other", 2+incarnation, 1000)
+	}
+	// Reports from the future do not age, and neither does the return period that they start.
+	future := time.Now().Add(2 * time.Hour)
+	recordReport := func(incarnation model.IncarnationID, now time.Time) {
+		observed := f.fleet.incarnations[incarnation]
+		observed.Report.PublicPorts = []byte{1 << 1}
+		f.fleet.RecordReport(observed.name, observed.Report, now)
+	}
+	expectAnswers := func(description string, expectedCount int) {
+		t.Helper()
+		response := new(dns.Msg)
+		f.newNameServer().answerQuestion(dns.Question{Name: "pool.red." + testZone + ".", Qtype: dns.TypeA, Qclass: dns.ClassINET}, response)
+		if len(response.Answer) != expectedCount {
+			t.Errorf("%s, the answer has %d addresses, expected %d", description, len(response.Answer), expectedCount)
+		}
+	}
+	for _, observed := range f.fleet.incarnations {
+		observed.ReportedAt = time.Time{}
+	}
+	recordReport(1, future)
+	expectAnswers("with one of four reports", 0)
+	f.fleet.firstReportAt = time.Now().Add(-returnPeriod)
+	recordReport(1, future.Add(time.Second))
+	expectAnswers("with one of four reports after the return period", 1)
+	recordReport(2, future.Add(time.Minute))
+	expectAnswers("with two of four reports", 2)
 }

@@ -19,6 +19,8 @@ const (
 	probeRetryInterval = 50 * time.Millisecond
 	// observationRetention keeps the last report of a silent incarnation for listings.
 	observationRetention = 10 * time.Minute
+	// returnPeriod covers the gateways' next connection attempts after an outage, and the next probes.
+	returnPeriod = 2 * time.Second
 )
 
 // Directory gives access to the control node's records.
@@ -42,6 +44,8 @@ type Fleet struct {
 
 	mutex        sync.RWMutex // taken after the directory's lock
 	incarnations map[model.IncarnationID]*observedGateway
+	// firstReportAt is the time of the first report after maxReportAge without any.
+	firstReportAt, lastReportAt time.Time
 }
 
 type observedGateway struct {
@@ -86,6 +90,10 @@ func (fleet *Fleet) RecordReport(name string, report *ovgatev1.ReportGatewayRequ
 	// Without the matching set of hosts, the report is incomplete. The gateway repeats it at once.
 	if isCurrent && observed.heardHostsVersion == report.HeardHostsVersion {
 		observed.Report, observed.ReportedAt = report, now
+		if now.Sub(fleet.lastReportAt) > maxReportAge {
+			fleet.firstReportAt = now
+		}
+		fleet.lastReportAt = now
 	}
 	return observed.heardHostsVersion
 }
@@ -113,6 +121,22 @@ func (fleet *Fleet) ListGateways(state *directory.State) []Gateway {
 		gateways = append(gateways, gateway)
 	}
 	return gateways
+}
+
+// isReturning reports that an outage has just ended, and that most of gateways have yet to be heard.
+func (fleet *Fleet) isReturning(gateways []Gateway, now time.Time) bool {
+	fleet.mutex.RLock()
+	defer fleet.mutex.RUnlock()
+	if now.Sub(fleet.firstReportAt) >= returnPeriod {
+		return false
+	}
+	missingCount := 0
+	for index := range gateways {
+		if reason := gateways[index].CheckAvailability(now); reason == ReasonNoReport || reason == ReasonListenerUnreached {
+			missingCount++
+		}
+	}
+	return 2*missingCount > len(gateways)
 }
 
 // Run probes the client listener of each reporting gateway, until ctx ends.
