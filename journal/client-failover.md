@@ -37,3 +37,24 @@ We suspected that each late session asks for a verdict. It does not: the queries
 ## A verdict that 400 sessions missed
 
 In a run with 120,000 sessions, a gateway froze 100 ms after the control plane's outage began. 29,564 sessions were reset in time and about 400 after up to 11 s, when the outage ended. That is one worker's share of one incarnation. The shared queries went to the witnesses of the session that fell silent last, and a session that is still opening knows only the brokers. An empty list no longer replaces another.
+
+## Gateways that fail in turn
+
+Four dials of the second soak failed although a gateway was ready ([independent-check.md](independent-check.md)). All were of the client with 1.2 s of connect latency. Its hedge delay is 2 s, so a frozen first offer costs it 4.4 s. The audit logs give the sequences, in seconds from the start:
+
+| Dial | Sequence | Staged on 2755965 |
+| --- | --- | --- |
+| 17992 | Frozen offer; accepted at 4.4 during a pause; that gateway is isolated; the attempt's deadline at 9.8 | Fails |
+| 85664 | Frozen offer; accepted at 4.4 during a pause; that gateway is isolated, and ends itself at 11.2 | Passes |
+| 44386 | Accepted at 1.2 during a pause; that gateway ends itself at 6.9; the next accepts at 8.1 during another pause and is killed at 10.0 | Passes |
+| 63721 | Accepted at 1.2 during a pause; a freeze, and its verdict at 6.6; the next gateway refuses at 7.9, because the ticket's broker has restarted | Passes |
+
+The staging is harsher than the soak in one point: its broker keeps offering the frozen gateway. Two sequences without a pause also failed on 2755965: a frozen offer followed by a gateway that falls silent with the ticket, and three freezes in turn.
+
+Excluding the wait for a lost gateway, as for a pause, would leave only what remained when the ticket was sent, which can be nothing. So the loss restarts the timeout. The limit of three restarts is for a fleet that accepts tickets and never answers.
+
+A dial also waited 4 s for its last offer after another had refused. It now requests new offers after 1.2 s, or longer if its latencies are long. We reasoned against that limit for all handshakes, because a new process on a slow path has no estimate yet, and would abandon its first two attempts.
+
+## A dial that never returned
+
+In one starved run, a client process never finished. There was no goroutine dump. Reading found one way: if the context was cancelled just after the attempt's deadline, the cancellation's callback had been stopped, the timeout's path saw the context's error, and neither ended the session. The dial then waited for that end, and the guest kept the connection. A test reproduces that, but does not prove that it was this run's cause.

@@ -51,7 +51,7 @@ None lost a session or a byte, and guests were reset within 3.8 s. Three weaknes
 
 - **A late client lost its verdicts.** A query closed its socket after 1 s, even if the answer was in it. A worker that lagged by a second therefore learned nothing until its overload ended. That was found by reading, and a test reproduces it. The query now reads once more. We took that for the cause of the late resets, but the third run had the fix.
 - **Resets waited for each other.** One goroutine closed all sessions of a dead gateway, and each close waits for the socket's reader, which by then is queued behind the reconnects of the earlier sessions. The clue was that a freeze during an outage, where reconnects cost nothing, was never late. The sessions now close concurrently. The last run had that fix and a quieter machine, so its gain is not separated. It still had 897 resets after 5 s; see below.
-- **An overloaded gateway process keeps accepting sessions.** All stalls above 5 s were on one node. Of its three processes, the one that held the public address logged half as many sessions again as the others. The run had 183,000 dropped datagrams, which fits a full tunnel socket and the guests' backoff. Admission counts sessions and handshakes, but not whether the event loops keep up. Not fixed: the next step is to refuse new sessions while a loop has not emptied its tunnel socket for some hundred milliseconds, and to check that bulk transfers never cause that.
+- **An overloaded gateway process keeps accepting sessions.** All stalls above 5 s were on one node. Of its three processes, the one that held the public address logged half as many sessions again as the others. The run had 183,000 dropped datagrams, which fits a full tunnel socket and the guests' backoff. Admission counts sessions and handshakes, but not whether the event loops keep up. [loop-overload.md](loop-overload.md) has both causes and their fixes.
 
 ## The late resets
 

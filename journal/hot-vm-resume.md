@@ -49,3 +49,14 @@ To reproduce it, the hosts were stopped for 40 of every 48 ms during the 3 s aro
 So it removes most of the gateway's waste, and a host without CPU still breaks the 2 s. The guest's own timeouts, about 3,000 in each run after the change, remain. One run at 1% loss without that fault had a p99 of 51 ms and a maximum of 78 ms, against 59 and 136 before.
 
 The same commit resumes a VM's connections at most every 2 s when its host answers again. On a path with a round trip of seconds, each late answer to a probe counted as a recovery. That is the probable cause of 8 packets for each timeout on a saturated underlay, by reading the code; it was not measured.
+
+## The budget hid a silent VM
+
+A gateway probes a VM's host from the first retransmission timeout on. Three tail loss probes precede that timeout, and each can wait 0.8 s for credit. With the native engine, a simulated clock and one unanswered segment on each connection:
+
+| Sessions | 1 | 20 | 200 | 2,000 |
+| --- | --- | --- | --- | --- |
+| First report, ms | 335 | 1,399 | 2,630 | 2,401 |
+| With the silence measured for the VM | 335 | 263 | 228 | 201 |
+
+The first version of the test showed only 557 ms: its timers were equal, so the same connection got every credit. By reasoning, the delay could not break P1, since none of the three location paths needs the report. It delayed the directory lookup, and the resume after a short cut between gateway and host.

@@ -85,7 +85,7 @@ Binaries of 53b9116, with 10 VMs and 84 clients (72 in the first soak), on 8 CPU
 
 No byte was wrong or misdelivered, every reset came within 5 s, and none of 13,613 stalls broke P1.
 
-**The record fails the check on one rule.** Four dials ended with `ingress_unavailable` after 10 to 11 s, although a gateway was ready. In each, a gateway's loss began during a pause of over 3 s of the dial's VM; for two, the audit log shows that this gateway had accepted the ticket. That is the second finding above, whose fix those binaries lack. No soak has run with the fix, and it may not suffice: those two had already spent 4.4 s before the acceptance, with a frozen gateway as their first offer.
+**The record fails the check on one rule.** Four dials ended with `ingress_unavailable` after 10 to 11 s, although a gateway was ready. In each, a gateway's loss began during a pause of over 3 s of the dial's VM; for two, the audit log shows that this gateway had accepted the ticket. That is the second finding above, whose fix those binaries lack. No soak has run with the fix, and it may not suffice: those two had already spent 4.4 s before the acceptance, with a frozen gateway as their first offer. [client-failover.md](client-failover.md#gateways-that-fail-in-turn) has the four sequences and the later fix.
 
 | Median of the second and the last 10 minutes | `control-0` | `gateway-0` | `host-0` |
 | --- | --- | --- | --- |
