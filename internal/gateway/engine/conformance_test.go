@@ -32,9 +32,11 @@ type driver struct {
 	engine     engine.Engine
 	conn       engine.Conn
 	now        time.Duration
-	wake       chan struct{}
-	incoming   chan []byte
-	outgoing   [][]byte
+	// pollInterval is the longest wait of an iteration.
+	pollInterval time.Duration
+	wake         chan struct{}
+	incoming     chan []byte
+	outgoing     [][]byte
 	// reordered holds the packets that follow the next one: toward the guest, and from it.
 	reordered [2][][]byte
 	// filter may modify each packet of either direction, and reports whether to pass it on.
@@ -100,14 +102,14 @@ func (d *driver) runUntil(isDone func() bool) {
 				d.transmit(1, data, d.conn.Input)
 			}
 		case <-d.wake:
-		case <-time.After(time.Millisecond):
+		case <-time.After(d.pollInterval):
 		}
 	}
 }
 
 // startDriver begins a connection from a new engine to port of a new peer.
 func startDriver(t *testing.T, newEngine engine.Factory, startPeer peerFactory, port uint16) *driver {
-	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, wake: make(chan struct{}, 1), incoming: make(chan []byte, 1<<14)}
+	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, pollInterval: time.Millisecond, wake: make(chan struct{}, 1), incoming: make(chan []byte, 1<<14)}
 	d.peer = startPeer(t, func(data []byte) { d.incoming <- data })
 	var err error
 	d.engine, err = newEngine(engine.Config{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }, Wake: func() {

@@ -45,6 +45,13 @@ func (d *driver) runFor(duration time.Duration) {
 	d.runUntil(func() bool { return d.now >= end })
 }
 
+// idleFor is runFor with little CPU time and late timers.
+func (d *driver) idleFor(duration time.Duration) {
+	d.pollInterval = 100 * time.Millisecond
+	d.runFor(duration)
+	d.pollInterval = time.Millisecond
+}
+
 // pausePath is the network and the host between an engine and a guest.
 type pausePath struct {
 	windowScale uint8
@@ -96,7 +103,7 @@ type pacingCase struct {
 // measureStall returns the time from the resume, or from a later write, to the end of a reply.
 //
 // BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
-func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory) time.Duration {
+func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory, endSetup func()) time.Duration {
 	const startupSize, exchangeCount = 2 << 20, 30
 	mss := testMTU - 52
 	if len(c.disabledOptions) > 0 {
@@ -148,10 +155,11 @@ func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory) time.Du
 	path.filterPacket(toGuest, path.lastAck)
 	d.peer.deliver(path.lastAck)
 	path.isPaused, path.edge = true, 0
+	endSetup()
 	if !c.isPauseUnknown {
 		d.conn.Pause()
 	}
-	d.runFor(c.pause)
+	d.idleFor(c.pause)
 
 	path.isPaused = false
 	start := d.now
@@ -166,7 +174,7 @@ func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory) time.Du
 		d.conn.Resume(0)
 	}
 	if c.idleTime != 0 {
-		d.runFor(c.idleTime)
+		d.idleFor(c.idleTime)
 		start = d.now
 		writeBytes(replySize)
 	}
@@ -174,8 +182,8 @@ func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory) time.Du
 	return d.now - start
 }
 
+// The test is not parallel, because the other tests' transfers would take the CPU time that the limit assumes.
 func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
-	t.Parallel()
 	const pause = 5 * time.Second
 	cases := []pacingCase{
 		{name: "one segment", algorithm: "bbr", segmentCount: 1, pause: pause},
@@ -191,11 +199,16 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.
 	var group sync.WaitGroup
+	// The transfers before the pauses take turns, which leaves a CPU to the cases that resume.
+	var setupMutex sync.Mutex
 	for engineName, newEngine := range engines {
 		for _, c := range cases {
 			group.Go(func() {
 				t.Run(engineName+"/"+c.name, func(t *testing.T) {
-					stall := c.measureStall(t, newEngine)
+					setupMutex.Lock()
+					endSetup := sync.OnceFunc(setupMutex.Unlock)
+					defer endSetup()
+					stall := c.measureStall(t, newEngine, endSetup)
 					if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
 						t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
 					}
