@@ -67,12 +67,14 @@ A model that wrote none of the changes read 277a7ed, 25a9ea9, 2755965, 3119ef1, 
 | `waitForBuffer` keeps a host's buffer young, and the stale-buffer test does not sleep | Stricter | Each of the two reasons for a drop now has a test in which it is the only one. |
 | The compaction test retains 5 ms of history, with a slow start | Stricter | It provokes the panic that the 5 s avoided. |
 | Added cases in the admission, gate and coverage tests; `SynchronizePaced` in the broker's fixture | Yes | The old cases and their expectations are unchanged. |
+| The pacing test runs alone, polls every 100 ms while it waits, and serializes its setups | Yes | Cases, pauses and the limit are unchanged, and the measured interval still polls every millisecond. |
+| `TestBacklogPostponesProbesAndIdleAcks` expects a repeated ACK after a sixteenth of the backlog | Yes | The times are exact for the new rule. A new case requires that data from the pause is still acknowledged at once. |
 | A deployment test's script dies with its context; a guest sets its alarm after every run | Yes | No assertion or deadline changes. |
 
 The review of the product found four defects:
 
 - During the small window, every packet carried an old acknowledgment number. A guest whose own RST had been lost answered with a RST one byte below the window, which neither engine accepts, and the native one answered each again. `TestLostResetIsNoticedDuringASmallWindow` failed first with both engines. Any such RST now ends the restart.
-- A gateway that restarts within 3 s serves before its predecessor's verdict. If a client reused a listed 4-tuple, a backup in the same network namespace reset the new connection, because its resetter had not seen the SYN. `TestSuccessorKeepsAConnectionWithAListedTuple` failed first. The independent check had missed it: its gateways stay down for 4 s.
+- A gateway that restarts within 3 s serves before its predecessor's verdict. If a client reused a listed 4-tuple, a backup in the same network namespace reset the new connection, because its resetter had not seen the SYN. `TestSuccessorKeepsAConnectionWithAListedTuple` failed first. The independent check had missed it: its gateways stayed down for 4 s. It now also restarts one at once, but its clients rarely reuse a tuple.
 - A backup listed its peers, and then looked for verdicts. After a verdict in between, it found the dead gateway's address in the list and never took it over. This was found by reading; the test covers only the predicate.
 - A backup drops a replica after 15 s in which it hears the gateway but gets no update. If the stream then continued, that backup confirmed nothing until its queue reached 4 MiB. It now answers without a stream, which requests a snapshot. `TestBackupThatDroppedItsReplicaGetsASnapshot` failed first. With 3,000 cases, the log's property test also showed that a lost empty snapshot was repeated only after 1 s; it is now retransmitted like any other.
 

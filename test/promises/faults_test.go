@@ -18,6 +18,7 @@ import (
 
 const (
 	gatewayKill        = "gateway-kill"
+	gatewayRestart     = "gateway-restart"
 	gatewayFreeze      = "gateway-freeze"
 	gatewayMachineLoss = "gateway-machine-loss"
 	gatewayIsolation   = "gateway-isolation"
@@ -49,6 +50,8 @@ type fault struct {
 
 var faults = []fault{
 	{gatewayKill, 4 * time.Second, true, killNode},
+	// The successor serves before the verdict on its predecessor.
+	{gatewayRestart, 0, true, killNode},
 	{gatewayFreeze, 6 * time.Second, true, freezeNode},
 	{gatewayMachineLoss, 6 * time.Second, true, func(r *run, _ *rand.Rand, node string) func() {
 		r.requireSim("fault", "machine-loss", node)

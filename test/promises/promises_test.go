@@ -56,7 +56,7 @@ func newFleetScenario(name string) scenario {
 	s.setupCommand = strings.Fields("fault location-updates --delay 100ms --jitter 700ms --duplicate 0.5 --duplicate-delay 3s")
 	s.networkFaults = []string{networkReplay, networkLoss}
 	s.dataFaults = []string{
-		gatewayKill, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze, gatewayControlCut,
+		gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze, gatewayControlCut,
 		gatewayPeerCut, gatewayDrain, hostKill, hostFreeze, hostCut,
 	}
 	s.controlFaults = []string{controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -178,7 +179,7 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 	if !isServed && (s.Result == resultReset || s.Result == resultUnanswered) {
 		// A gateway needs one report interval to recover from a fault.
 		period := attempt.shift(-reportLimit, 0)
-		isExplained := len(c.findFaults(s.Gateway, period, gatewayKill, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayPeerCut)) > 0
+		isExplained := len(c.findFaults(s.Gateway, period, append(slices.Clip(gatewayLosses), gatewayPeerCut)...)) > 0
 		if s.Result == resultReset {
 			isExplained = isExplained || c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults(s.Gateway, period, gatewayDrain)) > 0 ||
 				len(c.findHostFaults(s.VM, period, hostFreeze, hostCut)) > 0

@@ -41,7 +41,7 @@ const (
 	deliveryAllowance = 500 * time.Millisecond
 )
 
-var gatewayLosses = []string{gatewayKill, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
+var gatewayLosses = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
 
 func (s sessionRecord) String() string {
 	return fmt.Sprintf("session %d to %s through %q, %s, ended with %s (%s) after %d of %d bytes",
