@@ -116,7 +116,7 @@ So the window stays. It moved into `internal/tcp/restart`, which both engines us
 
 ### What went wrong
 
-- The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. The first fix counted one segment's size beyond the last full segment as bulk data. That cost the benchmark's 8 s cell a p99 of 240 ms instead of about 12, because small messages follow the large echo of each resume. Such data must now also come within 200 ms, or follow a segment that filled the window. The stress below ran before that correction.
+- The idle case still took 15.5 s with all of that. A trace showed that the unacknowledged segment did not follow a full one: the window had cut 100 bytes from the burst before it. The first fix counted one segment's size beyond the last full segment as bulk data. That cost the benchmark's 8 s cell a p99 of 240 ms instead of about 12, because small messages follow the large echo of each resume. Such data must now also come within 200 ms, or follow a segment that filled the window. Only the row "final" of the stress below has that correction.
 - The stress with loss found a `netstack` session that stayed silent. Its probe was lost, and the timer for the repeat had expired while the loop's clock was still before the deadline. The engine now has a timer wheel on that clock.
 - A download to a slow reader stopped for good in a workload with reordering. The gVisor guest had sent beyond the window, the guard took that data as received and the guest's one-byte window probes as retransmissions, and gVisor never fills a small window while it has data outstanding. The guard now ignores both. The small window, which had no end in that draft, has one.
 - The test failed on two CPUs under the race detector. Its 18 cases used 50 s of CPU time there, and stalls reached 2 to 12 s. By the code, a round trip above 300 ms outlasts the probes, and an inflated timeout excludes the small window; no trace confirms that. With staggered transfers and a slower poll during the pause it uses 9 s, and the longest stall was 0.63 s. So the limit does not hold without CPU time.
@@ -133,12 +133,14 @@ Six VMs, pauses of 3.4 s, both versions at the same time on three CPUs each, one
 | | second, before the timer wheel | 588 | 28 ms | 21 | 0 | 260 ms |
 | `native`, lossy | first | 1,188 | 32 ms | 110 | 0 | 304 ms |
 | | second | 1,194 | 37 ms | 187 | 0 | 432 ms |
+| `native`, lossy | first | 1,183 | 40 ms | 130 | 0 | 317 ms |
+| | second, final | 1,185 | 36 ms | 203 | 0 | 307 ms |
 | `netstack`, lossy | first | 1,127 | 72 ms | 121 | 33 | 1,282 ms |
 | | second, before the timer wheel | 1,210 | 90 ms | 215 | 4 | over 2,500 ms |
 | `netstack`, lossy | first | 1,183 | 57 ms | 136 | 37 | 1,020 ms |
 | | second | 1,169 | 66 ms | 272 | 7 | 673 ms |
 
-These runs are too short to meet the pacing stall, so they show only the cost: about twice as many busy sessions wait for one timeout. Saturated CPUs were not measured again.
+These runs are too short to meet the pacing stall, so they show only the cost: 1.6 to 2.5 times as many busy sessions wait for one timeout. Saturated CPUs were not measured again.
 
 ## Not covered
 
