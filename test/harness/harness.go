@@ -141,7 +141,8 @@ func (c *Cluster) NewOvgateCommand(arguments ...string) *exec.Cmd {
 func (c *Cluster) NewCommand(program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(c.t.Context(), program, arguments...)
 	command.Env = append(os.Environ(), "OVGATE_CONFIG="+c.ConfigFile, "OVGATE_TOKEN=")
-	command.WaitDelay = time.Second
+	// On two busy CPUs, collecting the end of a large output can take over a second.
+	command.WaitDelay = 5 * time.Second
 	return command
 }
 
