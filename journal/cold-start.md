@@ -4,7 +4,7 @@
 
 With 1,200 hosts, 16 gateways and the control nodes started together on separate machines, a gateway was ready after 3.2 to 4.8 s. The goal is 2 s. Control nodes alone took 1.8 s, and gateways alone 1.0 to 1.6 s.
 
-All figures below are from 4 CPUs of one virtual machine, with real `ovgated` processes and a store of 70,000 records: 40,000 VMs, 6,000 tenants with an overlay and a token each, 10,759 services and 1,200 hosts. Variants ran alternately. **The runs on separate machines have not been repeated.**
+Except in [Separate machines](#separate-machines), the figures below are from 4 CPUs of one virtual machine, with real `ovgated` processes and a store of 70,000 records: 40,000 VMs, 6,000 tenants with an overlay and a token each, 10,759 services and 1,200 hosts. Variants ran alternately.
 
 ## Hosts
 
@@ -45,8 +45,26 @@ With an empty store and no hosts, so that CPU time does not hide the waits, as m
 
 With the full store and no hosts, eight runs each gave 1.51 to 2.14 s for the gateway before, and 1.51 to 1.73 s with both. The 4 CPUs are the limit there, and the median did not move.
 
+## Separate machines
+
+e3abfb4, which has none of these changes, alternated with f92f93c on the same 36 virtual machines and the same data directories. Each of the 3 control nodes had 8 cores, each of the 16 gateways 2, and 16 machines with 4 cores ran 75 hosts each. The store held 40,000 VMs. The network passed through user-space tunnels with a 1,500-byte MTU. Every 22 s all nodes were killed, and 6 s later started at once. Times are in seconds from the start, one for each of four runs, polled every 30 ms.
+
+| | Before | After |
+| --- | --- | --- |
+| Last control node ready, of two | 2.6, 2.0, 2.1, 2.8 | 1.6, 1.5, 1.4, 2.2 |
+| Median gateway has its lease | 2.1, 2.1, 2.0, 2.5 | 1.6, 1.5, 1.4, 1.6 |
+| First gateway ready | 3.2, 3.3, 3.2, 3.7 | 2.6, 2.5, 2.3, 3.1 |
+| Median gateway ready | 3.8, 3.4, 3.5, 4.2 | 2.9, 3.0, 3.1, 3.4 |
+| Last gateway ready | 4.1, 3.8, 4.1, 4.4 | 3.8, 3.6, 3.7, 3.9 |
+| Last host ready | 4.5, 3.8, 3.6, 4.8 | 2.5, 2.3, 2.7, 3.8 |
+| All gateways hear all hosts | 5.6, 4.9, 5.2, 6.1 | 5.4, 5.2, 5.0, 5.4 |
+
+**The goal of 2 s is still missed**, by every gateway in every run. The median gateway gained 0.4 to 0.9 s and the last one 0.2 to 0.5 s, far less than on 4 shared CPUs. The time until all hosts are heard did not clearly change. The changes were not measured one by one here, and the third control node's times were not collected.
+
+The gain is all in the wait for the lease. From there to the directory, the median gateway needed 1.4 to 1.6 s before and 1.4 to 1.8 s after, against 0.4 s for one gateway on the 4 CPUs. That step was not profiled. It includes 16 simultaneous snapshots through the tunnels, while the control nodes admit the hosts.
+
 ## What remains
 
-In those runs, a control node spends about 0.2 s on its replica, 0.3 s in etcd's index, 0.2 s on the listing and 0.4 s decoding and indexing the records. The gateway then needs 0.4 s, half of it for the 2,400 signatures of the hosts' registrations. These steps follow each other, and each uses about one core. Overlapping the listing with the decoding, and verifying on several cores, were not tried.
+On the 4 CPUs, a control node spends about 0.2 s on its replica, 0.3 s in etcd's index, 0.2 s on the listing and 0.4 s decoding and indexing the records. The gateway then needs 0.4 s, half of it for the 2,400 signatures of the hosts' registrations. These steps follow each other, and each uses about one core. Overlapping the listing with the decoding, and verifying on several cores, were not tried.
 
 **Silence queries can sustain an overload.** With the hosts in the idle class, the gateways did not hear all of them within 30 s in most runs, before and after these changes. The store held two dead incarnations. In a profile of such a run, control nodes spent 22% of their samples on queries that confirmations had triggered. An observer asks all hosts again every 250 ms for each suspect, and a confirmation expires 1 s after its query. So hosts that lag by more than that probably never form a majority, and the queries keep them behind. This is not fixed. Ignoring expired confirmations, so that they trigger no broadcast, changed nothing in two runs: neither had a verdict within 30 s. So some hosts probably answer in time while the majority does not. Asking only the hosts without a current confirmation, and a backoff between broadcasts, were not tried.
