@@ -69,7 +69,10 @@ func (c *Cluster) FollowFaults(node Node, processIndex int) (*fault.Injector, er
 		}
 		if slices.Contains(faults.LostMachines, node.Name) {
 			injector.Apply(fault.Settings{Network: fault.Network{LossFraction: 1}})
-			return firewall.LoseMachine()
+			start := time.Now()
+			err := firewall.LoseMachine()
+			slog.Info("machine loss applied", "duration", time.Since(start))
+			return err
 		}
 		injector.Apply(fault.Settings{Network: faults.Network, LocationUpdates: faults.LocationUpdates, DisabledPaths: faults.DisabledPaths})
 		return firewall.Block(c.getBlockedAddresses(&faults, node.Name))

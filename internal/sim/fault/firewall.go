@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
@@ -149,8 +150,13 @@ func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err er
 			peer = netip.AddrFrom4(address.Addr)
 		}
 	}
-	if kind, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TYPE); firewall.isLost && peer.IsValid() && kind == unix.SOCK_STREAM {
-		return false, invalidateSegments(descriptor, peer)
+	if kind, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TYPE); firewall.isLost && kind == unix.SOCK_STREAM {
+		if peer.IsValid() {
+			return false, invalidateSegments(descriptor, peer)
+		}
+		// No packet has this TTL. Compiling a filter for each of thousands of public listeners would
+		// take seconds, in which the machine would still send heartbeats to its clients.
+		return false, unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, math.MaxUint8)
 	}
 	own, hasPrefix, err := readOwnFilter(descriptor)
 	switch {
