@@ -57,6 +57,8 @@ None lost a session or a byte, and guests were reset within 3.8 s. Three weaknes
 
 Half of `failures-published.yaml` (60,000 sessions, one of four gateway nodes lost) was run with the times of each verdict query printed. On 16 cores the slowest reset took 3.8 s, and on 11 cores 4.4 s. The verdicts were issued on time. But a worker then needed up to 0.9 s to read one, and up to 0.9 s more to reset that gateway's 420 sessions. Published clients are reset first, and their reconnects bypassed the generator's pacer, so hundreds of them stood in the run queue. With the pacer (d259c66), two runs on 11 cores had 3.7 and 3.6 s.
 
+That was the smaller cause. The next full run still reset 41 clients after more than 5 s, the last after 5.2 s. Its records showed the same tail in all 25 workers, at an even rate until 4.9 s and in the 250 ms steps of the queries. So the workers were on time, and the sessions had heard the lost gateway until about 2 s after its loss. The simulator had spent that time on the gateway's public listeners ([fault-injection.md](fault-injection.md#wrong-guesses)). The half-size runs had hidden it, because their times counted from the first silent session.
+
 ## Latency against reconnect time
 
 Shares of a stampede on 16 cores, at about 1,700 setups a second:

@@ -16,7 +16,7 @@ The workloads need partitions between arbitrary nodes, a control plane that is u
 | A namespace for each node, with nftables | Reasoned about only. Faithful, but needs thousands of veth pairs for a large fleet, and clients would have to enter a namespace. Still right for deployment tests. |
 | SIGSTOP alone for machine loss | Reasoned about only. The kernel acknowledges data and completes handshakes, which makes it the same fault as a freeze. |
 | A classic BPF filter on each socket of the node process | Chosen for partitions. It runs before TCP, so a dropped packet gets no answer. Each node has its own loopback address, so the filter matches source ranges. |
-| A TCP MD5 key on each established socket, then SIGSTOP | Chosen for machine loss, with the filter on listeners and UDP sockets. A filter cannot drop outgoing segments. With a key that the peer lacks, each kernel discards the other's segments, also the FIN or RST at the process's death. |
+| A TCP MD5 key on each established socket, then SIGSTOP | Chosen for machine loss, with the filter on UDP sockets and an unreachable minimum TTL on listeners. A filter cannot drop outgoing segments. With a key that the peer lacks, each kernel discards the other's segments, also the FIN or RST at the process's death. |
 
 The node finds its sockets through `/proc/self/fd`, so no daemon needs a hook for this.
 
@@ -39,6 +39,7 @@ With only an MTU set, the datagram interceptor costs 4.1 ns for each message of 
 
 ## Wrong guesses
 
+- Listeners first got the filter too. A gateway with published services has thousands, and they precede its connections in the scan. With 3,698 services on an idle machine, the loss took 624 and 649 ms in a node's two processes, and the slowest reset 3.6 s. With `IP_MINTTL` it takes 77 and 94 ms, and the reset 3.2 s (one run each). Under load the delay was about 2 s, which we took for a fault of the client ([failures-workload.md](failures-workload.md#the-late-resets)). The node now logs the duration.
 - Socket filters were expected to work without root. This kernel accepts them on UDP sockets, but returns EPERM for TCP. Partitions and machine loss therefore report `unsupported` without root. `smoke.yaml` and the demo use neither.
 - The first test failed with EOPNOTSUPP on a listener: Go opens listeners as Multipath TCP by default. `go.mod` now turns that off for all programs, so that simulated and production sockets stay the same.
 
