@@ -62,6 +62,9 @@ func (c *Cluster) FollowFaults(node Node, processIndex int) (*fault.Injector, er
 		exemptPorts = append(exemptPorts, node.getEndpoint(0, listenPortOffset).Port())
 	}
 	firewall := fault.NewFirewall(exemptPorts...)
+	if node.Role == RoleGateway && c.state.Config.PublishesServices {
+		firewall.PublicAddress = c.GetPublicAddress(node, processIndex)
+	}
 	reloadFaults := func() error {
 		faults, err := c.GetFaults()
 		if err != nil {

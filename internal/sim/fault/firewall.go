@@ -45,6 +45,10 @@ func CheckFirewallSupport() error {
 // it. A socket filter runs before TCP does, so the kernel sends neither ACK nor RST for a dropped
 // packet. A socket's own filter stays in effect. Nothing outside the process changes, and the filters end with it.
 type Firewall struct {
+	// PublicAddress, if set before the first Block, is a local address that only clients connect to. Its
+	// thousands of listeners are filtered only by an inverted set, which is the form that blocks clients.
+	PublicAddress netip.Addr
+
 	exemptPorts []uint16
 
 	mutex   sync.Mutex
@@ -140,8 +144,9 @@ func (firewall *Firewall) scheduleRescan(delay time.Duration) {
 
 // updateSocket attaches or removes the prefix of one socket's filter, and reports whether it removed one.
 func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err error) {
-	local, _ := unix.Getsockname(descriptor)
-	if local, ok := local.(*unix.SockaddrInet4); !ok || slices.Contains(firewall.exemptPorts, uint16(local.Port)) {
+	name, _ := unix.Getsockname(descriptor)
+	local, ok := name.(*unix.SockaddrInet4)
+	if !ok || slices.Contains(firewall.exemptPorts, uint16(local.Port)) {
 		return false, nil
 	}
 	var peer netip.Addr
@@ -158,12 +163,13 @@ func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err er
 		// take seconds, in which the machine would still send heartbeats to its clients.
 		return false, unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, math.MaxUint8)
 	}
+	isReachable := firewall.blocked.Inverted || netip.AddrFrom4(local.Addr) != firewall.PublicAddress
 	own, hasPrefix, err := readOwnFilter(descriptor)
 	switch {
 	case err != nil:
 		return false, err
 	// The kernel compiles a filter for each socket, so connections to other peers get no prefix.
-	case firewall.prefix != nil && (!peer.IsValid() || firewall.blocked.Contains(peer)):
+	case firewall.prefix != nil && isReachable && (!peer.IsValid() || firewall.blocked.Contains(peer)):
 		return false, attachFilter(descriptor, slices.Concat(firewall.prefix, own))
 	case hasPrefix:
 		return true, attachFilter(descriptor, own)

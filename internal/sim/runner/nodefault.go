@@ -141,8 +141,13 @@ func (r *run) holdPartition(ctx context.Context, peers []string, deadline int64,
 	if err := sleepUntil(ctx, deadline); err != nil {
 		return err
 	}
-	defer end()
-	return r.cluster.Heal(ctx, id)
+	// Clients reconnect while the nodes are healed one by one, and that time must count.
+	end()
+	if err := r.cluster.Heal(ctx, id); err != nil {
+		return err
+	}
+	r.printf("the partition is healed, %.1f s after its end", -monotime.Until(deadline).Seconds())
+	return nil
 }
 
 func (r *run) stopControlPlane(ctx context.Context, fault workload.Fault) error {
