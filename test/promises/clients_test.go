@@ -59,14 +59,24 @@ func drawPlan(random *rand.Rand, clientIndex int) sessionPlan {
 	return plan
 }
 
-// newSessionClient returns a client that waits for delay before each connection to a gateway, and
-// notes when it begins the connection.
-func (r *run) newSessionClient(delay time.Duration) *client.Client {
+// newDelayedClient returns a client that waits for delay before each connection to a gateway.
+func (r *run) newDelayedClient(delay time.Duration) *client.Client {
+	return r.newSessionClient(func(ctx context.Context, _ string) error {
+		sleepFor(ctx, delay)
+		return nil
+	})
+}
+
+// newSessionClient returns a client that connects to a gateway's host once allowConnection has
+// returned nil, and notes when it begins the connection.
+func (r *run) newSessionClient(allowConnection func(ctx context.Context, host string) error) *client.Client {
 	return r.cluster.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		host, _, _ := net.SplitHostPort(address)
 		isGateway := network == "tcp" && r.gatewayAddresses[host]
 		if isGateway {
-			sleepFor(ctx, delay)
+			if err := allowConnection(ctx, host); err != nil {
+				return nil, err
+			}
 		}
 		start := time.Now()
 		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
@@ -85,7 +95,7 @@ func (r *run) drawVM(random *rand.Rand) *virtualMachine {
 func (r *run) runClient(ctx context.Context, random *rand.Rand, clientIndex int, base *client.Client) {
 	for ctx.Err() == nil {
 		vm := r.drawVM(random)
-		record := r.runSession(ctx, base.WithToken(r.tokens[vm.tenant]), vm.name, drawPlan(random, clientIndex))
+		record := r.runSession(ctx, base.WithToken(r.tokens[vm.tenant]).Dial, vm.name, drawPlan(random, clientIndex))
 		addRecord(r.history, &r.history.Sessions, record)
 		if record.Gateway == "" {
 			sleepFor(ctx, 200*time.Millisecond)
@@ -93,11 +103,11 @@ func (r *run) runClient(ctx context.Context, random *rand.Rand, clientIndex int,
 	}
 }
 
-func (r *run) runSession(ctx context.Context, dialer *client.Client, vm string, plan sessionPlan) sessionRecord {
+func (r *run) runSession(ctx context.Context, dial func(context.Context, client.Target) (*client.Conn, error), vm string, plan sessionPlan) sessionRecord {
 	record := sessionRecord{ID: r.lastSessionID.Add(1), VM: vm, Dial: span{Start: time.Now()}}
 	dialContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), hangTimeout)
 	defer cancel()
-	connection, err := dialer.Dial(dialContext, client.Target{Name: vm, Port: guestPort})
+	connection, err := dial(dialContext, client.Target{Name: vm, Port: guestPort})
 	if record.Dial.End = time.Now(); err != nil {
 		record.EndTime, record.Result, record.Detail = record.Dial.End, cmp.Or(string(client.GetCode(err)), resultHung), err.Error()
 		return record

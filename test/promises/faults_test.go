@@ -26,6 +26,7 @@ const (
 	gatewayControlCut  = "gateway-cut-from-controls"
 	gatewayPeerCut     = "gateway-cut-from-gateways"
 	gatewayDrain       = "gateway-drain"
+	gatewayProbedDrain = "gateway-probed-drain"
 	hostKill           = "host-kill"
 	hostFreeze         = "host-freeze"
 	hostCut            = "host-cut-from-gateways"
@@ -62,6 +63,8 @@ var faults = []fault{
 	{gatewayControlCut, 5 * time.Second, false, newPartition("controls")},
 	{gatewayPeerCut, 4 * time.Second, false, newPartition("gateways")},
 	{gatewayDrain, 4 * time.Second, false, drainGateway},
+	// This one waits for tickets, so it cannot replace a drain that begins during a control-plane outage.
+	{gatewayProbedDrain, 4 * time.Second, false, drainGatewayWithProbes},
 	{hostKill, time.Second, true, killHost},
 	{hostFreeze, 2 * time.Second, false, freezeNode},
 	{hostCut, 4 * time.Second, false, newPartition("gateways")},

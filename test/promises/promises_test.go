@@ -57,7 +57,7 @@ func newFleetScenario(name string) scenario {
 	s.networkFaults = []string{networkReplay, networkLoss}
 	s.dataFaults = []string{
 		gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze, gatewayControlCut,
-		gatewayPeerCut, gatewayDrain, hostKill, hostFreeze, hostCut,
+		gatewayPeerCut, gatewayDrain, gatewayProbedDrain, hostKill, hostFreeze, hostCut,
 	}
 	s.controlFaults = []string{controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage}
 	return s

@@ -147,22 +147,27 @@ func (r *run) runPublicClient(ctx context.Context, random *rand.Rand, clientInde
 			continue
 		}
 		sleepFor(ctx, cacheTime)
-		address := addresses[random.IntN(len(addresses))]
-		record := sessionRecord{ID: r.lastSessionID.Add(1), VM: vm.name, IsPublished: true, Gateway: r.publicGateways[address], ConnectTime: time.Now()}
-		connection, err := (&net.Dialer{Timeout: publicDialTimeout, KeepAlive: -1}).Dial("tcp4", net.JoinHostPort(address, strconv.Itoa(int(vm.publication.PublicPort))))
-		record.Dial = span{start, time.Now()}
-		switch {
-		case err == nil:
-			record = runTraffic(ctx, record, &publicConn{TCPConn: connection.(*net.TCPConn)}, drawPlan(random, clientIndex))
-		case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
-			record.EndTime, record.Result, record.Detail = record.Dial.End, resultReset, err.Error()
-		default:
-			record.EndTime, record.Result, record.Detail = record.Dial.End, resultUnanswered, err.Error()
-		}
+		record := r.runPublicSession(ctx, vm, addresses[random.IntN(len(addresses))], start, drawPlan(random, clientIndex))
 		if addRecord(r.history, &r.history.Sessions, record); record.ReceivedBytes == 0 {
 			sleepFor(ctx, 200*time.Millisecond)
 		}
 	}
+}
+
+// runPublicSession connects to the service of vm at address. start is the time of the DNS query.
+func (r *run) runPublicSession(ctx context.Context, vm *virtualMachine, address string, start time.Time, plan sessionPlan) sessionRecord {
+	record := sessionRecord{ID: r.lastSessionID.Add(1), VM: vm.name, IsPublished: true, Gateway: r.publicGateways[address], ConnectTime: time.Now()}
+	connection, err := (&net.Dialer{Timeout: publicDialTimeout, KeepAlive: -1}).Dial("tcp4", net.JoinHostPort(address, strconv.Itoa(int(vm.publication.PublicPort))))
+	record.Dial = span{start, time.Now()}
+	switch {
+	case err == nil:
+		record = runTraffic(ctx, record, &publicConn{TCPConn: connection.(*net.TCPConn)}, plan)
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
+		record.EndTime, record.Result, record.Detail = record.Dial.End, resultReset, err.Error()
+	default:
+		record.EndTime, record.Result, record.Detail = record.Dial.End, resultUnanswered, err.Error()
+	}
+	return record
 }
 
 // checkPublishedSession applies the rules to a client that sees only FIN and RST. A RST before the
@@ -171,7 +176,7 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 	attempt := span{s.ConnectTime, s.EndTime}
 	losses := c.findFaults(s.Gateway, attempt, gatewayLosses...)
 	_, isServed := c.guests[s.ID]
-	for _, drain := range c.findFaults("", attempt, gatewayDrain) {
+	for _, drain := range c.findFaults("", attempt, gatewayDrains...) {
 		if drain.Inner.contains(span{s.ConnectTime, s.Dial.End}) {
 			c.expect(rulePublicDrain, s.Gateway != drain.Node || !isServed, "%s; it connected during the drain %s", s, drain.Inner)
 		}
@@ -181,7 +186,7 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 		period := attempt.shift(-reportLimit, 0)
 		isExplained := len(c.findFaults(s.Gateway, period, append(slices.Clip(gatewayLosses), gatewayPeerCut)...)) > 0
 		if s.Result == resultReset {
-			isExplained = isExplained || c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults(s.Gateway, period, gatewayDrain)) > 0 ||
+			isExplained = isExplained || c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults(s.Gateway, period, gatewayDrains...)) > 0 ||
 				len(c.findHostFaults(s.VM, period, hostFreeze, hostCut)) > 0
 		}
 		c.expect(rulePublicRefusal, isExplained, "%s; it connected at %s", s, attempt)

@@ -41,7 +41,10 @@ const (
 	deliveryAllowance = 500 * time.Millisecond
 )
 
-var gatewayLosses = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
+var (
+	gatewayLosses = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
+	gatewayDrains = []string{gatewayDrain, gatewayProbedDrain}
+)
 
 func (s sessionRecord) String() string {
 	return fmt.Sprintf("session %d to %s through %q, %s, ended with %s (%s) after %d of %d bytes",
@@ -70,7 +73,7 @@ func (c *checker) checkSession(s sessionRecord) {
 			c.checkResets(s, loss, ruleClientReset)
 		}
 	}
-	for _, drain := range c.findFaults("", s.Dial, gatewayDrain) {
+	for _, drain := range c.findFaults("", s.Dial, gatewayDrains...) {
 		if drain.Inner.contains(span{s.ConnectTime, s.Dial.End}) {
 			c.expect(ruleDrain, s.Gateway != drain.Node, "%s; it connected during the drain %s", s, drain.Inner)
 		}
@@ -183,7 +186,7 @@ func (c *checker) checkOffer(o offerRecord) {
 	if o.Code != "" {
 		c.expect(ruleRefusal, isUnavailable || isNotFound && c.isRemovedBy(o.VM, o.Request.End), "%+v", o)
 	}
-	for _, fault := range c.findFaults("", o.Request, append(slices.Clip(gatewayLosses), gatewayControlCut, gatewayDrain)...) {
+	for _, fault := range c.findFaults("", o.Request, slices.Concat(gatewayLosses, gatewayDrains, []string{gatewayControlCut})...) {
 		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) {
 			c.expect(ruleCoverage, !slices.Contains(o.Gateways, fault.Node), "%+v during %+v", o, fault)
 		}

@@ -21,7 +21,7 @@ import (
 
 const (
 	gatewayCount = 3
-	// delayedClientCount makes it nearly certain that one of them holds a ticket for a gateway when its drain begins.
+	// delayedClientCount clients use tickets or DNS answers that a fault may have outdated.
 	delayedClientCount = 20
 	// recoveryTimeout bounds the retries of an operator's command.
 	recoveryTimeout = 2 * time.Minute
@@ -73,6 +73,7 @@ type run struct {
 	hostMutex                sync.RWMutex
 	connectTimes             sync.Map
 	lastSessionID, lastValue atomic.Uint64
+	drainProbes              sync.WaitGroup
 }
 
 // recordHistory runs s on a new cluster.
@@ -163,7 +164,7 @@ func (r *run) runWorkload() {
 	for _, s := range r.slots {
 		start(&load, func(random *rand.Rand) { r.runSlot(ctx, random, s) })
 	}
-	clients := map[time.Duration]*client.Client{0: r.newSessionClient(0), ticketDelay: r.newSessionClient(ticketDelay)}
+	clients := map[time.Duration]*client.Client{0: r.newDelayedClient(0), ticketDelay: r.newDelayedClient(ticketDelay)}
 	startClient := func(index int, delay time.Duration) {
 		start(&load, func(random *rand.Rand) {
 			if r.publishesServices {
@@ -203,6 +204,7 @@ func (r *run) runWorkload() {
 	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.controlFaults, 5*time.Second) })
 	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.networkFaults, 6*time.Second) })
 	injectors.Wait()
+	r.drainProbes.Wait()
 	stopLoad()
 	load.Wait()
 	for _, control := range controls {
