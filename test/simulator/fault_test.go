@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -100,6 +101,9 @@ func TestMachineLossIsSilentUntilTheVerdict(t *testing.T) {
 	err := harness.CheckEcho(connection, harness.IOTimeout)
 	if elapsed := time.Since(start); client.GetCode(err) != client.CodeGatewayLost || elapsed < 2*time.Second {
 		t.Fatalf("session ended with %v after %s, expected gateway_lost after the silence that a verdict needs", err, elapsed)
+	}
+	if _, err := net.DialTimeout("tcp", connection.Info().GatewayEndpoint, silenceTime); !os.IsTimeout(err) {
+		t.Fatalf("a dial to the lost gateway's listener returned %v, expected a timeout", err)
 	}
 	c.RunSim("node", "start", gateway)
 	harness.WaitUntil(t, harness.IOTimeout, func() error {

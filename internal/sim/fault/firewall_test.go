@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -120,16 +121,30 @@ func TestBlockKeepsTheSocketsOwnFilter(t *testing.T) {
 	requireTimeout(t, "a read at a socket whose own filter drops everything", readByte(server, silenceTime))
 }
 
-func TestLostSocketSendsNoAcknowledgmentOrFIN(t *testing.T) {
-	testenv.RequireRoot(t)
-	client, server := connectPair(t, reachableAddress, listen(t))
-	// Both ends are in this process, so only the server's socket gets the treatment.
+// loseSocket is LoseMachine for one socket, because its peer is in this process too.
+func loseSocket(t *testing.T, socket syscall.Conn) {
+	t.Helper()
 	firewall := &Firewall{isLost: true, blocked: AddressSet{Inverted: true}}
 	firewall.prefix, _ = compilePrefix(firewall.blocked)
-	controlSocket(t, server, func(descriptor int) error {
+	controlSocket(t, socket, func(descriptor int) error {
 		_, err := firewall.updateSocket(descriptor)
 		return err
 	})
+}
+
+func TestLostListenerAnswersNoSYN(t *testing.T) {
+	testenv.RequireRoot(t)
+	listener := listen(t)
+	connectPair(t, reachableAddress, listener)
+	loseSocket(t, listener.(*net.TCPListener))
+	_, err := dialFrom(reachableAddress, listener, silenceTime)
+	requireTimeout(t, "a dial to the lost listener", err)
+}
+
+func TestLostSocketSendsNoAcknowledgmentOrFIN(t *testing.T) {
+	testenv.RequireRoot(t)
+	client, server := connectPair(t, reachableAddress, listen(t))
+	loseSocket(t, server)
 	writeByte(t, client)
 	requireTimeout(t, "a read at the lost socket", readByte(server, silenceTime))
 	controlSocket(t, client, func(descriptor int) error {
@@ -145,7 +160,7 @@ func TestLostSocketSendsNoAcknowledgmentOrFIN(t *testing.T) {
 	requireTimeout(t, "a read at the peer", readByte(client, silenceTime))
 }
 
-func controlSocket(t *testing.T, connection *net.TCPConn, use func(descriptor int) error) {
+func controlSocket(t *testing.T, connection syscall.Conn, use func(descriptor int) error) {
 	t.Helper()
 	raw, err := connection.SyscallConn()
 	if err != nil {
