@@ -97,3 +97,30 @@ No byte was wrong or misdelivered, every reset came within 5 s, and none of 13,6
 | Data directory, MB | 33.6, 42.0 | | 0.16, 0.18 |
 
 All are within the limits, but the control node's memory rose in every window. So did its tombstones and gateway records, to 787 and 241 with 791 and 242 due. They last an hour, so this run cannot show that either levels off.
+
+## The third check
+
+Since the second check, the dial's failover, the DNS answers, the guard against a guest's pacing and the backups' replication had changed, and gateways had begun to refuse sessions under overload. The rules had lost three exemptions.
+
+The previous run had detected the removal of the drain check by one violation. That needs a client that holds a ticket for the drained gateway at the right moment. By a rough estimate the 20 delayed clients give three such tickets, and none if the control plane is down then. The runs now have a second drain. It begins once the brokers have issued a ticket for that gateway to one further client for each VM, and those connect 100 ms after the command has returned. In the run with published services, they connect to its public address. The first drain stays, because it can begin during an outage.
+
+`go test ./test/promises -count=1 -v -safeguards -timeout 20m` ran once, with seed 1 and the programs of a763a39, on 30 CPUs. It passed in 248 s. The recorders' timers were at most 4 ms late.
+
+| Cluster | Sessions | Migrations | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| Fleet | 1,575 | 137 | 26 | 0 |
+| Published services | 1,449 | 136 | 26 | 0 |
+| Lossy tunnels | 538 | 55 | 4 | 0 |
+| Restarted agents | 296 | 34 | 6 | 0 |
+
+| Removed | Violations of its rule |
+| --- | --- |
+| VM ID check | 1,205 |
+| Epoch comparison, everywhere and at gateways only | 445 and 715 |
+| Resume retransmission | 40 |
+| Verdict | 28 at clients, 58 at guests |
+| Drain check | 22 |
+| Drain check, for published sessions | 23 |
+| A backup's resets | 31 |
+
+A comparison with the documents found promises that were neither checked nor listed as left to other tests: a single location path, the 0.5 s after a host's cut, slow readers, idle sessions, the quarantines' lengths and three conditions of coverage. The check's README now lists them.

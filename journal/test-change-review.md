@@ -81,3 +81,26 @@ The review of the product found four defects:
 One weakness was only reasoned about, and remains: after an overload, a gateway whose loop delay stays between 20 and 100 ms refuses sessions for as long, although one that was never overloaded admits them.
 
 `TestUpgradeAndRollBack` passed from e3abfb4. `TestTakeover` passed in four fleets that mixed e3abfb4 with the new gateway: each version was killed, frozen and lost while the other was among its backups, and about 1,200 idle clients were reset within 3.8 s each time. Following host-agent.md by hand failed at first, because the test network had no router to answer the guest's ARP request; the pages now state that condition.
+
+## Fourth review
+
+A model that wrote none of the changes read the third reviewer's own commits, and those that the third review does not list. That review already covers the pacing test of 10d1c4c.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The independent check excuses no dial by `gateway_lost`, and every run applies the safeguard edits (c286f09) | Stricter | An exemption is gone, and an outdated edit now fails CI. |
+| The independent check restarts a gateway at once (86fbb59) | Stricter | The fault is additional and has the rules of a kill. It excuses only sessions that were dialed before the restart. A seed now gives another order of faults. |
+| A test command's output may end 5 s after the command in place of 1 s (5e79be1) | Yes | It is no promise's limit, and a longer wait can only lengthen a measured time. A daemon that keeps the pipe open still fails the test. A stray child that exits within 5 s no longer does. |
+| A lost machine's listeners get `IP_MINTTL` 255 in place of a socket filter (a763a39) | Yes | Linux drops the SYN before TCP sees it, and connections, UDP and the SYN gate's raw socket are treated as before. The times still count from before the fault is applied, and the machine now falls silent sooner, as the format demands. **So shorter reset times after this change are the simulator's gain, not the product's.** A sender with a TTL of 255 on loopback would pass; the clients use 64. No test had dialed a lost listener: `TestLostListenerAnswersNoSYN` and `TestMachineLossIsSilentUntilTheVerdict` now do. |
+| A partition ends when its healing begins, and public listeners get a filter only against clients (5521e0e) | Stricter | Reconnect times now include the healing, and less time is subtracted from a lost VM's reset. Offers of a cut-off gateway are checked for the scheduled duration, and no longer during the healing, when they can be valid. No node connects to a public address, so the same packets are dropped. Earlier values of `reconnect_max_ms` after a partition are too low. |
+| The tests of a87f52a, f068dc3, ba063d9, ff6c8c6 and 798b252 | New | They change no earlier expectation. |
+
+The product's changes showed no defect. These limits were reasoned about, and not tested:
+
+| Change | Limit |
+| --- | --- |
+| A guest's RST ends a restart (a87f52a) | None found. The old acknowledgment number is always one below the exact one, which is inside the range that `native` checks. |
+| A backup leaves the RSTs to a successor's kernel (f068dc3) | That kernel sends none while a frozen predecessor on the same machine still has the sockets. It takes a second process with the same public address, which the documentation forbids. |
+| A backup without a replica requests a snapshot (ba063d9) | A reordered request causes one needless snapshot, during which that backup's list is incomplete. |
+| DNS waits for half of the gateways (ff6c8c6) | Gateways without a public address count too, so one public gateway can still be the only answer in a mixed fleet. |
+| An acknowledged session survives the address check (798b252) | The check accepts an ACK that is 6 s old, and probes are 5 s apart. If UDP answers are lost for about a second just when a probe is due, the session can still be reset. A real change of address is reset as before: the first check comes after 7.5 s of silence. |
