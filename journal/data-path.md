@@ -149,6 +149,8 @@ Part of the better scaling ratio is a lower one-core rate: 44,000 to 49,000, aga
 Alternating on the second machine, the two versions had equal one-core rates (28k, 33k, 38k against 30k, 32k, 39k), and f1159a8 reached
 62,000 to 68,000 locally. So the machine is the likely cause.
 
+Commit 5e79be1 had 2.3 to 2.4 times HAProxy's round trips on a fourth machine, and scaled 4.6 to 5.8 times. That suggested a regression, so it alternated with e3abfb4 on one machine. Each figure is the median of two runs: 47,800, 46,800 and 53,000 round trips per CPU-second before, and 37,600, 49,900 and 63,400 after, or 2.6 to 3.1 against 2.3 to 3.0 times HAProxy. No difference is resolved. The 8-core rate was not compared.
+
 ## Earlier trials
 
 These ran at load averages of 30 to 400, where equal configurations differed by up to 2 times. Costs are per CPU-second of the

@@ -40,6 +40,7 @@ With only an MTU set, the datagram interceptor costs 4.1 ns for each message of 
 ## Wrong guesses
 
 - Listeners first got the filter too. A gateway with published services has thousands, and they precede its connections in the scan. With 3,698 services on an idle machine, the loss took 624 and 649 ms in a node's two processes, and the slowest reset 3.6 s. With `IP_MINTTL` it takes 77 and 94 ms, and the reset 3.2 s (one run each). Under load the delay was about 2 s, which we took for a fault of the client ([failures-workload.md](failures-workload.md#the-late-resets)). The node now logs the duration.
+- The same listeners made a partition's healing take up to 13 s on a saturated machine, and the outage's end was recorded after it. So two runs reported 28,000 reconnects within 2.7 and 0.25 s, while their progress lines showed over 10 s. The end is now recorded first, and public listeners get a filter only when clients are blocked. Healing then took 0.6 to 0.8 s. Earlier reconnect times after an outage are too low by their healing time. The uneven return of gateways that [loop-overload.md](loop-overload.md) describes was measured with that delay, and may be smaller without it.
 - Socket filters were expected to work without root. This kernel accepts them on UDP sockets, but returns EPERM for TCP. Partitions and machine loss therefore report `unsupported` without root. `smoke.yaml` and the demo use neither.
 - The first test failed with EOPNOTSUPP on a listener: Go opens listeners as Multipath TCP by default. `go.mod` now turns that off for all programs, so that simulated and production sockets stay the same.
 
