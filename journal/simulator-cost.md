@@ -73,3 +73,16 @@ Single runs on different machines had suggested a regression. Three alternating 
 | c7910fa | 11.3, 8.3, 6.8 | 14.7, 18.0, 12.6 | 211, 176, 105 |
 
 The percentiles follow that wait more than the commit. The longest stall was higher in the later commit.
+
+## `storm.yaml` while other tenants take CPU time
+
+Three alternating runs on one machine, before e3abfb4:
+
+| | That version | `baseline` |
+| --- | --- | --- |
+| Wait for physical cores, s | 1,803; 235; 38 | 2,288; 1,435; 18 |
+| Stall p99 at 200 a minute, ms | 131; 11.1; 3.0 | 77,192; 424; 22.8 |
+| At 2,000 a minute | 152; 17.1; 6.4 | 2,873; 77.9; 28.1 |
+| Longest stall, ms | 558; 81; 85 | Unbounded; 3,032; 187 |
+
+That version's counts were all zero. The baseline's first run collapsed: 3,704 lost sessions, 11,235 silent hangs, 56 MB counted as wrong bytes, 49,998 leaked sessions and 339 unreachable overlays. Its records were not kept.
