@@ -123,4 +123,6 @@ The previous run had detected the removal of the drain check by one violation. T
 | Drain check, for published sessions | 23 |
 | A backup's resets | 31 |
 
+On a0b58e0, the four clusters passed again with seed 1 under the race detector, and with seed 2 without it (4,208 sessions, 61 faults). With seed 2, the two builds without the drain check had 19 and 20 violations.
+
 A comparison with the documents found promises that were neither checked nor listed as left to other tests: a single location path, the 0.5 s after a host's cut, slow readers, idle sessions, the quarantines' lengths and three conditions of coverage. The check's README now lists them.
