@@ -85,7 +85,7 @@ Binaries of 53b9116, with 10 VMs and 84 clients (72 in the first soak), on 8 CPU
 
 No byte was wrong or misdelivered, every reset came within 5 s, and none of 13,613 stalls broke P1.
 
-**The record fails the check on one rule.** Four dials ended with `ingress_unavailable` after 10 to 11 s, although a gateway was ready. In each, a gateway's loss began during a pause of over 3 s of the dial's VM; for two, the audit log shows that this gateway had accepted the ticket. That is the second finding above, whose fix those binaries lack. No soak has run with the fix, and it may not suffice: those two had already spent 4.4 s before the acceptance, with a frozen gateway as their first offer. [client-failover.md](client-failover.md#gateways-that-fail-in-turn) has the four sequences and the later fix.
+**The record fails the check on one rule.** Four dials ended with `ingress_unavailable` after 10 to 11 s, although a gateway was ready. In each, a gateway's loss began during a pause of over 3 s of the dial's VM; for two, the audit log shows that this gateway had accepted the ticket. That is the second finding above, whose fix those binaries lack. That fix alone might not have sufficed: those two had already spent 4.4 s before the acceptance, with a frozen gateway as their first offer. [client-failover.md](client-failover.md#gateways-that-fail-in-turn) has the four sequences and the later fix.
 
 | Median of the second and the last 10 minutes | `control-0` | `gateway-0` | `host-0` |
 | --- | --- | --- | --- |
@@ -126,3 +126,35 @@ The previous run had detected the removal of the drain check by one violation. T
 On a0b58e0, the four clusters passed again with seed 1 under the race detector, and with seed 2 without it (4,208 sessions, 61 faults). With seed 2, the two builds without the drain check had 19 and 20 violations.
 
 A comparison with the documents found promises that were neither checked nor listed as left to other tests: a single location path, the 0.5 s after a host's cut, slow readers, idle sessions, the quarantines' lengths and three conditions of coverage. The check's README now lists them.
+
+## The third hour's soak
+
+`-soak DIR -run Soak -duration 1h -vms 10 -clients 84` ran once, with seed 1 and the programs and checker of 5e79be1, on a virtual machine with 8 cores. That checker lacks the second drain. The run had 131,967 sessions, 10,995 migrations, 781 removed VMs and 1,355 faults, and no published service. The recorder's timers were at most 94 ms late.
+
+**The record passes every rule.** No byte was wrong or misdelivered, and none of 16,327 stalls broke P1. All 6,912 resets at clients and 6,188 at guests came in time. None of the 5,301 failed dials lacked a permitted cause, so the second soak's failure did not recur.
+
+| Median of the second and the last 10 minutes | `control-0` | `gateway-0` | `host-0` |
+| --- | --- | --- | --- |
+| Resident memory, MB | 96, 86 | 71, 76 | 60, 62 |
+| Heap target, MB | 37, 41 | 36, 39 | 21, 22 |
+| Goroutines | 177, 178 | 37, 37 | 36, 35 |
+| Descriptors | 55, 55 | 67, 68 | 25, 25 |
+| Location records, with forwarding entries | | | 21, 22 |
+| Store's database, MB | 16.8, 18.6 | | |
+| Data directory, MB | 21.0, 22.8 | | 0.16, 0.15 |
+
+Goroutines, descriptors and the host's records and memory stayed flat. The rest is within the limits, but not flat:
+
+- **Tombstones and gateway records** grew throughout, to 778 and 291 with 778 and 292 due. They last an hour, so this run cannot show that they level off. The control node's heap target rose with them by 4 MB, as in the second soak. [store-restart.md](store-restart.md#growth-in-the-soak) has the run with a short retention.
+- **The gateway's resident memory** rose in every window, by 5 MB in 40 minutes, whereas it had fallen in the second soak. Its heap target varied between 36 and 39 MB. There is no heap profile, so a slow leak is not excluded.
+- **The database file** shrank from 16.8 to 1.8 MB in the 44th minute, when the control node's resident memory also fell. In the 55th it grew by 16.8 MB at once. The likely causes are a snapshot from the leader, which has no preallocated space, and bbolt's next allocation of 16 MiB; the logs were not kept. So the content was about 1.8 MB and still growing, and this gauge misses growth within such a step. A run whose second window had the small file would fail without a leak.
+
+The soak is checked only at its end. For earlier results, five runs of 10 minutes with 6 VMs and 32 clients ran beside it, one after another. The machine was 57% idle on average.
+
+| Cluster | Seed | Sessions | Migrations | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Fleet | 2 | 11,540 | 1,117 | 232 | 0 |
+| Published services | 3 | 11,810 | 1,120 | 230 | 0 |
+| Lossy tunnels | 4 | 12,362 | 1,137 | 98 | 0 |
+| Restarted agents | 5 | 9,953 | 1,134 | 256 | 0 |
+| Fleet | 6 | 11,855 | 1,147 | 228 | 0 |
