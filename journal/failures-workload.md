@@ -81,3 +81,15 @@ That is 2.8 ms for a setup without the hosts' part. Two cores were idle while th
 | 14 | 2, 7 s | 480, 649 | 1,151 | 9.7, 11.3 | 78 |
 
 These phases consist mostly of the stampedes, have six times the migration rate, and meet brokers of the full size, so they are harsher than the workload. A worker's lag follows its dials in flight: it had 500 of them and 1,500 runnable goroutines once the wait for a turn had expired. The short wait stays, because only with it does every attempt end within 10 s.
+
+## After the overload admission
+
+Three alternating runs of `failures.yaml` for each commit, with seeds 303, 304 and 305. All six kept every promise, and no difference is resolved. The later commit's reconnect times after the outage include 0.6 to 0.7 s of healing, which the earlier one leaves out.
+
+| | e3abfb4 | 26256e0 |
+| --- | --- | --- |
+| Wait, s | 17, 3, 3 | 12, 2, 2 |
+| Stall p99 during the gateway faults, ms | 407, 146, 198 | 173, 137, 196 |
+| Others' latency p99 then, ms | 225, 95, 106 | 123, 98, 96 |
+| Longest stall, ms | 1,062, 539, 621 | 551, 624, 648 |
+| Slowest reconnect, s | 10.5, 10.2, 10.1 | 10.8, 10.7, 11.3 |
