@@ -59,6 +59,8 @@ type node struct {
 	// waitReason says why the store is not open. It is nil once it is.
 	waitReason   atomic.Pointer[string]
 	isRegistered atomic.Bool
+	// openStore is nil while the store is not open.
+	openStore atomic.Pointer[store.Store]
 	// isRenewalPending is set until the store has the registration with the current certificate.
 	isRenewalPending atomic.Bool
 
@@ -191,7 +193,9 @@ func (n *node) runStore(ctx context.Context) error {
 			return err
 		}
 		n.waitReason.Store(nil)
+		n.openStore.Store(source)
 		n.mirror.Run(ctx, source)
+		n.openStore.Store(nil)
 		if ctx.Err() != nil {
 			return source.Close()
 		}

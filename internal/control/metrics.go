@@ -16,6 +16,7 @@ var (
 	quorumMetric     = prometheus.NewDesc("ovgate_control_quorum", "1 if this node has confirmed store quorum within 5 s.", nil, nil)
 	subscriberMetric = prometheus.NewDesc("ovgate_control_feed_subscribers", "Open feed streams.", nil, nil)
 	recordMetric     = prometheus.NewDesc("ovgate_control_records", "Records in the directory.", []string{"kind"}, nil)
+	storeMetric      = prometheus.NewDesc("ovgate_control_store_used_bytes", "Size of the embedded store's database without its free pages. It is 0 while the store is not open, and with external etcd.", nil, nil)
 	leaseMetric      = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
 	gatewayMetric    = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
 	lostMetric       = prometheus.NewDesc("ovgate_control_lost_gateways", "Gateway incarnations that were declared dead within the ingress quarantine, without those that retired.", nil, nil)
@@ -71,6 +72,11 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 		hasQuorum = 1
 	}
 	metrics <- prometheus.MustNewConstMetric(quorumMetric, prometheus.GaugeValue, hasQuorum)
+	var usedBytes int64
+	if openStore := collector.openStore.Load(); openStore != nil {
+		usedBytes = openStore.GetUsedBytes()
+	}
+	metrics <- prometheus.MustNewConstMetric(storeMetric, prometheus.GaugeValue, float64(usedBytes))
 	metrics <- prometheus.MustNewConstMetric(subscriberMetric, prometheus.GaugeValue, float64(collector.hub.CountSubscribers()))
 }
 

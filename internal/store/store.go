@@ -132,6 +132,15 @@ func (s *Store) applySchemaVersion(ctx context.Context, version uint64) error {
 // Client returns the etcd client, for KV, Txn and Watch. The Store closes it.
 func (s *Store) Client() *clientv3.Client { return s.client }
 
+// GetUsedBytes returns the size of the embedded member's database without its free pages.
+// It is 0 with an external cluster.
+func (s *Store) GetUsedBytes() int64 {
+	if s.node == nil {
+		return 0
+	}
+	return s.node.etcd.Load().server.Backend().SizeInUse()
+}
+
 // Done is closed after Close, or when the embedded member stops by itself.
 func (s *Store) Done() <-chan struct{} { return s.lifetime.Done() }
 

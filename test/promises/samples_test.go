@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 const (
 	sampleInterval = 10 * time.Second
 	samplesFile    = "samples.jsonl"
+	// samplesPerProfile is the number of samples from one heap profile to the next.
+	samplesPerProfile = 60
 )
 
 // sample holds one process's gauges, and the sizes of its files.
@@ -29,14 +32,22 @@ type sample struct {
 }
 
 // recordSamples appends a sample of each running process to samplesFile at every sampleInterval.
+// It also saves heap profiles of the nodes that are never restarted, to locate a leak.
 func (r *run) recordSamples(ctx context.Context, directory string) {
 	file, err := os.Create(filepath.Join(directory, samplesFile))
 	if r.reportError(err); err != nil {
 		return
 	}
 	defer file.Close()
-	for sleepFor(ctx, sampleInterval) {
+	for sampleCount := 1; sleepFor(ctx, sampleInterval); sampleCount++ {
 		for _, process := range r.listProcesses() {
+			if r.isSpared(process.Name) && sampleCount%samplesPerProfile == 0 {
+				// A node that is frozen or cut off does not answer.
+				if profile, err := fetchPage(strings.TrimSuffix(process.MetricsURL, "metrics") + "debug/pprof/heap?gc=1"); err == nil {
+					name := fmt.Sprintf("%s-heap-%03d.pprof", process.Name, sampleCount/samplesPerProfile)
+					r.reportError(os.WriteFile(filepath.Join(directory, name), profile, 0o600))
+				}
+			}
 			if values := readValues(process); values != nil {
 				r.reportError(json.NewEncoder(file).Encode(sample{time.Now(), process.Name, process.PID, values}))
 			}
@@ -44,14 +55,18 @@ func (r *run) recordSamples(ctx context.Context, directory string) {
 	}
 }
 
-// readValues returns nil for a process that does not answer.
-func readValues(process harness.Node) map[string]float64 {
-	response, err := (&http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Get(process.MetricsURL)
+func fetchPage(url string) ([]byte, error) {
+	response, err := (&http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Get(url)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
+	return io.ReadAll(response.Body)
+}
+
+// readValues returns nil for a process that does not answer.
+func readValues(process harness.Node) map[string]float64 {
+	text, err := fetchPage(process.MetricsURL)
 	if err != nil {
 		return nil
 	}

@@ -27,13 +27,14 @@ const (
 
 // flatGauges maps each gauge that must not grow to the absolute change that counts as noise.
 var flatGauges = map[string]float64{
-	"go_goroutines":                 10,
-	"go_memstats_next_gc_bytes":     2 << 20, // proportional to the live heap
-	"process_resident_memory_bytes": 8 << 20,
-	"process_open_fds":              10,
-	"ovgate_host_location_records":  10,
-	"ovgate_host_connections":       50,
-	"store_database_bytes":          1 << 20,
+	"go_goroutines":                   10,
+	"go_memstats_next_gc_bytes":       2 << 20, // proportional to the live heap
+	"process_resident_memory_bytes":   8 << 20,
+	"process_open_fds":                10,
+	"ovgate_host_location_records":    10,
+	"ovgate_host_connections":         50,
+	"ovgate_control_store_used_bytes": 256 << 10,
+	"store_database_bytes":            1 << 20,
 }
 
 // TestSoak records a run in which control-0, gateway-0 and host-0 are never restarted, so that a leak accumulates.
