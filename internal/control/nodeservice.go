@@ -130,7 +130,7 @@ func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev
 	for index, location := range request.Locations {
 		if newer[index] != nil {
 			response.Newer = append(response.Newer, newer[index])
-		} else if !known[index] && location.State != ovgatev1.State_STATE_DELETED {
+		} else if !known[index] {
 			response.UnknownVmIds = append(response.UnknownVmIds, location.VmId)
 		}
 	}

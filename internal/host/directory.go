@@ -96,7 +96,7 @@ func (reporter *reporter) reportBatch(ctx context.Context, reports []model.Locat
 	retryAt := time.Now().Add(unknownVMRetryDelay)
 	var confirmed []model.Location
 	for _, report := range reports {
-		// A VM that has left is reported by its new host, and a deleted one needs no entry.
+		// A VM that has left is reported by its new host, and the directory stores every deletion.
 		if report.State == model.StateRunning && slices.Contains(unknown, report.VM) {
 			reporter.retryAt[report] = retryAt
 		} else {

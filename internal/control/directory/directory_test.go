@@ -123,6 +123,15 @@ func TestCreateVMIsIdempotentAndRefusesConflicts(t *testing.T) {
 	requireCode(t, "reuse of the name, provider ID and address", err, success)
 }
 
+func TestDeletionReportBeforeTheCreationPreventsIt(t *testing.T) {
+	transaction, id := newTenantTransaction(t, "10.0.0.0/24"), model.NewVMID()
+	if _, known := transaction.ReportLocation(model.Location{VM: id, Epoch: 1, State: model.StateDeleted}); !known {
+		t.Error("the deletion report was not stored")
+	}
+	_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
+	requireCode(t, "creation after the deletion report", err, connect.CodeFailedPrecondition)
+}
+
 func TestHighestLocationWinsInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
 		transaction := newTenantTransaction(t, "10.0.0.0/24")

@@ -66,11 +66,7 @@ func (mirror *Mirror) waitForRound(ctx context.Context, trigger wait.Signal) err
 // for the next one.
 func (mirror *Mirror) runQuorumRounds(ctx context.Context, source *store.Store) {
 	for ctx.Err() == nil {
-		mirror.progressMutex.Lock()
-		round := mirror.nextRound
-		mirror.nextRound = make(chan struct{})
-		mirror.progressMutex.Unlock()
-		startTime := time.Now()
+		round, startTime := mirror.startRound(), time.Now()
 		for mirror.confirmQuorum(ctx, source) != nil {
 			if !wait.Sleep(ctx, roundRetryDelay) {
 				return
@@ -85,6 +81,15 @@ func (mirror *Mirror) runQuorumRounds(ctx context.Context, source *store.Store) 
 			mirror.roundTrigger.WaitUntil(ctx, startTime.Add(pacedRoundInterval))
 		}
 	}
+}
+
+// startRound returns the channel of the callers so far. Later callers wait for the next round.
+func (mirror *Mirror) startRound() chan struct{} {
+	mirror.progressMutex.Lock()
+	defer mirror.progressMutex.Unlock()
+	round := mirror.nextRound
+	mirror.nextRound = make(chan struct{})
+	return round
 }
 
 func (mirror *Mirror) confirmQuorum(ctx context.Context, source *store.Store) error {

@@ -9,22 +9,27 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/store/storetest"
 )
 
-func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
-	source := storetest.Open(t)
-	mirror := New(Config{OnChanges: func([]directory.Change) {}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
+// startMirror returns a Mirror of source that has confirmed quorum.
+func startMirror(t *testing.T, source *store.Store) *Mirror {
+	mirror := New(Config{MaxOperationCount: 16, OnChanges: func([]directory.Change) {}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
 	var group sync.WaitGroup
-	defer group.Wait()
-	defer source.Close()
+	t.Cleanup(group.Wait)
 	group.Go(func() { mirror.Run(t.Context(), source) })
 	for deadline := time.Now().Add(time.Minute); mirror.Synchronize(t.Context()) != nil; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("timeout while waiting for the first quorum round")
 		}
 	}
+	return mirror
+}
 
+func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
+	source := storetest.Open(t)
+	mirror := startMirror(t, source)
 	written, err := source.Client().Put(t.Context(), keyPrefix+versionKey, "")
 	if err != nil {
 		t.Fatal(err)

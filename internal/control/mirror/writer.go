@@ -118,13 +118,13 @@ func (writer *Writer) run(ctx context.Context, source *store.Store) {
 				return
 			}
 		}
-		syncErr := writer.mirror.Synchronize(ctx)
+		// A request that arrives during the round waits for the next: this one may miss a write that preceded it.
 		for len(pending) < queueLength && len(writer.queue) > 0 {
 			pending = append(pending, <-writer.queue)
 		}
-		if syncErr != nil {
+		if err := writer.mirror.Synchronize(ctx); err != nil {
 			for _, request := range pending {
-				request.result <- syncErr
+				request.result <- err
 			}
 			pending = nil
 			continue
@@ -196,9 +196,8 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 	var writes, fallback []clientv3.Op
 	for _, change := range prepared.changes {
 		key := keyPrefix + change.Key
-		if !writer.isCatalog {
-			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
-		}
+		// The catalog needs this condition too, since reports do not write versionKey.
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
 		if change.Current.Record == nil {
 			writes = append(writes, clientv3.OpDelete(key))
 			continue

@@ -1,0 +1,97 @@
+package mirror
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/store/storetest"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWriteDoesNotUseAQuorumRoundThatStartedBeforeIt(t *testing.T) {
+	// The test performs the quorum rounds. No mutation writes, so there is no store.
+	mirror, now := New(Config{MaxOperationCount: 16, Metrics: prometheus.NewRegistry(), Logger: slog.Default()}), time.Now().Add(time.Hour)
+	mirror.confirmedAt.Store(&now)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { mirror.Reports.run(ctx, nil) })
+	enqueueRequest := func(mutation directory.Mutation) chan error {
+		request := &writeRequest{ctx: ctx, mutation: mutation, result: make(chan error, 1)}
+		mirror.Reports.queue <- request
+		return request.result
+	}
+
+	firstResult := enqueueRequest(func(*directory.Transaction) error { return nil })
+	<-mirror.roundTrigger
+	firstRound := mirror.startRound()
+	// Another control node commits the tenant after the first round has read the store's revision.
+	hasTenant := false
+	secondResult := enqueueRequest(func(transaction *directory.Transaction) error {
+		hasTenant = transaction.Tenants["red"] != nil
+		return nil
+	})
+	close(firstRound)
+	requireSuccess(t, <-firstResult)
+	select {
+	case <-mirror.roundTrigger:
+		mirror.applyChanges([]directory.Change{newTenantChange("red")}, false)
+		close(mirror.startRound())
+		requireSuccess(t, <-secondResult)
+	case err := <-secondResult:
+		requireSuccess(t, err)
+	}
+	if !hasTenant {
+		t.Error("the second mutation ran on a State without the tenant that was committed before it")
+	}
+}
+
+func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
+	source := storetest.Open(t)
+	creator, reporter := startMirror(t, source), startMirror(t, source)
+	requireSuccess(t, creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
+		if err := transaction.CreateTenant("red"); err != nil {
+			return err
+		}
+		_, err := transaction.CreateOverlay("red", &ovgatev1.Overlay{Name: "net", Cidr: "10.0.0.0/24"}, nil)
+		return err
+	}))
+	id := model.NewVMID()
+	reportDeletion := sync.OnceFunc(func() {
+		if err := reporter.Reports.Write(t.Context(), func(transaction *directory.Transaction) error {
+			transaction.ReportLocation(model.Location{VM: id, Epoch: 1, State: model.StateDeleted})
+			return nil
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+	err := creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
+		reportDeletion() // It commits between the validation of the creation and its commit.
+		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
+		return err
+	})
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("creation returned %v, expected %s", err, connect.CodeFailedPrecondition)
+	}
+	creator.Read(func(state *directory.State) {
+		if location, _ := state.GetLocation(id); location.GetState() != ovgatev1.State_STATE_DELETED {
+			t.Errorf("the directory has %d VMs and the location %v, expected a tombstone", len(state.VMs), location)
+		}
+	})
+}
