@@ -31,9 +31,12 @@ const (
 
 const (
 	observerTick = 50 * time.Millisecond
-	// querySampleSize is the number of hosts that are asked about a suspect until one of them confirms.
-	// It keeps a partition among gateways from multiplying the load on all hosts.
+	// querySampleSize is the number of hosts that every observer asks about a suspect. Only a confirmation
+	// starts a poll, which keeps a partition among gateways from multiplying the load on all hosts.
 	querySampleSize = 8
+	// repeatThreshold is the silence of a host after which a gateway repeats its heartbeat. It counts from
+	// the last answer, not from the request, so that a host that answers late gets no additional load.
+	repeatThreshold = HostInterval + 2*PeerInterval
 	// verdictSourceCount is the number of peers that a host asks for the verdict on a silent gateway.
 	verdictSourceCount = 3
 )
@@ -66,14 +69,9 @@ type peer struct {
 	suspicion   *suspicion
 }
 
-type suspicion struct {
-	lastQuery     time.Duration                         // running time
-	nextBroadcast time.Duration                         // running time
-	confirmations map[model.IncarnationID]time.Duration // host to the monotonic time of the query
-}
-
 // Monitor tracks the peers of one node. Every method takes the monotonic time. It is not safe for concurrent use.
 type Monitor struct {
+	self   model.IncarnationID
 	role   ovgatev1.Role
 	random *rand.Rand
 	clock  Clock
@@ -85,9 +83,9 @@ type Monitor struct {
 	lastContact      time.Duration // running time
 }
 
-// NewMonitor returns the Monitor of a node with the given role.
-func NewMonitor(role ovgatev1.Role, random *rand.Rand, now time.Duration) *Monitor {
-	monitor := &Monitor{role: role, random: random, peers: map[model.IncarnationID]*peer{}}
+// NewMonitor returns the Monitor of the incarnation self, which has the given role.
+func NewMonitor(self model.IncarnationID, role ovgatev1.Role, random *rand.Rand, now time.Duration) *Monitor {
+	monitor := &Monitor{self: self, role: role, random: random, peers: map[model.IncarnationID]*peer{}}
 	monitor.clock = NewClock(now, monitor.TickInterval()+PeerInterval)
 	return monitor
 }
@@ -174,7 +172,7 @@ func (monitor *Monitor) Confirm(host, subject model.IncarnationID, askedAt, now 
 		return nil, false
 	}
 	state := suspect.suspicion
-	state.confirmations[host] = max(askedAt, state.confirmations[host])
+	state.addConfirmation(host, askedAt, now)
 	if len(state.confirmations) > len(monitor.hosts)/2 {
 		for id, confirmedAt := range state.confirmations {
 			if now-confirmedAt > ConfirmationLifetime || monitor.peers[id] == nil {
@@ -185,11 +183,7 @@ func (monitor *Monitor) Confirm(host, subject model.IncarnationID, askedAt, now 
 			return nil, true
 		}
 	}
-	if running := monitor.clock.Read(now); running >= state.nextBroadcast && len(monitor.hosts) > querySampleSize {
-		state.nextBroadcast = running + PeerInterval
-		actions = monitor.appendQueries(nil, SendSilenceQuery, subject, monitor.hosts, len(monitor.hosts))
-	}
-	return actions, false
+	return monitor.appendPoll(nil, suspect, now), false
 }
 
 // Tick appends the messages that are due to actions. wallTime, since the Unix epoch, selects the slot.
@@ -206,18 +200,20 @@ func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Ac
 		}
 		if isGateway && monitor.knowsAllHosts && running-other.silentSince >= SilenceThreshold {
 			if other.suspicion == nil {
-				other.suspicion = &suspicion{confirmations: map[model.IncarnationID]time.Duration{}}
+				other.suspicion = &suspicion{startTime: running, confirmations: map[model.IncarnationID]time.Duration{}}
 			}
 			if isDue(&other.suspicion.lastQuery, running, PeerInterval) {
 				actions = monitor.appendQueries(actions, SendSilenceQuery, other.id, monitor.hosts, querySampleSize)
 				actions = monitor.appendQueries(actions, SendVerdictQuery, other.id, monitor.observers, 1)
 			}
+			actions = monitor.appendPoll(actions, other, now)
 		}
 	}
 	if monitor.role == ovgatev1.Role_ROLE_GATEWAY {
 		for _, host := range monitor.hosts {
 			// Repeating an unanswered heartbeat keeps random loss from looking like silence.
-			isUnanswered := host.silentSince <= host.lastSent && running-host.silentSince < SilenceThreshold
+			silence := running - host.silentSince
+			isUnanswered := (!host.hasSpoken || silence >= repeatThreshold) && silence < SilenceThreshold
 			if (isUnanswered && isDue(&host.lastSent, running, PeerInterval)) || host.isHeartbeatDue(running, wallTime, HostInterval) {
 				actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.id})
 			}

@@ -92,7 +92,7 @@ func New(config Config) (*Mesh, error) {
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
 		helloOutput: rate.NewLimiter(helloRate, helloRate),
 		peers:       newPeerTable(),
-		monitor:     liveness.NewMonitor(config.Credentials.Role, rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
+		monitor:     liveness.NewMonitor(config.Identity.Incarnation, config.Credentials.Role, rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
 		verdicts:    map[model.IncarnationID]*storedVerdict{},
 		candidates:  map[netip.AddrPort]*candidate{},
 	}

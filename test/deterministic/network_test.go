@@ -149,8 +149,14 @@ func (s *simulation) send(from, to *process, receive func()) {
 }
 
 // sendControlMessage is send through the mesh: the receiver learns of an unknown sender, hears a
-// live one, and answers a dead one with its verdict.
+// live one, and answers a dead one with its verdict. A restarted host cannot authenticate a message
+// for its predecessor, and answers it with a Hello.
 func (s *simulation) sendControlMessage(from, to *process, receive func()) {
+	if to != nil && to.role == roleHost && !to.isAlive() {
+		successor := to.process
+		s.send(from, successor, func() { s.sendControlMessage(successor, from, func() {}) })
+		return
+	}
 	s.send(from, to, func() {
 		if to.verdicts[from.id] {
 			s.send(to, from, func() { s.applyVerdict(from, from) })
@@ -195,8 +201,8 @@ func (s *simulation) listPeers(p *process) []*process {
 func (s *simulation) startProcess(m *machine) *process {
 	p := &process{
 		machine: m, id: model.IncarnationID(len(s.processes) + 1), peers: map[model.IncarnationID]bool{}, verdicts: map[model.IncarnationID]bool{},
-		monitor: liveness.NewMonitor(m.role, s.random, s.now),
 	}
+	p.monitor = liveness.NewMonitor(p.id, m.role, s.random, s.now)
 	m.process, s.processes = p, append(s.processes, p)
 	return p
 }
