@@ -73,7 +73,7 @@ func (m *testMember) readyStore() *store.Store {
 
 // testCluster runs real members in this process and records confirmed writes.
 type testCluster struct {
-	t       *testing.T
+	t       testing.TB
 	configs []store.Config
 	members []atomic.Pointer[testMember]
 
@@ -82,7 +82,7 @@ type testCluster struct {
 	confirmed map[string]string
 }
 
-func newStoppedCluster(t *testing.T, configs []store.Config) *testCluster {
+func newStoppedCluster(t testing.TB, configs []store.Config) *testCluster {
 	c := &testCluster{t: t, configs: configs, members: make([]atomic.Pointer[testMember], len(configs)), confirmed: map[string]string{}}
 	t.Cleanup(func() { c.stop(c.allIndexes()...) })
 	return c
@@ -187,7 +187,7 @@ func (c *testCluster) saveDisk(index int) (revertDisk func()) {
 	return saveDirectory(c.t, c.configs[index].DataDirectory)
 }
 
-func saveDirectory(t *testing.T, path string) (revertDirectory func()) {
+func saveDirectory(t testing.TB, path string) (revertDirectory func()) {
 	copyPath := filepath.Join(t.TempDir(), "copy")
 	requireSuccess(t, os.CopyFS(copyPath, os.DirFS(path)))
 	return func() {
@@ -236,7 +236,7 @@ func (c *testCluster) startWriteLoad() {
 	c.t.Cleanup(writers.Wait)
 }
 
-func readRecords(t *testing.T, opened *store.Store) map[string]string {
+func readRecords(t testing.TB, opened *store.Store) map[string]string {
 	t.Helper()
 	records := map[string]string{}
 	waitUntil(t, "a linearizable read succeeds", func() bool {
