@@ -26,13 +26,20 @@ func (port queuedPort) drainQueue(attached *attachment) bool {
 	return batch.hasSent
 }
 
+// pauseWithBufferedSegment pauses a VM for a migration to destination, which then buffers segment 1.
+func pauseWithBufferedSegment(t *testing.T) (path testPath, destination *Agent, handoff []byte) {
+	path = newTestPath(t, newRecordingGuest())
+	destination = path.cluster.startHost("b")
+	handoff, _ = pauseVM(t, path.agent, destination, path.vm)
+	path.gateway.sendSegment(path.agent, path.vm, 1, 1)
+	waitForBuffer(t, destination, path.vm, 1)
+	return path, destination, handoff
+}
+
 func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
 	guest := newRecordingGuest()
-	path := newTestPath(t, newRecordingGuest())
-	destination, gateway, vm := path.cluster.startHost("b"), path.gateway, path.vm
-	handoff, _ := pauseVM(t, path.agent, destination, vm)
-	gateway.sendSegment(path.agent, vm, 1, 1)
-	waitForBuffer(t, destination, vm, 1)
+	path, destination, handoff := pauseWithBufferedSegment(t)
+	gateway, vm := path.gateway, path.vm
 
 	resumeVM(t, destination, handoff, queuedPort{memoryDevice{guest.MemoryPort}, newSegment(vm.Address, ingressAddress, 1), func() {
 		if entry, _ := destination.getVM(vm.ID); entry.Location.State == model.StateRunning {
@@ -49,11 +56,8 @@ func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
 
 func TestResumeDropsAnOldBuffer(t *testing.T) {
 	guest := newRecordingGuest()
-	path := newTestPath(t, newRecordingGuest())
-	destination, gateway, vm := path.cluster.startHost("b"), path.gateway, path.vm
-	handoff, _ := pauseVM(t, path.agent, destination, vm)
-	gateway.sendSegment(path.agent, vm, 1, 1)
-	waitForBuffer(t, destination, vm, 1)
+	path, destination, handoff := pauseWithBufferedSegment(t)
+	gateway, vm := path.gateway, path.vm
 	destination.mutex.Lock()
 	destination.buffers.queues[vm.ID].createdAt = time.Now().Add(-maxBufferAge)
 	destination.mutex.Unlock()

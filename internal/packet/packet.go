@@ -127,17 +127,20 @@ func NewTickle(source, destination Address, sourcePort, destinationPort uint16) 
 
 // Encode returns the packet, with a window of 0.
 func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
-	header.IPv4(data[:]).Encode(&header.IPv4Fields{
-		TotalLength: EmptySegmentSize, Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: uint8(header.TCPProtocolNumber),
-	})
-	copy(data[12:], segment.Source[:])
-	copy(data[16:], segment.Destination[:])
+	encodeIPHeader(data[:], uint8(header.TCPProtocolNumber), segment.Source, segment.Destination)
 	header.TCP(data[header.IPv4MinimumSize:]).Encode(&header.TCPFields{
 		SrcPort: segment.SourcePort, DstPort: segment.DestinationPort, SeqNum: segment.Sequence, AckNum: segment.Acknowledgment,
 		DataOffset: header.TCPMinimumSize, Flags: segment.Flags,
 	})
 	setChecksums(data[:])
 	return data
+}
+
+// encodeIPHeader writes the header of a packet that fills ip, without its checksum.
+func encodeIPHeader(ip header.IPv4, protocol uint8, source, destination [4]byte) {
+	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: protocol})
+	copy(ip[12:], source[:])
+	copy(ip[16:], destination[:])
 }
 
 // setChecksums computes the IPv4 and TCP checksums of a TCP packet.
@@ -162,11 +165,7 @@ const UnreachableSize = header.IPv4MinimumSize + header.ICMPv4MinimumSize + Empt
 
 // EncodeUnreachable returns the ICMP error "network unreachable" that the segment's destination sends to its source.
 func (segment EmptySegment) EncodeUnreachable() (data [UnreachableSize]byte) {
-	header.IPv4(data[:]).Encode(&header.IPv4Fields{
-		TotalLength: UnreachableSize, Flags: header.IPv4FlagDontFragment, TTL: 64, Protocol: uint8(header.ICMPv4ProtocolNumber),
-	})
-	copy(data[12:], segment.Destination[:])
-	copy(data[16:], segment.Source[:])
+	encodeIPHeader(data[:], uint8(header.ICMPv4ProtocolNumber), segment.Destination, segment.Source)
 	setIPChecksum(data[:])
 	message, quoted := header.ICMPv4(data[header.IPv4MinimumSize:]), segment.Encode()
 	message.SetType(header.ICMPv4DstUnreachable)

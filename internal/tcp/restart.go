@@ -31,10 +31,7 @@ func (c *Conn) advanceRestart(now time.Duration) {
 		lost := packet.EmptySegment{SourcePort: uint16(c.ports), DestinationPort: uint16(c.ports >> 16), Sequence: uint32(c.guard.GetUnacknowledged())}
 		binary.BigEndian.PutUint32(lost.Source[:], uint32(c.addresses))
 		binary.BigEndian.PutUint32(lost.Destination[:], uint32(c.addresses>>32))
-		message := lost.EncodeUnreachable()
-		for range restart.UnreachableCount {
-			copy(c.owner.ReservePacket(len(message)), message[:])
-		}
+		restart.EmitUnreachable(lost, c.owner.ReservePacket)
 	case restart.ActionAck:
 		c.receive.isAckDue = true
 	}

@@ -71,13 +71,10 @@ func (c *conn) advanceRestart() {
 	case restart.ActionProbe:
 		c.emitGenerated(c.highestAck-2, 1)
 	case restart.ActionUnreachable:
-		message := packet.EmptySegment{
+		restart.EmitUnreachable(packet.EmptySegment{
 			Source: c.reset.Destination, Destination: c.reset.Source, SourcePort: c.reset.DestinationPort, DestinationPort: c.reset.SourcePort,
 			Sequence: uint32(r.guard.GetUnacknowledged()),
-		}.EncodeUnreachable()
-		for range restart.UnreachableCount {
-			copy(c.owner.ReservePacket(len(message)), message[:])
-		}
+		}, c.owner.ReservePacket)
 	case restart.ActionAck:
 		c.emitGenerated(c.highestAck, 0)
 	}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/packet"
 )
 
 const (
@@ -16,8 +18,8 @@ const (
 	SmallWindow = 32
 	// smallWindowTimeout ends the wait for a guest that only resembles Linux, and never fills a small window.
 	smallWindowTimeout = time.Minute
-	// UnreachableCount exceeds the backoff that Linux's default tcp_retries2 allows.
-	UnreachableCount = 16
+	// unreachableCount exceeds the backoff that Linux's default tcp_retries2 allows.
+	unreachableCount = 16
 )
 
 // Action is a packet that the engine must send.
@@ -28,12 +30,20 @@ const (
 	// ActionProbe is one byte of payload at SND.UNA-2. The guest answers such an old segment without
 	// processing its ACK, and limits its answers only for segments without data.
 	ActionProbe
-	// ActionUnreachable is UnreachableCount ICMP errors "network unreachable" for the guest's segment at
-	// GetUnacknowledged. Each reverts one doubling of the guest's timeout (RFC 6069).
+	// ActionUnreachable is a call of EmitUnreachable for the guest's segment at GetUnacknowledged.
 	ActionUnreachable
 	// ActionAck is any packet whose fields have passed LimitAck at the same time.
 	ActionAck
 )
+
+// EmitUnreachable writes ICMP errors "network unreachable" for lost to buffers from reservePacket.
+// Each reverts one doubling of the guest's timeout (RFC 6069).
+func EmitUnreachable(lost packet.EmptySegment, reservePacket func(size int) []byte) {
+	message := lost.EncodeUnreachable()
+	for range unreachableCount {
+		copy(reservePacket(len(message)), message[:])
+	}
+}
 
 type phase uint8
 
