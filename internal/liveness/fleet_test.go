@@ -19,6 +19,8 @@ const (
 	fleetControlCount = 3
 	// fleetStep is the resolution of the simulated clock, and the network's one-way delay.
 	fleetStep = 5 * time.Millisecond
+	// maxIssueDelay allows two round trips to a starved host.
+	maxIssueDelay = SilenceThreshold + 600*time.Millisecond
 	// maxResetTime is the limit of P3.
 	maxResetTime = 5 * time.Second
 )
@@ -34,6 +36,7 @@ type fleetMessage struct {
 	sender          *fleetNode
 	subject         model.IncarnationID
 	askedAt, sentAt time.Duration
+	lacksMajority   bool
 }
 
 type fleetNode struct {
@@ -110,7 +113,7 @@ func (f *fleet) sendMessage(to *fleetNode, message fleetMessage) {
 
 func (f *fleet) performActions(node *fleetNode, actions []Action) {
 	for _, action := range actions {
-		f.sendMessage(f.nodesByID[action.To], fleetMessage{kind: action.Kind, sender: node, subject: action.Subject, askedAt: f.now})
+		f.sendMessage(f.nodesByID[action.To], fleetMessage{kind: action.Kind, sender: node, subject: action.Subject, askedAt: f.now, lacksMajority: action.LacksMajority})
 	}
 }
 
@@ -119,6 +122,8 @@ func (f *fleet) handleMessage(node *fleetNode, message fleetMessage) {
 	node.monitor.Hear(message.sender.id, f.now)
 	reply := fleetMessage{sender: node, subject: message.subject, askedAt: message.askedAt}
 	switch isQuery := message.kind == SendSilenceQuery || message.kind == SendVerdictQuery; {
+	case message.kind == SendHeartbeat:
+		node.monitor.SetLacksMajority(message.sender.id, message.lacksMajority)
 	case message.kind == SendHeartbeatRequest:
 		reply.kind = SendHeartbeat
 	case isQuery && node.hasVerdict && message.subject == f.victim.id:
@@ -220,15 +225,16 @@ func TestVerdictInALargeFleet(t *testing.T) {
 		"slow":             {isStarved: true, serviceRate: 60, maxMessageCount: 40000},
 		"slow, 30 dead":    {isStarved: true, serviceRate: 60, deadCount: 30, maxMessageCount: 40000},
 		"slow, 17 cut off": {isStarved: true, serviceRate: 60, cutOffCount: 17, maxMessageCount: 40000},
-		"slow, 33 cut off": {isStarved: true, serviceRate: 60, cutOffCount: 33, maxMessageCount: 120000},
+		"slow, 33 cut off": {isStarved: true, serviceRate: 60, cutOffCount: 33, maxMessageCount: 40000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *seedCount {
 				f := newFleet(t, testCase, seed)
 				issueDelay, spreadDelay := f.measureVerdict()
 				t.Logf("seed %d: verdict after %v, at all nodes after %v, %d messages", seed, issueDelay, spreadDelay, f.messageCount)
-				if spreadDelay == 0 || spreadDelay > maxResetTime || f.messageCount > testCase.maxMessageCount {
-					t.Errorf("seed %d: expected the verdict at all nodes within %v and at most %d messages", seed, maxResetTime, testCase.maxMessageCount)
+				if spreadDelay == 0 || issueDelay > maxIssueDelay || spreadDelay > maxResetTime || f.messageCount > testCase.maxMessageCount {
+					t.Errorf("seed %d: expected the verdict within %v, at all nodes within %v, and at most %d messages",
+						seed, maxIssueDelay, maxResetTime, testCase.maxMessageCount)
 				}
 			}
 		})

@@ -58,15 +58,18 @@ type Action struct {
 	Kind    ActionKind
 	To      model.IncarnationID
 	Subject model.IncarnationID
+	// LacksMajority is for the receiver's SetLacksMajority, if Kind is SendHeartbeat.
+	LacksMajority bool
 }
 
 type peer struct {
-	id          model.IncarnationID
-	role        ovgatev1.Role
-	hasSpoken   bool
-	silentSince time.Duration // running time
-	lastSent    time.Duration // running time
-	suspicion   *suspicion
+	id            model.IncarnationID
+	role          ovgatev1.Role
+	hasSpoken     bool
+	silentSince   time.Duration // running time
+	lastSent      time.Duration // running time
+	suspicion     *suspicion
+	lacksMajority bool
 }
 
 // Monitor tracks the peers of one node. Every method takes the monotonic time. It is not safe for concurrent use.
@@ -80,7 +83,9 @@ type Monitor struct {
 	// hosts and observers (gateways and control nodes) give the peers a deterministic order.
 	hosts, observers []*peer
 	knowsAllHosts    bool
-	lastContact      time.Duration // running time
+	// lacksMajority is set while a gateway does not hear a majority of the hosts.
+	lacksMajority bool
+	lastContact   time.Duration // running time
 }
 
 // NewMonitor returns the Monitor of the incarnation self, which has the given role.
@@ -196,7 +201,7 @@ func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Ac
 	for _, other := range monitor.observers {
 		isGateway := other.role == ovgatev1.Role_ROLE_GATEWAY
 		if (isGateway || monitor.role == ovgatev1.Role_ROLE_GATEWAY) && other.isHeartbeatDue(running, wallTime, PeerInterval) {
-			actions = append(actions, Action{Kind: SendHeartbeat, To: other.id})
+			actions = append(actions, Action{Kind: SendHeartbeat, To: other.id, LacksMajority: monitor.lacksMajority})
 		}
 		if isGateway && monitor.knowsAllHosts && running-other.silentSince >= SilenceThreshold {
 			if other.suspicion == nil {
@@ -210,15 +215,27 @@ func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Ac
 		}
 	}
 	if monitor.role == ovgatev1.Role_ROLE_GATEWAY {
-		for _, host := range monitor.hosts {
-			// Repeating an unanswered heartbeat keeps random loss from looking like silence.
-			silence := running - host.silentSince
-			isUnanswered := (!host.hasSpoken || silence >= repeatThreshold) && silence < SilenceThreshold
-			if (isUnanswered && isDue(&host.lastSent, running, PeerInterval)) || host.isHeartbeatDue(running, wallTime, HostInterval) {
-				actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.id})
-			}
+		actions = monitor.appendHostHeartbeats(actions, running, wallTime)
+	}
+	return actions
+}
+
+// appendHostHeartbeats also updates lacksMajority.
+func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime time.Duration) []Action {
+	answeringCount := 0
+	for _, host := range monitor.hosts {
+		silence := running - host.silentSince
+		isAnswering := host.hasSpoken && silence < repeatThreshold
+		if isAnswering {
+			answeringCount++
+		}
+		// Repeating an unanswered heartbeat keeps random loss from looking like silence.
+		needsRepeat := !isAnswering && silence < SilenceThreshold
+		if (needsRepeat && isDue(&host.lastSent, running, PeerInterval)) || host.isHeartbeatDue(running, wallTime, HostInterval) {
+			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.id})
 		}
 	}
+	monitor.lacksMajority = 2*answeringCount <= len(monitor.hosts)
 	return actions
 }
 

@@ -9,9 +9,9 @@ import (
 
 // A poll asks all hosts about a suspect. One observer's poll suffices for a verdict, and the polls
 // of all would delay the answers of loaded hosts beyond ConfirmationLifetime. So the observers that
-// hear each other rank themselves for each suspect, and poll in groups of 1, 2, 4 and so on, one
-// round trip apart. The verdict of an earlier group ends the suspicion of the later ones. No group
-// waits for a message of another. See journal/verdict-load.md.
+// hear each other and the hosts rank themselves for each suspect, and poll in groups of 1, 2, 4 and
+// so on, one round trip apart. The verdict of an earlier group ends the suspicion of the later ones.
+// No group waits for a message of another. See journal/verdict-load.md.
 
 const (
 	// minRoundTrip and maxRoundTrip bound the time between two groups.
@@ -39,12 +39,21 @@ func (state *suspicion) addConfirmation(host model.IncarnationID, askedAt, now t
 	state.roundTrip = max(now-askedAt, state.roundTrip)
 }
 
+// SetLacksMajority records whether an observer's heartbeat states that it hears no majority of the hosts.
+func (monitor *Monitor) SetLacksMajority(observer model.IncarnationID, lacksMajority bool) {
+	if sender := monitor.peers[observer]; sender != nil {
+		sender.lacksMajority = lacksMajority
+	}
+}
+
 // getPollGroup returns the number of groups that poll about subject before this observer.
 // Incarnation IDs are random, so each subject gives another order.
 func (monitor *Monitor) getPollGroup(subject model.IncarnationID, running time.Duration) int {
 	var rank uint
 	for _, other := range monitor.observers {
-		if other.hasSpoken && running-other.silentSince < rankThreshold && other.id^subject < monitor.self^subject {
+		// If loaded hosts make every gateway lack a majority, the order remains.
+		mayPoll := other.hasSpoken && running-other.silentSince < rankThreshold && (!other.lacksMajority || monitor.lacksMajority)
+		if mayPoll && other.id^subject < monitor.self^subject {
 			rank++
 		}
 	}

@@ -19,6 +19,7 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 		switch action.Kind {
 		case liveness.SendHeartbeat, liveness.SendHeartbeatRequest:
 			message = newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
+			message.GetHeartbeat().LacksMajority = action.LacksMajority
 		case liveness.SendSilenceQuery:
 			query := &ovgatev1.SilenceQuery{Incarnation: uint64(action.Subject), AskedAtNs: int64(mesh.getTime())}
 			message.Body = &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: query}
@@ -35,6 +36,10 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 	case *ovgatev1.MeshMessage_Heartbeat:
 		if body.Heartbeat.ReplyRequested {
 			mesh.Send(sender, newHeartbeat(false))
+		} else if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
+			mesh.mutex.Lock()
+			mesh.monitor.SetLacksMajority(sender.Incarnation, body.Heartbeat.LacksMajority)
+			mesh.mutex.Unlock()
 		}
 	case *ovgatev1.MeshMessage_Challenge:
 		if body.Challenge.Nonce != 0 {

@@ -54,9 +54,11 @@ func (s *simulation) performActions(p *process, actions []liveness.Action) {
 		to, askedAt := s.getProcess(action.To), s.now
 		s.sendControlMessage(p, to, func() {
 			switch {
+			case action.Kind == liveness.SendHeartbeat:
+				to.monitor.SetLacksMajority(p.id, action.LacksMajority)
 			case action.Kind == liveness.SendHeartbeatRequest:
 				s.sendControlMessage(to, p, func() {})
-			case action.Kind != liveness.SendHeartbeat && to.verdicts[action.Subject]:
+			case to.verdicts[action.Subject]:
 				s.sendVerdict(to, p, s.getProcess(action.Subject))
 			case action.Kind == liveness.SendSilenceQuery && to.monitor.ConfirmsSilence(action.Subject, s.now):
 				s.sendControlMessage(to, p, func() { s.recordConfirmation(p, to, s.getProcess(action.Subject), askedAt) })

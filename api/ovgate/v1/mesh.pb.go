@@ -426,8 +426,10 @@ func (x *Hello) GetReplyRequested() bool {
 type Heartbeat struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReplyRequested bool                   `protobuf:"varint,1,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sending gateway hears no majority of the hosts, so other observers do not wait for its verdicts.
+	LacksMajority bool `protobuf:"varint,2,opt,name=lacks_majority,json=lacksMajority,proto3" json:"lacks_majority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -463,6 +465,13 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 func (x *Heartbeat) GetReplyRequested() bool {
 	if x != nil {
 		return x.ReplyRequested
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLacksMajority() bool {
+	if x != nil {
+		return x.LacksMajority
 	}
 	return false
 }
@@ -1033,9 +1042,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"4\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"[\n" +
 	"\tHeartbeat\x12'\n" +
-	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\"5\n" +
+	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
+	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"5\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +
