@@ -40,6 +40,25 @@ A restore from a backup dropped the leases granted after it, while their gateway
 
 Adoption misses a gateway that is cut off from the control plane and still serves its sessions. Letting the hosts report their gateways would need a hold-down time after each restore, and any such time is a guess. So the hosts enforce it: a node that hears one gateway with an address answers a second one with `AddressConflict` and ignores its messages. The second one has no session yet, ends its incarnation, and leases the next address.
 
+## A deletion that the directory lost
+
+Reading the writer suggested that a VM which is created and deleted within one quorum round could keep its record. There were three paths. Each has a test that failed first.
+
+| Path | Fix |
+| --- | --- |
+| The writer added requests to a group after its quorum round. Such a request could miss a write that another node had confirmed before it. A mutation that writes nothing has no condition to catch that, so a deletion report found no VM and was confirmed. A management request could get a wrong `not_found` the same way. | The group is fixed before the round. |
+| A deletion report for an unregistered VM was dropped, and a later `CreateVMs` with that ID succeeded. | It leaves a tombstone. Letting the host repeat the report was only reasoned about: the VM would exist in between, and the host would not know when to stop. |
+| With that tombstone, a creation could still overwrite it, because the catalog compared only the version key. | The catalog also compares each key that it writes. |
+
+An import that lists such a VM now fails as a whole and names it, like a repeated import after a deletion. A creation more than an hour after the deletion still succeeds. By reading, a deletion is also lost if the agent restarts before the control plane has confirmed it, since the agent's state file holds no location; `vm report-lost` removes that record.
+
+The writer's changes may cost throughput. Steps 1 to 3 of `BenchmarkFleet` ran alternately on 2 CPUs of a machine with a load average above 100. The new writer was slower in four of six pairs:
+
+| Writer | 6,000 tenants, s | Import, s |
+| --- | --- | --- |
+| Old | 11.1, 5.6, 6.8, 5.6, 9.3, 10.0 | 3.6, 2.3, 2.7, 2.3, 4.6, 4.1 |
+| New | 9.2, 7.8, 9.7, 8.4, 10.8, 7.8 | 2.7, 3.1, 3.9, 4.5, 6.0, 2.1 |
+
 ## Importing through the command
 
 `TestImportFleet`, with three control nodes on a loaded machine, one run: 0.51 s for the dry run of 40,000 VMs, 1.5 s to register 39,900, and 0.39 s for a repetition.

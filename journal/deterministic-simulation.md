@@ -10,6 +10,8 @@ Each seed draws a fleet (1 or 3 control nodes, 1 to 4 gateways, 3 to 11 hosts) a
 
 The simulation found no product bug. Seeds 0 to 1,999 pass, with 361,864 migrations, 9,373 verdicts and 2,503 reused addresses. A seed takes 0.1 to 0.2 s.
 
+A later run of seeds 0 to 2,999 on 27ec689 had three failures of the final kill, and a change that only shifted the random draws had one at seed 187. There an agent restarted just before the control nodes were killed, and the observer that issued the verdict knew only its predecessor. The real agent answers a message for its predecessor with a Hello, and reads its gateways from its state file. The simulation had neither, and now has the first. Seeds 0 to 2,999 then passed.
+
 `-safeguards` removes one safeguard at a time. Seeds that fail, of 40:
 
 | Safeguard | Seeds |

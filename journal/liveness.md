@@ -15,11 +15,11 @@ A node that has not applied the feed's snapshot knows only some hosts, so it iss
 
 ## Query load
 
-If 16 gateways are partitioned from each other and each asks 1,200 hosts about 15 suspects four times a second, that is 1.15 million messages a second for as long as the partition lasts. An observer now asks 8 random hosts, and all of them only after one confirms. A real failure costs one more round trip, and the partition 7,700 messages a second.
+If 16 gateways are partitioned from each other and each asks 1,200 hosts about 15 suspects four times a second, that is 1.15 million messages a second for as long as the partition lasts. An observer now asks 8 random hosts, and all of them only after one confirms. A real failure costs one more round trip, and the partition 7,700 messages a second. That was not enough for slow hosts; see [verdict-load.md](verdict-load.md).
 
 ## Loss
 
-With heartbeats once a second, two or three consecutive losses make a host confirm. At 5% loss in a fleet of one host, that is once in 400 to 8,000 seconds. A gateway therefore repeats an unanswered heartbeat every 250 ms, so that about nine losses are needed.
+With heartbeats once a second, two or three consecutive losses make a host confirm. At 5% loss in a fleet of one host, that is once in 400 to 8,000 seconds. A gateway therefore repeats an unanswered heartbeat every 250 ms, so that about nine losses are needed. The repeats now start later, which leaves about eight ([verdict-load.md](verdict-load.md)).
 
 ## Authentication
 

@@ -104,3 +104,13 @@ The product's changes showed no defect. These limits were reasoned about, and no
 | A backup without a replica requests a snapshot (ba063d9) | A reordered request causes one needless snapshot, during which that backup's list is incomplete. |
 | DNS waits for half of the gateways (ff6c8c6) | Gateways without a public address count too, so one public gateway can still be the only answer in a mixed fleet. |
 | An acknowledged session survives the address check (798b252) | The check accepts an ACK that is 6 s old, and probes are 5 s apart. If UDP answers are lost for about a second just when a probe is due, the session can still be reset. A real change of address is reset as before: the first check comes after 7.5 s of silence. |
+
+## Fifth review
+
+A model that did not write 86c0075 read it, without running the check.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The independent check has a second drain, with probes that hold tickets or connect to the public address (86c0075) | Stricter | The first drain, the 20 delayed clients and every limit are unchanged. All four rules that named the first drain now name both. Three of them are requirements. The fourth excuses a published connection's reset by the drained gateway, as for the first drain; the probes wait for tickets only without published services, so that wait lengthens no exemption. The refactored dials record the same fields. |
+
+It has two limits, neither of which weakens an earlier rule. A probe's failed dial is not recorded, so the form of a draining gateway's refusal is checked only through the ordinary clients. A seed now gives another order of faults, and a run of a fixed length has about a thirteenth fewer of each other data fault.
