@@ -32,11 +32,6 @@ const (
 	fallbackDelay = 2 * queryInterval
 	// warningDelay is the time without an answer from anybody after which the user is told.
 	warningDelay = 5 * time.Second
-	// probeInterval separates the Heartbeat frames that a silent session sends while the network works.
-	probeInterval = 5 * time.Second
-	// addressChangeDelay is the time for which a session must stay silent while the network works
-	// with another client address.
-	addressChangeDelay = 5 * time.Second
 )
 
 // internEndpoints lets the sessions of a process share one copy of a witness list.
@@ -86,61 +81,6 @@ type evidence struct {
 	localAddress string
 }
 
-// silence is the state of one silent session.
-type silence struct {
-	start         time.Duration
-	clientAddress string // from Opened; empty before it
-	localAddress  string
-	probedAt      time.Duration
-	// newAddress is empty, or the address that has replaced the session's since changedAt.
-	newAddress string
-	changedAt  time.Duration
-}
-
-type action uint8
-
-const (
-	actionWait action = iota
-	actionProbe
-	actionResetDead
-	actionResetTimeout
-	actionResetMoved
-)
-
-// findNewAddress returns the client's address if the network works and that is not the session's.
-func (silence *silence) findNewAddress(now time.Duration, evidence evidence) string {
-	differs := func(current, original string) bool { return current != "" && original != "" && current != original }
-	switch {
-	case now-evidence.gatewayAnsweredAt < 2*queryTimeout && differs(evidence.clientAddress, silence.clientAddress):
-		return evidence.clientAddress
-	case now-evidence.answeredAt < 2*queryTimeout && differs(evidence.localAddress, silence.localAddress):
-		return evidence.localAddress
-	}
-	return ""
-}
-
-// decideAction returns what a silent session must do at now.
-func (silence *silence) decideAction(now time.Duration, evidence evidence, clientTimeout time.Duration) action {
-	if address := silence.findNewAddress(now, evidence); address != silence.newAddress {
-		silence.newAddress, silence.changedAt = address, now
-	}
-	switch {
-	case evidence.isDead:
-		return actionResetDead
-	case now-silence.start >= clientTimeout:
-		return actionResetTimeout
-	case silence.newAddress != "" && now-silence.changedAt >= addressChangeDelay:
-		silence.changedAt = now // A session that survives the check continues with its probes.
-		return actionResetMoved
-	case now-evidence.answeredAt < queryTimeout && now-silence.probedAt >= probeInterval:
-		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only
-		// start TCP's retransmission backoff, which would delay the recovery.
-		silence.probedAt = now
-		return actionProbe
-	}
-	return actionWait
-}
-
 func newMonitor(options Options, verifier *pki.Verifier, brokers *brokerPool) *monitor {
 	return &monitor{options: options, verifier: verifier, brokers: brokers, watches: map[uint64]*watch{}}
 }
@@ -166,7 +106,10 @@ func (monitor *monitor) add(conn *Conn) {
 		go monitor.runWatch(current)
 	}
 	start := readClock() - silenceThreshold
-	current.sessions[conn] = &silence{start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn)}
+	current.sessions[conn] = &silence{
+		start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn),
+		readTCPState: func() (tcpState, bool) { return readTCPState(conn.transport.Conn) },
+	}
 	for index, list := range [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses} {
 		// A session that has not opened has no list from its gateway.
 		if list.Value() != "" {
@@ -317,11 +260,7 @@ func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
 	case actionResetTimeout:
 		conn.failSession(CodeClientTimeout, "gateway %s was silent for %v", gateway, monitor.options.ClientTimeout)
 	case actionResetMoved:
-		// A NAT with several addresses can give the queries another one than the session, whose
-		// probes are then still acknowledged.
-		if !hasRecentAcknowledgment(conn.transport.Conn, probeInterval+queryTimeout) {
-			conn.failSession(CodeConnectionReset, "the client's address has changed")
-		}
+		conn.failSession(CodeConnectionReset, "the client's address has changed")
 	}
 }
 

@@ -297,6 +297,7 @@ func TestSilenceActions(t *testing.T) {
 		"changed address":                   {"192.0.2.2", "10.0.0.1", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
 	} {
 		state := &silence{start: time.Second, probedAt: time.Second, clientAddress: "192.0.2.1", localAddress: "10.0.0.1"}
+		state.readTCPState = func() (tcpState, bool) { return tcpState{}, false }
 		for now := 4 * time.Second; now <= networkReturn+addressChangeDelay; now += queryInterval {
 			var observed evidence
 			if now >= networkReturn {
@@ -305,6 +306,45 @@ func TestSilenceActions(t *testing.T) {
 			if got := state.decideAction(now, observed, DefaultClientTimeout); got != test.expected[now-networkReturn] {
 				t.Errorf("%s: action at %v is %d, expected %d", name, now, got, test.expected[now-networkReturn])
 			}
+		}
+	}
+}
+
+func TestAddressChangeNeedsUnansweredRetransmissions(t *testing.T) {
+	const changeTime, stallTime, testDuration = 10 * time.Second, 30 * time.Second, time.Minute
+	for name, test := range map[string]struct {
+		// timeoutCount applies from stallTime on.
+		timeoutCount      int
+		isAcknowledged    bool
+		expectedResetTime time.Duration
+	}{
+		"nothing sent":                {0, false, 0},
+		"one lost window probe":       {1, false, 0},
+		"ACKs between the timeouts":   {3, true, 0},
+		"retransmissions without ACK": {2, false, stallTime + addressChangeDelay},
+	} {
+		var now, resetTime, probeTime time.Duration
+		state := &silence{clientAddress: "192.0.2.1", readTCPState: func() (tcpState, bool) {
+			result := tcpState{readAt: now}
+			if now >= stallTime {
+				result.timeoutCount = test.timeoutCount
+			}
+			if test.isAcknowledged {
+				result.acknowledgedAt = now.Truncate(2 * time.Second)
+			}
+			return result, true
+		}}
+		for now = changeTime; now < testDuration && resetTime == 0; now += queryInterval {
+			// A late process sees every answer after queryTimeout.
+			observed := evidence{answeredAt: now - queryTimeout, gatewayAnsweredAt: now - queryTimeout, clientAddress: "192.0.2.2"}
+			if next := state.decideAction(now, observed, DefaultClientTimeout); next == actionResetMoved {
+				resetTime = now
+			} else if next == actionProbe {
+				probeTime = now
+			}
+		}
+		if resetTime != test.expectedResetTime || now-probeTime > probeInterval+queryInterval {
+			t.Errorf("%s: reset at %v and last probe at %v, expected a reset at %v and probes until %v", name, resetTime, probeTime, test.expectedResetTime, now)
 		}
 	}
 }

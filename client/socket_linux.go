@@ -38,11 +38,19 @@ func configureRetransmission(socket net.Conn, clientTimeout time.Duration) {
 	})
 }
 
-// hasRecentAcknowledgment reports whether the peer's TCP has sent an ACK within interval.
-func hasRecentAcknowledgment(socket net.Conn, interval time.Duration) (isRecent bool) {
+// readTCPState returns false if socket is closed or has no TCP descriptor.
+func readTCPState(socket net.Conn) (state tcpState, ok bool) {
 	controlSocket(socket, func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO)
-		isRecent = err == nil && int64(info.Last_ack_recv) < interval.Milliseconds()
+		if ok = err == nil; ok {
+			now := readClock()
+			// Data that cannot leave is never retransmitted. The probe timer counts for it instead, both
+			// behind a zero window and after the removal of the source address. Every ACK clears Probes.
+			state = tcpState{
+				readAt: now, acknowledgedAt: now - time.Duration(info.Last_ack_recv)*time.Millisecond,
+				timeoutCount: int(max(info.Retransmits, info.Probes)),
+			}
+		}
 	})
-	return isRecent
+	return state, ok
 }

@@ -10,5 +10,5 @@ import (
 // configureRetransmission leaves the operating system's retransmission limits in place.
 func configureRetransmission(net.Conn, time.Duration) {}
 
-// hasRecentAcknowledgment reports false, since only Linux exposes the time of the last ACK.
-func hasRecentAcknowledgment(net.Conn, time.Duration) bool { return false }
+// readTCPState returns false, since only Linux exposes the time of the last ACK.
+func readTCPState(net.Conn) (tcpState, bool) { return tcpState{}, false }

@@ -34,6 +34,21 @@ During a partition each attempt has SYNs outstanding toward all three brokers. A
 
 We suspected that each late session asks for a verdict. It does not: the queries were already shared for each incarnation, and a probe needs 5 s of silence. But a read deadline also passes while the process is too busy to read, so a process that was 0.5 s behind could start queries about every healthy gateway, at 28 sockets a second for each. The last 50 ms of the silence now have a read of their own, which finds the waiting heartbeat. A test reproduces the false query with a scripted socket. We did not reproduce the overload of the run toward a million sessions, so this may not be its cause.
 
+## An address change that did not happen
+
+A starved fleet run reset 130 sessions with "the client's address has changed". The generator's queries leave from another address than the session, and the reset was spared only by an ACK within 6 s. A late process sends its probes late or never, so the missing ACK proved nothing. A test whose socket blocks its writes reproduces that.
+
+The reset now needs the kernel's own evidence from `TCP_INFO`: a timeout in one sample, at least two in a sample 5 s later, and no ACK in between. Probes are sent whenever another address is seen. The alternatives were only reasoned about:
+
+| Evidence | Why not |
+| --- | --- |
+| Unacknowledged segments and `tcpi_retransmits` alone | Without its source address a socket transmits nothing, and only `tcpi_probes` grows. |
+| `tcpi_backoff` | It also grows behind the zero window of a live peer, whose ACKs clear `tcpi_probes`. |
+| One sample with timeouts and an old ACK | After an idle period, 0.6 s of loss would suffice. |
+| A new retransmission after the network's return | Before Linux 6.15 the next one can be 120 s away, and the promise is 15 s. |
+
+So one false reset remains possible before Linux 6.15: behind a NAT with several addresses, after an outage whose backoff outlasts the 5 s. Other systems still go by the address alone.
+
 ## A verdict that 400 sessions missed
 
 In a run with 120,000 sessions, a gateway froze 100 ms after the control plane's outage began. 29,564 sessions were reset in time and about 400 after up to 11 s, when the outage ended. That is one worker's share of one incarnation. The shared queries went to the witnesses of the session that fell silent last, and a session that is still opening knows only the brokers. An empty list no longer replaces another.
