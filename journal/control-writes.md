@@ -50,7 +50,9 @@ Reading the writer suggested that a VM which is created and deleted within one q
 | A deletion report for an unregistered VM was dropped, and a later `CreateVMs` with that ID succeeded. | It leaves a tombstone. Letting the host repeat the report was only reasoned about: the VM would exist in between, and the host would not know when to stop. |
 | With that tombstone, a creation could still overwrite it, because the catalog compared only the version key. | The catalog also compares each key that it writes. |
 
-An import that lists such a VM now fails as a whole and names it, like a repeated import after a deletion. A creation more than an hour after the deletion still succeeds. By reading, a deletion is also lost if the agent restarts before the control plane has confirmed it, since the agent's state file holds no location; `vm report-lost` removes that record.
+An import that lists such a VM now fails as a whole and names it, like a repeated import after a deletion. A creation more than an hour after the deletion still succeeds.
+
+A fourth path was on the host, and a test confirmed it: an agent that restarted before the confirmation forgot the deletion, and no hypervisor repeats one. `Delete` now creates an empty file before it returns, the confirmation removes it, and a new process repeats the event. A field in the state file was only reasoned about: its writer runs after `Delete` has returned, and the first snapshot after a rollback would drop the field. An old disk can only repeat a deletion that the table once accepted, and nothing supersedes a deletion. If the file cannot be written, the agent logs and counts that, and `Delete` still succeeds, since the VM is gone by then.
 
 The writer's changes may cost throughput. Steps 1 to 3 of `BenchmarkFleet` ran alternately on 2 CPUs of a machine with a load average above 100. The new writer was slower in four of six pairs:
 

@@ -15,6 +15,7 @@
 //	reset.go     tickle ACKs and resets
 //	retransmit.go retransmission of guests' segments on a lossy path
 //	state.go     the state file
+//	deletions.go the files of unconfirmed deletions
 //
 // Lock order: followerSet.commandMutex, follower.mutex, Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
 package host
@@ -55,6 +56,7 @@ type Agent struct {
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
 	state        *stateFile
+	deletions    deletionFiles
 	followers    *followerSet
 	idleSenders  chan *tunnel.Sender
 	resets       chan pendingReset
@@ -140,6 +142,9 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		return err
 	}
 	if err := agent.loadState(config.DataDirectory); err != nil {
+		return err
+	}
+	if err := agent.loadDeletions(config.DataDirectory); err != nil {
 		return err
 	}
 	if options.DialContext == nil {

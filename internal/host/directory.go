@@ -103,6 +103,15 @@ func (reporter *reporter) reportBatch(ctx context.Context, reports []model.Locat
 			confirmed = append(confirmed, report)
 		}
 	}
-	reporter.agent.updateTable(func(now time.Time) { reporter.agent.table.ConfirmReports(now, confirmed, newer) })
+	reporter.agent.confirmReports(confirmed, newer)
 	return nil
+}
+
+func (agent *Agent) confirmReports(confirmed, newer []model.Location) {
+	agent.updateTable(func(now time.Time) { agent.table.ConfirmReports(now, confirmed, newer) })
+	for _, report := range confirmed {
+		if report.State == model.StateDeleted {
+			agent.removeDeletion(report.VM)
+		}
+	}
 }

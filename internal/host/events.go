@@ -231,8 +231,13 @@ func (agent *Agent) Detach(_ context.Context, id model.VMID, epoch model.Epoch) 
 
 // Delete implements API.
 func (agent *Agent) Delete(_ context.Context, id model.VMID) error {
-	return agent.runEvent("delete", id, func() error {
+	err := agent.runEvent("delete", id, func() error {
 		_, err := agent.removeAttachment(id, func(now time.Time) error { return agent.table.Delete(now, id) })
 		return err
 	})
+	if err == nil {
+		// Outside eventMutex, so that no resume waits for the disk.
+		agent.saveDeletion(id)
+	}
+	return err
 }

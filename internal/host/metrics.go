@@ -68,7 +68,7 @@ func newMetrics(registry *prometheus.Registry, agent *Agent) *metrics {
 		tickles:         newCounters("tickle_acks_total", "Tickle ACKs sent to guests.").WithLabelValues(),
 		resets:          newCounters("resets_total", "Resets sent to guests for dead gateways.").WithLabelValues(),
 		retransmissions: newCounters("retransmitted_packets_total", "Segments that the agent retransmitted for its guests.").WithLabelValues(),
-		stateErrors:     newCounters("state_write_errors_total", "Failed writes of the state file.").WithLabelValues(),
+		stateErrors:     newCounters("state_write_errors_total", "Failed writes of the state file or of a deletion file.").WithLabelValues(),
 	}
 }
 

@@ -10,6 +10,7 @@
 //
 // A preparation is independent of the role, because a VM may return to a host that still forwards for it.
 // A Table starts empty in every process: each location that it states derives from a hypervisor's event.
+// Only a deletion, which is final, may be an event that an earlier process received.
 package placement
 
 import (
@@ -247,7 +248,9 @@ func (table *Table) RemoveExpired(now time.Time) {
 			continue
 		}
 		record.expectedEpoch = 0
-		if len(record.awaited) == 0 {
+		// An unconfirmed deletion keeps refusing the events that would replace its report.
+		_, isUnreported := table.unreported[id]
+		if len(record.awaited) == 0 && (record.role != RoleDeleted || !isUnreported) {
 			delete(table.records, id)
 		}
 	}

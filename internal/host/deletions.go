@@ -1,0 +1,74 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// deletionDirectoryName includes the version of the format: an empty file, named by the VM's ID, for
+// each deletion that the directory has not confirmed. Like the state file, they are never synced.
+//
+// A hypervisor repeats the attachments after a restart, but not the deletions. A deletion is the one
+// location that an old disk may state, because nothing supersedes it.
+const deletionDirectoryName = "deletions.v1"
+
+type deletionFiles struct {
+	directory string
+	// mutex orders the creation of a file with its removal. It comes before Agent.mutex.
+	mutex sync.Mutex
+}
+
+// loadDeletions repeats the deletions that an earlier process left unconfirmed.
+func (agent *Agent) loadDeletions(dataDirectory string) error {
+	agent.deletions.directory = filepath.Join(dataDirectory, deletionDirectoryName)
+	entries, err := os.ReadDir(agent.deletions.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	for _, entry := range entries {
+		id, err := model.ParseVMID(entry.Name())
+		if err == nil {
+			agent.updateTable(func(now time.Time) { err = agent.table.Delete(now, id) })
+		}
+		if err != nil {
+			agent.logger.Warn("deletion file ignored", "path", filepath.Join(agent.deletions.directory, entry.Name()), "error", err)
+		}
+	}
+	return nil
+}
+
+// saveDeletion follows the table's deletion of id, so that a refused one never reaches the disk.
+func (agent *Agent) saveDeletion(id model.VMID) {
+	files := &agent.deletions
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	if entry, _ := agent.getVM(id); !entry.Unreported {
+		return
+	}
+	err := os.MkdirAll(files.directory, 0o700)
+	if err == nil {
+		err = os.WriteFile(filepath.Join(files.directory, id.String()), nil, 0o600)
+	}
+	if err != nil {
+		agent.logger.Warn("deletion not saved; a restart before the control plane confirms it leaves the VM in the directory", "vm", id, "error", err)
+		agent.metrics.stateErrors.Inc()
+	}
+}
+
+// removeDeletion follows the table's confirmation of the deletion of id.
+func (agent *Agent) removeDeletion(id model.VMID) {
+	files := &agent.deletions
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	if err := os.RemoveAll(filepath.Join(files.directory, id.String())); err != nil {
+		agent.logger.Warn("deletion file not removed; the deletion is reported again after a restart", "vm", id, "error", err)
+		agent.metrics.stateErrors.Inc()
+	}
+}

@@ -1,0 +1,55 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func requireDeletionReports(t *testing.T, agent *Agent, vm VM, expectedCount int) []model.Location {
+	t.Helper()
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	reports := agent.table.ListReports()
+	if len(reports) != expectedCount || expectedCount > 0 && (reports[0].VM != vm.ID || reports[0].State != model.StateDeleted) {
+		t.Fatalf("the reports are %v, expected %d deletions of VM %s", reports, expectedCount, vm.ID)
+	}
+	return reports
+}
+
+func TestUnconfirmedDeletionSurvivesRestart(t *testing.T) {
+	cluster := newTestCluster(t)
+	config, guest, deleted, departed := cluster.newConfig("a"), newRecordingGuest(), newTestVM(), newTestVM()
+	agent := cluster.startAgent(&config)
+	attachVM(t, agent, departed, 1, guest)
+	migrateVM(t, agent, cluster.startHost("b"), departed, guest)
+	if err := agent.Delete(t.Context(), departed.ID); !errors.Is(err, ErrConflict) {
+		t.Fatalf("the deletion of a departed VM returned %v, expected ErrConflict", err)
+	}
+	attachVM(t, agent, deleted, 1, guest)
+	requireSuccess(t, agent.Delete(t.Context(), deleted.ID))
+
+	var reports []model.Location
+	for range 2 {
+		requireSuccess(t, agent.Close())
+		agent = cluster.startAgent(&config)
+		reports = requireDeletionReports(t, agent, deleted, 1)
+		requireSuccess(t, os.WriteFile(filepath.Join(config.DataDirectory, deletionDirectoryName, "not-an-id"), nil, 0o600))
+	}
+	agent.removeExpiredRecords(time.Now().Add(time.Hour))
+	if _, err := agent.Attach(t.Context(), deleted, 1, guest); !errors.Is(err, ErrConflict) {
+		t.Fatalf("the attachment of a deleted VM returned %v, expected ErrConflict", err)
+	}
+	gateway := cluster.startGateway("gateway-0", ingressAddress)
+	gateway.greet(agent)
+	waitUntil(t, "the gateway knows the deletion", func() bool { return gateway.getLocation(deleted.ID).State == model.StateDeleted })
+
+	agent.confirmReports(reports, nil)
+	requireSuccess(t, agent.Delete(t.Context(), deleted.ID))
+	requireSuccess(t, agent.Close())
+	requireDeletionReports(t, cluster.startAgent(&config), deleted, 0)
+}
