@@ -50,6 +50,8 @@ Reading the writer suggested that a VM which is created and deleted within one q
 | A deletion report for an unregistered VM was dropped, and a later `CreateVMs` with that ID succeeded. | It leaves a tombstone. Letting the host repeat the report was only reasoned about: the VM would exist in between, and the host would not know when to stop. |
 | With that tombstone, a creation could still overwrite it, because the catalog compared only the version key. | The catalog also compares each key that it writes. |
 
+A review found that the third fix let location reports starve a deletion: a report for any of its up to 1,023 VMs made the whole group conflict, which also holds up the catalog's other writes. `TestDeletionDoesNotConflictWithLocationReports` forces that order; it was not seen in a fleet. The catalog's tombstones have no condition on their key again, since a deletion supersedes every report.
+
 An import that lists such a VM now fails as a whole and names it, like a repeated import after a deletion. A creation more than an hour after the deletion still succeeds.
 
 A fourth path was on the host, and a test confirmed it: an agent that restarted before the confirmation forgot the deletion, and no hypervisor repeats one. `Delete` now creates an empty file before it returns, the confirmation removes it, and a new process repeats the event. A field in the state file was only reasoned about: its writer runs after `Delete` has returned, and the first snapshot after a rollback would drop the field. An old disk can only repeat a deletion that the table once accepted, and nothing supersedes a deletion. If the file cannot be written, the agent logs and counts that, and `Delete` still succeeds, since the VM is gone by then.
@@ -60,6 +62,8 @@ The writer's changes may cost throughput. Steps 1 to 3 of `BenchmarkFleet` ran a
 | --- | --- | --- |
 | Old | 11.1, 5.6, 6.8, 5.6, 9.3, 10.0 | 3.6, 2.3, 2.7, 2.3, 4.6, 4.1 |
 | New | 9.2, 7.8, 9.7, 8.4, 10.8, 7.8 | 2.7, 3.1, 3.9, 4.5, 6.0, 2.1 |
+
+The review repeated this on 4 CPUs at a load average of 90 to 140. The import took 6.6, 7.7, 5.0 and 4.1 s with the old writer and 5.5, 3.6, 4.7 and 7.2 s with the new one; the tenants 11.1, 13.7, 12.2 and 11.4 s against 14.5, 12.2, 15.4 and 7.9 s. Any difference is below that noise.
 
 ## Importing through the command
 

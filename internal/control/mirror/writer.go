@@ -196,8 +196,11 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 	var writes, fallback []clientv3.Op
 	for _, change := range prepared.changes {
 		key := keyPrefix + change.Key
-		// The catalog needs this condition too, since reports do not write versionKey.
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
+		// The catalog needs this condition too, since reports do not write versionKey. Its tombstones
+		// supersede every report, and with the condition a migration storm could starve a large deletion.
+		if !writer.isCatalog || change.Current.Record.GetTombstone() == nil {
+			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
+		}
 		if change.Current.Record == nil {
 			writes = append(writes, clientv3.OpDelete(key))
 			continue

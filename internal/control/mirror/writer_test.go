@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -62,9 +63,19 @@ func TestWriteDoesNotUseAQuorumRoundThatStartedBeforeIt(t *testing.T) {
 	}
 }
 
-func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
+func requireTombstone(t *testing.T, mirror *Mirror, id model.VMID) {
+	t.Helper()
+	mirror.Read(func(state *directory.State) {
+		if location, _ := state.GetLocation(id); location.GetState() != ovgatev1.State_STATE_DELETED {
+			t.Errorf("the directory has %d VMs and the location %v, expected a tombstone", len(state.VMs), location)
+		}
+	})
+}
+
+// startMirrorsWithOverlay returns two Mirrors of one store, which holds the overlay "net".
+func startMirrorsWithOverlay(t *testing.T) (creator, reporter *Mirror) {
 	source := storetest.Open(t)
-	creator, reporter := startMirror(t, source), startMirror(t, source)
+	creator, reporter = startMirror(t, source), startMirror(t, source)
 	requireSuccess(t, creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
 		if err := transaction.CreateTenant("red"); err != nil {
 			return err
@@ -72,6 +83,11 @@ func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
 		_, err := transaction.CreateOverlay("red", &ovgatev1.Overlay{Name: "net", Cidr: "10.0.0.0/24"}, nil)
 		return err
 	}))
+	return creator, reporter
+}
+
+func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
+	creator, reporter := startMirrorsWithOverlay(t)
 	id := model.NewVMID()
 	reportDeletion := sync.OnceFunc(func() {
 		if err := reporter.Reports.Write(t.Context(), func(transaction *directory.Transaction) error {
@@ -89,9 +105,28 @@ func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
 	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Errorf("creation returned %v, expected %s", err, connect.CodeFailedPrecondition)
 	}
-	creator.Read(func(state *directory.State) {
-		if location, _ := state.GetLocation(id); location.GetState() != ovgatev1.State_STATE_DELETED {
-			t.Errorf("the directory has %d VMs and the location %v, expected a tombstone", len(state.VMs), location)
+	requireTombstone(t, creator, id)
+}
+
+func TestDeletionDoesNotConflictWithLocationReports(t *testing.T) {
+	deleter, reporter := startMirrorsWithOverlay(t)
+	id := model.NewVMID()
+	requireSuccess(t, deleter.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
+		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
+		return err
+	}))
+	const maxAttemptCount = 5
+	attemptCount := 0
+	requireSuccess(t, deleter.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
+		if attemptCount++; attemptCount > maxAttemptCount {
+			return fmt.Errorf("the deletion had %d conflicts with location reports, expected none", maxAttemptCount)
 		}
-	})
+		transaction.DeleteVM("", id)
+		// A migration is reported between each validation of the deletion and its commit.
+		return reporter.Reports.Write(t.Context(), func(transaction *directory.Transaction) error {
+			transaction.ReportLocation(model.Location{VM: id, Epoch: model.Epoch(attemptCount), State: model.StateRunning})
+			return nil
+		})
+	}))
+	requireTombstone(t, deleter, id)
 }
