@@ -114,3 +114,16 @@ A model that did not write 86c0075 read it, without running the check.
 | The independent check has a second drain, with probes that hold tickets or connect to the public address (86c0075) | Stricter | The first drain, the 20 delayed clients and every limit are unchanged. All four rules that named the first drain now name both. Three of them are requirements. The fourth excuses a published connection's reset by the drained gateway, as for the first drain; the probes wait for tickets only without published services, so that wait lengthens no exemption. The refactored dials record the same fields. |
 
 It has two limits, neither of which weakens an earlier rule. A probe's failed dial is not recorded, so the form of a draining gateway's refusal is checked only through the ordinary clients. A seed now gives another order of faults, and a run of a fixed length has about a thirteenth fewer of each other data fault.
+
+## Sixth review
+
+A model that did not write ec4598c and 0559d3d read them and ran the variants below, which are not committed.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| In the deterministic simulation, a restarted host answers a message for its predecessor | Yes | No invariant, limit, fault or seed changed. The real mesh does the same (`TestRepeatedMessageReachesARestartedPeer`). Seed 187 still fails without the change, so the failure came from a reply that the stand-in lacked. `-safeguards` detects all 13 removals. |
+| The idle case of `TestVerdictInALargeFleet` allows 42,000 messages, not 30,000 | Looser, and still detects the fault | The test is new, and 30,000 was never committed. That limit was wrong: seeds 0 to 99 have a median of 6,300 and a maximum of 30,902, because observers that begin to suspect in different slots can poll together. With all observers in one group, the case sends 59,438 and fails, as do three other cases. 42,000 is not a proven bound. |
+
+The stand-in is not exact. It introduces the successor with two messages, and the mesh needs up to five: the undecodable one, two Hellos, a challenge and its echo. At 5% loss an attempt succeeds in 90% of the cases instead of 77%. With all five in sequence, each subject to loss and delay, seeds 0 to 999 passed, so the shortcut hides no fault there. The stand-in is also harsher than the product, since its restarted host has no state file.
+
+Only one of the 40 seeds detects the removal of the confirmations' expiry, so a change that shifts the random draws can fail `-safeguards`.

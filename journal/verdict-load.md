@@ -40,3 +40,23 @@ Groups alone made the verdict up to 1 s later when the first ranks could not rea
 - A host needs one loss fewer in a row to confirm the silence of a live gateway.
 - An observer that cannot reach a verdict and does not say so still takes a rank: a control node without a way to the hosts, an older gateway, or one that still hears the suspect. By the rule, n such observers cost at most log2(n+1) round trips, of 50 to 500 ms each.
 - Hosts whose answers take longer than 1 s allow no verdict. That is the design's rule.
+- A control node that has not read the hosts from the store also takes a rank.
+
+## Under loss
+
+A review added 5% loss of every message to a copy of the model, and compared the monitors of 27ec689 with these. Each cell has the median and the maximum of the seconds until the first verdict. No run had a verdict on a live gateway.
+
+| Fleet and failure | Seeds | Before | Now |
+| --- | --- | --- | --- |
+| 1 gateway, 1 host | 300 | 2.95, 3.46 | 2.95, 3.46 |
+| 2 gateways, 3 hosts, no control node | 300 | 2.94, 3.36 | 2.95, 3.29 |
+| 2 gateways, 4 of 9 hosts dead, no control node | 300 | 3.01, 3.44 | 3.01, 3.40 |
+| 8 of 16 gateways killed together, 60 hosts, no control node | 60 | 2.84, 2.94 | 2.88, 3.00 |
+| 15 of 16 killed together, 60 starved hosts, no control node | 60 | 3.08, 3.22 | 3.07, 3.25 |
+| 16 gateways, 27 of 60 starved hosts dead | 60 | 3.20, 3.36 | 3.30, 3.51 |
+| 2 gateways, 60 starved hosts, 5 control nodes that cannot issue | 200 | 3.07, 3.22 | 3.14, 3.69 |
+| The same with 27 hosts dead | 200 | 3.38, 4.99 | 3.53, 5.30 |
+
+In the last row, some node lacked the verdict after 5 s in one run before and in two now. In the row above it, that happened in one run before and in none now.
+
+The later repeats leave five attempts instead of six before a host counts as unheard. Of 20 million samples of one gateway and one host, 30 were unheard at 5% loss (none before), and 2,937 at 15% (545 before). Such a gateway does not cover that host until the next answer. Faster repeats would restore the sixth attempt; that was only reasoned about, and rejected because it adds load to the hosts that are furthest behind.
