@@ -65,6 +65,8 @@ The writer's changes may cost throughput. Steps 1 to 3 of `BenchmarkFleet` ran a
 
 The review repeated this on 4 CPUs at a load average of 90 to 140. The import took 6.6, 7.7, 5.0 and 4.1 s with the old writer and 5.5, 3.6, 4.7 and 7.2 s with the new one; the tenants 11.1, 13.7, 12.2 and 11.4 s against 14.5, 12.2, 15.4 and 7.9 s. Any difference is below that noise.
 
+The whole benchmark often failed on those CPUs, with "first record does not look like a TLS handshake". That is a refusal by admission control, whose limit for a handshake's wait is 200 ms. Step 7 now retries as a client does, and reports the count: 0 in two runs, and 616 and 803 for 20,000 handshakes when two runs shared 2 CPUs. All four passed.
+
 ## Importing through the command
 
 `TestImportFleet`, with three control nodes on a loaded machine, one run: 0.51 s for the dry run of 40,000 VMs, 1.5 s to register 39,900, and 0.39 s for a repetition.

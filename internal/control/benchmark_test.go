@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/feed"
 )
 
@@ -67,9 +69,19 @@ func BenchmarkFleet(b *testing.B) {
 	cluster.transport.CloseIdleConnections()
 	cluster.transport = &http.Transport{TLSClientConfig: cluster.transport.TLSClientConfig.Clone(), DisableKeepAlives: true}
 	cluster.transport.TLSClientConfig.NextProtos = nil
+	var refusalCount atomic.Int64
 	measureStep("7-handshakes", ticketCount, func(index int) error {
-		return getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
+		// Admission control refuses a handshake that waits for too long, and a client then retries.
+		for deadline := time.Now().Add(time.Minute); ; refusalCount.Add(1) {
+			err := getError(cluster.requestTickets(index%3, cluster.operatorToken, fmt.Sprint("vm-", index)))
+			retryDelay, isRefusal := admission.ParseRefusal(err)
+			if !isRefusal || time.Now().After(deadline) {
+				return err
+			}
+			time.Sleep(retryDelay)
+		}
 	})
+	b.ReportMetric(float64(refusalCount.Load()), "7-handshakes-refusals")
 	var subscribers sync.WaitGroup
 	b.Cleanup(subscribers.Wait)
 	measureStep("8-subscriptions", hostCount, func(index int) error {
