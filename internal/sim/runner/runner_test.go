@@ -48,10 +48,11 @@ func loadShortWorkload(t *testing.T) *workload.Workload {
 }
 
 // runWorkload also checks that no node outlives the run.
-func runWorkload(ctx context.Context, t *testing.T, definition *workload.Workload, directory string, watcher io.Writer) (*checker.Report, error) {
+func runWorkload(ctx context.Context, t *testing.T, definition *workload.Workload, options Options, watcher io.Writer) (*checker.Report, error) {
 	t.Helper()
-	report, runErr := Run(ctx, definition, Options{Directory: directory, Progress: io.MultiWriter(t.Output(), watcher)})
-	closed, err := cluster.Open(directory)
+	options.Progress = io.MultiWriter(t.Output(), watcher)
+	report, runErr := Run(ctx, definition, options)
+	closed, err := cluster.Open(options.Directory)
 	if err != nil {
 		t.Fatal(errors.Join(runErr, err))
 	}
@@ -68,7 +69,7 @@ func runWorkload(ctx context.Context, t *testing.T, definition *workload.Workloa
 }
 
 func TestRunDrivesMigrationsAndFaults(t *testing.T) {
-	report, err := runWorkload(t.Context(), t, loadShortWorkload(t), t.TempDir(), io.Discard)
+	report, err := runWorkload(t.Context(), t, loadShortWorkload(t), Options{Directory: t.TempDir()}, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,6 +87,22 @@ func TestRunDrivesMigrationsAndFaults(t *testing.T) {
 	}
 }
 
+func TestBatchedRunKeepsPromisesAndCountsItsWaits(t *testing.T) {
+	report, err := runWorkload(t.Context(), t, loadShortWorkload(t), Options{Directory: t.TempDir(), BatchInterval: new(defaultBatchInterval)}, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, violation := range report.Violations {
+		if !strings.HasPrefix(violation, "goal: ") {
+			t.Error(violation)
+		}
+	}
+	// A frame waits for half of the clients' interval on average.
+	if lag := report.ClientGeneratorLag.P50; lag < 25 || report.Resources["batch_interval_ms"] != 50 {
+		t.Errorf("median lag of the clients is %v ms and batch_interval_ms is %v, expected at least 25 and 50", lag, report.Resources["batch_interval_ms"])
+	}
+}
+
 func TestUnscheduledCrashFailsTheRun(t *testing.T) {
 	definition, directory := loadShortWorkload(t), t.TempDir()
 	definition.Faults, definition.Expected = nil, workload.Expected{}
@@ -99,7 +116,7 @@ func TestUnscheduledCrashFailsTheRun(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	report, err := runWorkload(t.Context(), t, definition, directory, progressWatcher{"ramp-up", killGateway})
+	report, err := runWorkload(t.Context(), t, definition, Options{Directory: directory}, progressWatcher{"ramp-up", killGateway})
 	if err != nil || report.Passed() || !strings.Contains(strings.Join(report.Violations, "\n"), "gateway-0 exited without a scheduled fault") {
 		t.Errorf("got report %+v and error %v, expected a violation for the exit of gateway-0", report, err)
 	}
@@ -108,7 +125,7 @@ func TestUnscheduledCrashFailsTheRun(t *testing.T) {
 func TestCancelledRunEndsItsProcesses(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	if _, err := runWorkload(ctx, t, loadShortWorkload(t), t.TempDir(), progressWatcher{"ramp-up", cancel}); !errors.Is(err, context.Canceled) {
+	if _, err := runWorkload(ctx, t, loadShortWorkload(t), Options{Directory: t.TempDir()}, progressWatcher{"ramp-up", cancel}); !errors.Is(err, context.Canceled) {
 		t.Errorf("got error %v, expected context.Canceled", err)
 	}
 }
@@ -135,7 +152,7 @@ func TestNodesShareTheSessionOfTheRun(t *testing.T) {
 			}
 		}
 	})
-	if _, err := runWorkload(ctx, t, loadShortWorkload(t), directory, progressWatcher{"ramp-up", checkSessions}); !errors.Is(err, context.Canceled) || len(processes) != 2 {
+	if _, err := runWorkload(ctx, t, loadShortWorkload(t), Options{Directory: directory}, progressWatcher{"ramp-up", checkSessions}); !errors.Is(err, context.Canceled) || len(processes) != 2 {
 		t.Errorf("got error %v and %d processes, expected context.Canceled and 2", err, len(processes))
 	}
 }

@@ -13,8 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSlice is requested in place of Linux's default of about 3 ms. Kernels before 6.12 ignore it.
-const timeSlice = 500 * time.Microsecond
+// These replace Linux's default time slice of about 3 ms. Kernels before 6.12 ignore them.
+const (
+	timeSlice = 500 * time.Microsecond
+	// batchTimeSlice lets a host finish a batch before it waits for a CPU again.
+	batchTimeSlice = 5 * time.Millisecond
+)
 
 // StartProcess starts command in its own process group, so that a terminal's SIGINT goes to the
 // caller only.
@@ -22,7 +26,8 @@ const timeSlice = 500 * time.Microsecond
 // The process stays in the caller's session. Linux divides CPU time equally among sessions, which
 // would give a process with 10,000 clients the share of an idle host. Its policy is SCHED_BATCH,
 // so that a receiver does not preempt the sender that wakes it in the middle of a batch.
-func StartProcess(command *exec.Cmd) error {
+// isBatched states that the process has a batch interval.
+func StartProcess(command *exec.Cmd, isBatched bool) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// The child inherits the attributes of the calling thread.
 	runtime.LockOSThread()
@@ -33,6 +38,9 @@ func StartProcess(command *exec.Cmd) error {
 	}
 	batch := *original
 	batch.Policy, batch.Priority, batch.Runtime = unix.SCHED_BATCH, 0, uint64(timeSlice)
+	if isBatched {
+		batch.Runtime = uint64(batchTimeSlice)
+	}
 	if err := unix.SchedSetAttr(0, &batch, 0); err != nil {
 		return fmt.Errorf("set the scheduling policy SCHED_BATCH: %w", err)
 	}

@@ -13,9 +13,12 @@ const (
 	turnDelay    = 100 * time.Microsecond
 	// maxTurnWait and the 7 s of an attempt fit in the 10 s that the checker allows for a result.
 	maxTurnWait = 2500 * time.Millisecond
+	// maxBatchedTurnWait is about the time that a machine without spare cores needs for the reconnects
+	// after a gateway's loss. An attempt that waits that long and then times out counts as a hang.
+	maxBatchedTurnWait = 6 * time.Second
 )
 
-// dialPacer starts a worker's dials as fast as its processors can compute them, unless they fall behind by maxTurnWait.
+// dialPacer starts a worker's dials as fast as its processors can compute them, unless they fall behind by maxWait.
 //
 // A worker stands for thousands of machines. If all their handshakes entered its run queue at
 // once, each would wait for all others in every round trip, and so would the frames of unrelated
@@ -25,12 +28,13 @@ const (
 // it is the brokers' admission control that limits the load.
 type dialPacer struct {
 	// tokens holds the dials that may still start in this turn. The last of a turn is true.
-	tokens chan bool
-	alarm  *alarm.Alarm
+	tokens  chan bool
+	alarm   *alarm.Alarm
+	maxWait time.Duration
 }
 
 func newDialPacer() *dialPacer {
-	pacer := &dialPacer{tokens: make(chan bool, dialsPerTurn)}
+	pacer := &dialPacer{tokens: make(chan bool, dialsPerTurn), maxWait: maxTurnWait}
 	pacer.alarm = alarm.New(pacer.startTurn)
 	pacer.startTurn()
 	return pacer
@@ -42,10 +46,10 @@ func (pacer *dialPacer) startTurn() {
 	}
 }
 
-// waitForTurn serves its callers in order, but returns within maxTurnWait of scheduledTime. Each
+// waitForTurn serves its callers in order, but returns within maxWait of scheduledTime. Each
 // caller draws its own limit, so that a backlog starts at an even rate instead of all at once.
 func (pacer *dialPacer) waitForTurn(scheduledTime int64) {
-	limit := time.NewTimer(monotime.Until(scheduledTime) + maxTurnWait/2 + rand.N(maxTurnWait/2))
+	limit := time.NewTimer(monotime.Until(scheduledTime) + pacer.maxWait/2 + rand.N(pacer.maxWait/2))
 	defer limit.Stop()
 	select {
 	case isLast := <-pacer.tokens:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
@@ -121,6 +122,10 @@ func runWorker(input io.Reader, output io.Writer) error {
 	environment, err := newEnvironment(config.Setup, fmt.Sprintf("client-%d", config.WorkerIndex))
 	if err != nil {
 		return err
+	}
+	if config.BatchInterval > 0 {
+		alarm.SetTickInterval(config.BatchInterval)
+		dialer.pacer.maxWait = maxBatchedTurnWait
 	}
 	worker := newWorker(config, environment, dialer.dialSession)
 	go func() {

@@ -74,7 +74,7 @@ func (session *clientSession) updateEndpoint(update func(*endpoint)) {
 
 // scheduleWrite requires the mutex.
 func (session *clientSession) scheduleWrite() {
-	switch wakeTime := session.endpoint.getWakeTime(); {
+	switch wakeTime := alarm.RoundToTick(session.endpoint.getWakeTime()); {
 	case session.isWriting:
 	case wakeTime == never:
 		session.writeAlarm.Set(0)
