@@ -13,9 +13,9 @@ const (
 	turnDelay    = 100 * time.Microsecond
 	// maxTurnWait and the 7 s of an attempt fit in the 10 s that the checker allows for a result.
 	maxTurnWait = 2500 * time.Millisecond
-	// maxBatchedTurnWait is about the time that a machine without spare cores needs for the reconnects
-	// after a gateway's loss. An attempt that waits that long and then times out counts as a hang.
-	maxBatchedTurnWait = 6 * time.Second
+	// maxBatchedTurnWait keeps the dials in order for as long as they can have a result in time. On a
+	// machine without spare cores, a dial that starts out of turn only delays the others and the frames.
+	maxBatchedTurnWait = 20 * time.Second
 )
 
 // dialPacer starts a worker's dials as fast as its processors can compute them, unless they fall behind by maxWait.
