@@ -59,7 +59,7 @@ With 1% loss, the fault injector used to send each datagram of a batch by itself
 
 A simulated gateway got an equal share of all cores, which is 8 loops in `storm.yaml`. Three save 5 to 20% of its CPU time ([event-loop-wait.md](event-loop-wait.md)), so beside many hosts the gateways now divide three eighths of the cores.
 
-## `gentrix.yaml` does not fit
+## `gentrix.yaml`
 
 See [fleet-on-one-machine.md](fleet-on-one-machine.md).
 
