@@ -127,3 +127,33 @@ A model that did not write ec4598c and 0559d3d read them and ran the variants be
 The stand-in is not exact. It introduces the successor with two messages, and the mesh needs up to five: the undecodable one, two Hellos, a challenge and its echo. At 5% loss an attempt succeeds in 90% of the cases instead of 77%. With all five in sequence, each subject to loss and delay, seeds 0 to 999 passed, so the shortcut hides no fault there. The stand-in is also harsher than the product, since its restarted host has no state file.
 
 Only one of the 40 seeds detects the removal of the confirmations' expiry, so a change that shifts the random draws can fail `-safeguards`.
+
+## Seventh review
+
+A model that wrote none of the changes read them at 8655358. It ran nothing, so every figure here is computed.
+
+| Change | As strict | Reason |
+| --- | --- | --- |
+| The simulator works in batches (8fffc84, 8655358) | **The limits are, the load is not** | The checker is unchanged, no migration or fault is dropped, and all waits count from the scheduled times. A batched run is a further test, and does not replace an unbatched one. |
+| The pacer's test sets `maxWait` (5257feb) | Yes | It has the earlier value. |
+| `TestSessionSurvivesQueriesFromAnotherAddress` (0434f67) | Stricter | The first case is the earlier test, with the same 12 s. The second blocks the probes. `TestChangedClientAddressIsReset` is unchanged. |
+| `BenchmarkFleet` retries refused handshakes (711a727) | Looser; the earlier expectation was wrong | Refusals are admission control's design. Other errors still fail, and the waits are timed. The count has no limit, so only runs without refusals are comparable. |
+
+| In a batched run | Effect |
+| --- | --- |
+| A session's frames of 200 ms share a write, and a worker's sessions send together | Easier: fewer records, packets and wake-ups, so CPU time per message is not comparable. Harder: larger bursts. |
+| A client's probe waits for the tick | Easier: with a median blackout of 65 ms, about four in five leave after the resume. |
+| Dials wait for their turn for at least 10 s | Easier: brokers get a stampede at the rate that the workers can compute. |
+| A session's schedule starts when it opens, and its close time is fixed | Easier: a late dial shortens it. A `client_reset` also discards the frames that wait for the tick. |
+| A guest's timers expire late, and after the host has read its socket | Easier: fewer retransmissions |
+| A gateway process has one event loop | Easier: nothing passes between loops. Harder: less capacity. |
+| Hosts read data, and all nodes control messages, up to 50 ms late | Harder: routes are stale for longer, and more packets are in flight at a pause or deletion. |
+
+It found four faults:
+
+- The coverage check exempts an attempt by its scheduled time. The wait for a turn therefore extends the 5 s after a gateway's failure, by up to 2.5 s without batches and up to 10 s with them.
+- `CheckShares` adds up the machines' `batch_interval_ms`.
+- A guest with `read_bytes_per_s` reads at most 40 ms of its rate in a tick, which is 80% at 50 ms. In the committed workloads only clients have that limit.
+- A poll has no bound. While a socket stays full, the process runs no guest timer and starts no pause or resume. That counts as stall or pause delay.
+
+0434f67, d9169a4 and 8be6624 showed no defect. Two limits remain. A deletion file has no age limit, and a tombstone lasts an hour, so an old disk deletes a VM that was later registered with the same ID. The address check starts again whenever the observed address changes, as it did before, so it misses a move behind a NAT that picks an address for each socket.
