@@ -19,6 +19,9 @@ var (
 // SetTickInterval sets the time between two ticks of this process. With 0, the default, it has none.
 func SetTickInterval(interval time.Duration) { tickInterval.Store(int64(interval)) }
 
+// GetTickInterval returns the value of the last SetTickInterval.
+func GetTickInterval() time.Duration { return time.Duration(tickInterval.Load()) }
+
 // RoundToTick returns the first tick at or after deadline. It returns deadline itself if that is 0 or
 // too large to round, or if the process has no ticks.
 func RoundToTick(deadline int64) int64 {

@@ -44,7 +44,7 @@ func (checker *checker) findCoverageFailure(session *session, gatewayNames map[s
 		return "the gateway did not reach the running VM"
 	}
 	for _, fault := range checker.Faults {
-		if !fault.stopsGateway() && fault.Type != workload.FaultGatewayControlPartition || attempt.ScheduledTime <= fault.Start+int64(coverageExemption) {
+		if !fault.stopsGateway() && fault.Type != workload.FaultGatewayControlPartition || max(attempt.ScheduledTime, attempt.StartTime) <= fault.Start+int64(coverageExemption) {
 			continue
 		}
 		for _, dial := range attempt.GatewayDials {

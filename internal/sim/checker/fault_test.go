@@ -3,6 +3,7 @@ package checker
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/sim/record"
 	"github.com/ovgate/ovgate/internal/sim/workload"
@@ -111,6 +112,19 @@ func TestAttempts(t *testing.T) {
 	expectEqual(t, "connect_p99_ms", report.ConnectP99Ms, 20)
 	expectEqual(t, "refusal fraction", report.Phases[0].RefusalFractionMax, 0.5)
 	expectEqual(t, "overload_refusal_count", report.Phases[1].OverloadRefusalCount, 1)
+}
+
+func TestLateStartOfAnAttemptExtendsNoExemption(t *testing.T) {
+	s := newScenario(t)
+	s.addFault(workload.FaultGatewayMachineLoss, 10000, 30000)
+	s.attemptSession(s.newSlot(), 14000, 16300, func(attempt *record.Attempt) {
+		dials := attempt.GatewayDials
+		useOtherGateway(attempt)
+		attempt.StartTime = attempt.ScheduledTime + int64(2*time.Second)
+		attempt.GatewayDials, dials[0].Time = dials, attempt.StartTime
+	}).closeInVerification()
+	s.openSession(interactive, 31000).closeInVerification() // It tells the checker the endpoint of gateway-0.
+	s.check(map[string]int64{countAssignmentsWithoutCoverage: 1})
 }
 
 func TestAssignments(t *testing.T) {

@@ -128,6 +128,7 @@ type Attempt struct {
 	Kind          int  // Index in the workload's kinds; unused for PurposeVerification.
 	IsRetry       bool `json:",omitempty"`
 	ScheduledTime int64
+	StartTime     int64 `json:",omitempty"` // After the generator's own delay.
 	CloseTime     int64 // Scheduled.
 	IsPublished   bool  `json:",omitempty"`
 	Tenant        string

@@ -95,6 +95,7 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 // dialSession is a dialFunction.
 func (dialer *productDialer) dialSession(ctx context.Context, destination target, attempt *record.Attempt) (clientConnection, error) {
 	dialer.pacer.waitForTurn(attempt.ScheduledTime)
+	attempt.StartTime = monotime.Now()
 	if destination.isPublished {
 		return dialer.dialPublished(ctx, destination, attempt)
 	}

@@ -24,8 +24,8 @@ const (
 // once, each would wait for all others in every round trip, and so would the frames of unrelated
 // sessions. An alarm passes through the network poller, which runs when a processor has no work,
 // so each turn starts after the previous one's computation. The number of dials that wait for a
-// server stays unlimited, and the wait for a turn counts as connection time. Beyond that wait,
-// it is the brokers' admission control that limits the load.
+// server stays unlimited, and the wait for a turn counts as connection time. Beyond maxTurnWait,
+// it is the brokers' admission control that limits the load of a run without batches.
 type dialPacer struct {
 	// tokens holds the dials that may still start in this turn. The last of a turn is true.
 	tokens  chan bool

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
@@ -124,7 +123,6 @@ func runWorker(input io.Reader, output io.Writer) error {
 		return err
 	}
 	if config.BatchInterval > 0 {
-		alarm.SetTickInterval(config.BatchInterval)
 		dialer.pacer.maxWait = maxBatchedTurnWait
 	}
 	worker := newWorker(config, environment, dialer.dialSession)

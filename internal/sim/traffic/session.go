@@ -74,7 +74,12 @@ func (session *clientSession) updateEndpoint(update func(*endpoint)) {
 
 // scheduleWrite requires the mutex.
 func (session *clientSession) scheduleWrite() {
-	switch wakeTime := alarm.RoundToTick(session.endpoint.getWakeTime()); {
+	wakeTime := session.endpoint.getWakeTime()
+	// The queue holds probes and answers. A probe that waited for a tick would miss its blackout.
+	if len(session.endpoint.queue) == 0 {
+		wakeTime = alarm.RoundToTick(wakeTime)
+	}
+	switch {
 	case session.isWriting:
 	case wakeTime == never:
 		session.writeAlarm.Set(0)
