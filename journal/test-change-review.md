@@ -156,4 +156,6 @@ It found four faults:
 - A guest with `read_bytes_per_s` reads at most 40 ms of its rate in a tick, which is 80% at 50 ms. In the committed workloads only clients have that limit.
 - A poll has no bound. While a socket stays full, the process runs no guest timer and starts no pause or resume. That counts as stall or pause delay.
 
+The first three are fixed, and probes no longer wait for a tick. Those changes, and the longer interval in the ramp-up, came after this review.
+
 0434f67, d9169a4 and 8be6624 showed no defect. Two limits remain. A deletion file has no age limit, and a tombstone lasts an hour, so an old disk deletes a VM that was later registered with the same ID. The address check starts again whenever the observed address changes, as it did before, so it misses a move behind a NAT that picks an address for each socket.
