@@ -38,7 +38,7 @@ With --topology, this machine runs only its share, and leaves the result in --di
 	output := addReportFlags(flags)
 	flags.Int64Var(&seed, "seed", 0, "use this seed instead of the workload's")
 	configureCluster := addDaemonFlags(flags)
-	batchInterval := flags.Duration("batch-interval", 0, "interval at which nodes and guests work in batches, which saves CPU time and adds to every stall; by default 50ms above 6,000 sessions for each core, and otherwise 0")
+	batchInterval := flags.Duration("batch-interval", 0, "interval at which nodes and guests work in batches, which saves CPU time and adds to every stall; by default 80ms above 6,000 sessions for each core, and otherwise 0")
 	topologyPath := flags.String("topology", "", "YAML `file` that lists the machines of the run")
 	machineName := flags.String("machine", "", "`name` of this machine in the topology")
 	startTime := flags.Int64("start-time", 0, "start of the ramp-up in Unix `seconds`, by the first machine's clock")

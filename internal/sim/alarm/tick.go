@@ -13,11 +13,19 @@ import (
 // the processes of a machine from waking together.
 var (
 	tickInterval atomic.Int64
-	tickOffset   = rand.Int64N(int64(time.Hour))
+	// initialTickInterval replaces tickInterval for the deadlines before initialTicksEnd.
+	initialTickInterval, initialTicksEnd atomic.Int64
+	tickOffset                           = rand.Int64N(int64(time.Hour))
 )
 
 // SetTickInterval sets the time between two ticks of this process. With 0, the default, it has none.
 func SetTickInterval(interval time.Duration) { tickInterval.Store(int64(interval)) }
+
+// SetInitialTickInterval sets another time between the ticks before end, a CLOCK_MONOTONIC value in nanoseconds.
+func SetInitialTickInterval(interval time.Duration, end int64) {
+	initialTickInterval.Store(int64(interval))
+	initialTicksEnd.Store(end - int64(interval))
+}
 
 // GetTickInterval returns the value of the last SetTickInterval.
 func GetTickInterval() time.Duration { return time.Duration(tickInterval.Load()) }
@@ -26,6 +34,9 @@ func GetTickInterval() time.Duration { return time.Duration(tickInterval.Load())
 // too large to round, or if the process has no ticks.
 func RoundToTick(deadline int64) int64 {
 	interval := tickInterval.Load()
+	if deadline < initialTicksEnd.Load() {
+		interval = initialTickInterval.Load()
+	}
 	if interval == 0 || deadline == 0 || deadline > math.MaxInt64/2 {
 		return deadline
 	}

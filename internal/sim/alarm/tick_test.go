@@ -31,6 +31,20 @@ func TestRoundToTickReturnsTheNextTick(t *testing.T) {
 	}
 }
 
+func TestInitialTicksDelayNoLaterDeadline(t *testing.T) {
+	startTicks(t)
+	now := monotime.Now()
+	end, tick := now+int64(time.Hour), RoundToTick(now+int64(2*time.Hour))
+	SetInitialTickInterval(time.Minute, end)
+	t.Cleanup(func() { SetInitialTickInterval(0, 0) })
+	if first := RoundToTick(now); RoundToTick(first+1)-first != int64(time.Minute) {
+		t.Errorf("the initial ticks are %d ns apart, expected a minute", RoundToTick(first+1)-first)
+	}
+	if rounded := RoundToTick(tick + 1); rounded != tick+int64(testTickInterval) {
+		t.Errorf("RoundToTick(%d) is %d, expected the tick after %d", tick+1, rounded, tick)
+	}
+}
+
 func TestPollPrecedesTheAlarmsOfItsTick(t *testing.T) {
 	startTicks(t)
 	var calls []string

@@ -24,7 +24,7 @@ const (
 
 	// journal/fleet-on-one-machine.md has the measurements for these three.
 	maxUnbatchedSessionsPerCore = 6000
-	defaultBatchInterval        = 50 * time.Millisecond
+	defaultBatchInterval        = 80 * time.Millisecond
 	// clientBatchFactor lengthens the clients' interval, which is in no round trip of a guest's TCP.
 	clientBatchFactor = 4
 
