@@ -145,3 +145,13 @@ These runs are too short to meet the pacing stall, so they show only the cost: 1
 ## Not covered
 
 [guarantees.md](../docs/guarantees.md#guests-whose-clock-runs-during-a-pause) has the conditions that remain; they are reasoned, apart from the saturated CPUs. No guest with a stepped clock, and no other operating system, was tested.
+
+## A tail loss probe is not a timeout
+
+The fifth soak had four stalls of 2.8 s, on two VMs. Each VM's host had been frozen for 2 s a few seconds earlier. The recorded sockets had a round trip of 224 to 261 ms, a timeout of 2.2 s, a window of 32 bytes and data waiting.
+
+The late ACK after the freeze was one sample of about 1.8 s. That makes the smoothed round trip an eighth of it, and the timeout nine eighths. In the next pause the guest sent a tail loss probe after two round trips, which the guard took for a timeout of about 500 ms. So it offered the small window, which Linux fills only at its real timeout. This hit every congestion control.
+
+A first retransmission later than 300 ms now counts as a short timeout only if a second follows within 1.4 s. Otherwise the guest gets a window of one segment. The cases "after a freeze" of `TestLinuxGuestIsNotPacedByAPause` reproduce it. In one run with each engine, they stalled for 2.40 to 2.44 s before, and afterwards for 2 ms with CUBIC and 0.43 s with BBR. Our first attempt delayed the guest's data instead of the ACK, which gave the guest no long sample.
+
+Widening the window after a second was rejected by reasoning, since it brings back the stall of idle BBR guests. A BBR guest with such a timeout has no protection in a long pause; the small window would cost it more than 2 s too.

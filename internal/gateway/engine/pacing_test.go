@@ -61,8 +61,9 @@ type pausePath struct {
 	// lastAck is the engine's last packet.
 	lastAck []byte
 	// queue holds the guest's packets while isPaused, as a TAP device does.
-	isPaused bool
-	queue    [][]byte
+	isPaused  bool
+	queue     [][]byte
+	dropsAcks bool
 }
 
 func (path *pausePath) filterPacket(direction int, data []byte) bool {
@@ -85,7 +86,7 @@ func (path *pausePath) filterPacket(direction int, data []byte) bool {
 	case path.isPaused:
 		path.queue = append(path.queue, data)
 	}
-	return !path.isPaused
+	return !path.isPaused && (direction != toGuest || !path.dropsAcks)
 }
 
 // pacingCase describes a pause that delays the ACK for segmentCount segments.
@@ -95,6 +96,8 @@ type pacingCase struct {
 	pause           time.Duration
 	// idleTime, if not 0, separates the resume from the guest's next write.
 	idleTime time.Duration
+	// freezeTime, if not 0, delays one earlier ACK, which lengthens the guest's timeouts.
+	freezeTime time.Duration
 	// isPauseUnknown and isQueueLate mean that the engine learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
 	disabledOptions             []string
@@ -141,6 +144,20 @@ func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory, endSetu
 	}
 	receiveUpTo(end)
 	d.runFor(3 * time.Millisecond)
+
+	if c.freezeTime != 0 {
+		path.edge++
+		path.dropsAcks = true
+		writeBytes(1)
+		receiveUpTo(end)
+		path.isPaused, path.dropsAcks = true, false
+		endSetup()
+		d.idleFor(c.freezeTime)
+		path.isPaused, path.queue = false, nil
+		path.filterPacket(toGuest, path.lastAck)
+		d.peer.deliver(path.lastAck)
+		d.runFor(3 * time.Millisecond)
+	}
 
 	// The second flight of a write is not application-limited.
 	firstFlightEnd := end + mss
@@ -194,6 +211,8 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "idle guest", algorithm: "bbr", segmentCount: 1, pause: pause, idleTime: 1500 * time.Millisecond},
 		{name: "unknown pause", algorithm: "bbr", segmentCount: 1, pause: pause, isPauseUnknown: true},
 		{name: "late queue", algorithm: "bbr", segmentCount: 1, pause: pause, isQueueLate: true},
+		{name: "CUBIC after a freeze", algorithm: "cubic", segmentCount: 1, pause: time.Second, freezeTime: 1800 * time.Millisecond},
+		{name: "BBR after a freeze", algorithm: "bbr", segmentCount: 1, pause: time.Second, freezeTime: 1800 * time.Millisecond},
 		{name: "no timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
 		{name: "CUBIC without timestamps", algorithm: "cubic", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
 	}

@@ -165,6 +165,8 @@ func (g *Guard) handleDuplicate(in Segment, isPaused bool, now time.Duration) {
 	g.requestProbe(now)
 	if r := g.restart; !r.hasRetransmission {
 		r.hasRetransmission, r.firstTimeout = true, timeout
+	} else if r.secondTimeout == 0 && timeout-r.firstTimeout >= minRetransmissionDelay {
+		r.secondTimeout = timeout
 	}
 	g.restart.sequence = in.Sequence
 }

@@ -97,6 +97,17 @@ func TestSmallWindowNeedsAShortPersistTimer(t *testing.T) {
 	}
 }
 
+func TestLateTailLossProbeIsNoShortTimeout(t *testing.T) {
+	for secondTimeout, expectedWindow := range map[time.Duration]uint16{500 * ms: testMSS, 1500 * ms: SmallWindow, 2700 * ms: testMSS} {
+		f := newFixture(t, linuxOptions)
+		f.pauseGuest(500 * ms)
+		f.receive(0, testMSS, secondTimeout)
+		f.answerProbe(longPause)
+		f.expectAction(ActionAck)
+		f.expectFields(60000, testMSS, expectedWindow)
+	}
+}
+
 func TestSmallWindowIsOfferedAgainWhenTheGuestNeedsIt(t *testing.T) {
 	f := newFixture(t, linuxOptions)
 	f.pauseGuest(200 * ms)

@@ -14,6 +14,9 @@ const (
 	maxSegmentInterval = 750 * time.Millisecond
 	// maxGuestTimeout is the longest retransmission timeout for which a small window is worth that cost.
 	maxGuestTimeout = 700 * time.Millisecond
+	// A first retransmission may be a tail loss probe, after two smoothed round trips. After one late ACK
+	// the timeout is nine of them, so only a probe within maxProbeTimeout implies a short timeout.
+	maxProbeTimeout = 300 * time.Millisecond
 	// SmallWindow takes 0.52 s at BBR's lowest rate, which is 0.75 segments in 16.8 s.
 	SmallWindow = 32
 	// smallWindowTimeout ends the wait for a guest that only resembles Linux, and never fills a small window.
@@ -75,9 +78,10 @@ type restart struct {
 	// startTime is the beginning of the pause, for a guest without timestamps.
 	startTime time.Duration
 	// If hasRetransmission, sequence is the guest's SND.UNA, and firstTimeout the age of its data at the first one.
-	hasRetransmission bool
-	sequence          seqnum.Value
-	firstTimeout      time.Duration
+	// secondTimeout is that age at the next one, or 0.
+	hasRetransmission           bool
+	sequence                    seqnum.Value
+	firstTimeout, secondTimeout time.Duration
 	// isAnswered and hasDoubtfulAnswer describe the probes.
 	isAnswered, hasDoubtfulAnswer bool
 	// isWindowZero describes the engine's own window in its last packet.
@@ -153,15 +157,22 @@ func (g *Guard) handleProbeAnswer(in Segment, isCurrent bool, now time.Duration)
 		pause = subtractTicks(in.Timestamp, g.dataTimestamp)
 	}
 	segmentCount := (r.sequence.Size(g.next)-1)/seqnum.Size(g.mss) + 1
-	// A guest whose clock was stepped retransmits at the resume, which says nothing about its timeout.
-	hasLongTimeout := r.firstTimeout > maxGuestTimeout && pause-r.firstTimeout >= minRetransmissionDelay
 	switch {
-	case pause <= time.Duration(segmentCount)*maxSegmentInterval || hasLongTimeout:
+	case pause <= time.Duration(segmentCount)*maxSegmentInterval || r.mayHaveLongTimeout(pause):
 	case g.hasTimestamps:
 		r.phase = phaseSmallWindow
 	default:
 		r.phase = phaseReverting
 	}
+}
+
+// mayHaveLongTimeout reports whether the guest's persist timer may be too slow for a small window.
+func (r *restart) mayHaveLongTimeout(pause time.Duration) bool {
+	// A guest whose clock was stepped retransmits at the resume, which says nothing about its timeout.
+	if r.firstTimeout <= maxProbeTimeout || pause-r.firstTimeout < minRetransmissionDelay {
+		return false
+	}
+	return r.firstTimeout > maxGuestTimeout || r.secondTimeout == 0 || r.secondTimeout-r.firstTimeout > 2*maxGuestTimeout
 }
 
 // Fields are those of an outgoing packet that a restart changes. Window is shifted by the window scale.
