@@ -108,8 +108,9 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 	return member, nil
 }
 
-// compactHistory discards the revisions older than retention while this member leads, until etcd
-// stops. etcd's own compactor starts inside NewServer, and panics if it is due before Start.
+// compactHistory discards the revisions older than retention, until etcd stops. Every member does
+// so, because a leader that changes often may never be due. etcd's own compactor starts inside
+// NewServer, and panics if it is due before Start.
 func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger) {
 	for compactedRevision := int64(0); ; {
 		revision := m.server.KV().Rev()
@@ -118,7 +119,7 @@ func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger
 			return
 		case <-time.After(retention):
 		}
-		if revision == compactedRevision || !m.isLeader() {
+		if revision == compactedRevision {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)

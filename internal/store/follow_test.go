@@ -188,3 +188,20 @@ func TestHistoryIsCompactedAfterAStartThatOutlastsTheRetention(t *testing.T) {
 		return errors.Is(err, rpctypes.ErrCompacted)
 	})
 }
+
+func TestHistoryIsCompactedAlthoughTheLeaderIsNeverDue(t *testing.T) {
+	t.Parallel()
+	configs := storetest.NewConfigs(t, 3)
+	// The first member creates the cluster, and so leads it.
+	configs[0].SetCompactionRetention(time.Hour)
+	configs[1].SetCompactionRetention(time.Hour)
+	configs[2].SetCompactionRetention(100 * time.Millisecond)
+	c := newStoppedCluster(t, configs)
+	c.startAndWait(0, 1, 2)
+	oldRevision := putKey(t, c.store(0), "key", "old")
+	putKey(t, c.store(0), "key", "new")
+	waitUntil(t, "the old revision is compacted", func() bool {
+		_, err := c.store(0).Client().Get(t.Context(), "key", clientv3.WithRev(oldRevision))
+		return errors.Is(err, rpctypes.ErrCompacted)
+	})
+}
