@@ -58,15 +58,16 @@ These runs have the full fleet and ramp-up, and then 80 s with a drain, a gatewa
 | 13 | Dials wait for their turn for at least 10 s | Every promise held. Slowest connect 6.3 s, longest stall 1.4 s. |
 | 14 | 65 ms for nodes and 260 ms for clients | The same, with a p99 that is 60 ms higher. Not kept. |
 | 15 | Row 13 with the whole workload | 531 attempts took over 10 s at the end of the ramp-up, while the hypervisor took 438 CPU-seconds of the run. The other promises held. Two further runs were stopped after ramp-ups without such a backlog. |
-| 16 | 1 s for clients during the ramp-up, and probes at once (in use) | See [capacity.md](../docs/capacity.md#300000-sessions-on-one-machine). At the end of the ramp-up, 15 of the 30 workers were waiting for a CPU on average, against 20 in one of those runs. |
+| 16 | 1 s for clients during the ramp-up, and probes at once; the whole workload | The ramp-up's slowest connect took 1.9 s. But the reconnects after the machine loss took 18.7 s instead of 7.6, with 1,121 attempts over 10 s and a stall of 2.3 s. Why that stampede was slower is unknown. Alarms that had been set in the ramp-up also kept its coarse tick. |
+| 17 | 80 ms for nodes, 320 ms for clients and 960 ms in the ramp-up, which now ends on time (in use) | Every promise held with seeds 404 and 405 ([capacity.md](../docs/capacity.md#300000-sessions-on-one-machine)). A quarter of the CPU time was idle in the steady state, and at least 4% in any 5 s. |
 
-Rows 10 to 16 tuned the generator to this workload with seed 404, and rows 13 and 16 followed a failed run. [test-change-review.md](test-change-review.md) lists what a batched run makes easier and harder for the product.
+Rows 10 to 17 tuned the generator to this workload with seed 404, and rows 13, 16 and 17 each followed a failed run of the whole workload. [test-change-review.md](test-change-review.md) lists what a batched run makes easier and harder for the product.
 
 In rows 10 to 14, the run's scheduler group had nice -20, so that the other work could not take its cores. Later runs had no such setting. The single changes of rows 4, 5 and 7 were not measured apart.
 
 At 300,000 sessions, row 12 used 6.5 cores in the workers, 9.3 in the gateways, 6.3 in the hosts and 1.1 in the control nodes. The end of the ramp-up and each gateway's failure still saturate the machine.
 
-**What batches cost.** The stall's median is 41 ms and its p99 245 ms, of which the clients' own interval is 200 ms. So such a run shows the promises at full size, and says nothing about the goals for speed. It also offers fewer packets: a typing session's ten frames of one interval share a TLS record.
+**What batches cost.** The stall's p99 is 370 ms, of which the clients' own interval is 320 ms. So such a run shows the promises at full size, and says nothing about the goals for speed. It also offers fewer packets: a typing session's sixteen frames of one interval share a TLS record.
 
 **Why hosts sleep on a timer and not in the run queue.** In row 4 the hosts had 8 cores of their own, and we expected their queue to batch them. But with 900 runnable threads, a host with a bulk session needs more than its equal share. Its answers came later and later, and the gateways' probes, their answers and both ends' retransmissions took about 3 cores more.
 

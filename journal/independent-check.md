@@ -158,3 +158,31 @@ The soak is checked only at its end. For earlier results, five runs of 10 minute
 | Lossy tunnels | 4 | 12,362 | 1,137 | 98 | 0 |
 | Restarted agents | 5 | 9,953 | 1,134 | 256 | 0 |
 | Fleet | 6 | 11,855 | 1,147 | 228 | 0 |
+
+## The fourth and fifth soaks
+
+Both had 10 VMs and 84 clients on 8 virtual cores. The fourth ran for 130 minutes, with bd5d9fa and seed 2. The fifth ran for an hour, with 8fffc84 and seed 3.
+
+| | Sessions | Migrations | Faults | Violations of a promise |
+| --- | --- | --- | --- | --- |
+| Fourth | 284,531 | 23,388 | 2,945 | None |
+| Fifth | 132,671 | 10,852 | 1,363 | 4 stalls of 2.8 s, among 16,647 ([linux-guest-timers.md](linux-guest-timers.md#a-tail-loss-probe-is-not-a-timeout)) |
+
+The fourth shows what happens after the hour of retention. Medians of its last three windows of 22 minutes:
+
+| | `control-0` | `gateway-0` | `host-0` |
+| --- | --- | --- | --- |
+| Resident memory, MB | 106, 108, 93 | 81, 80, 80 | 67, 68, 68 |
+| Heap target, MB | 41, 42, 40 | 40, 38, 38 | 22, 22, 22 |
+| Goroutines | 177, 180, 178 | 37, 37, 37 | 36, 36, 36 |
+| Descriptors | 56, 56, 55 | 69, 68, 68 | 25, 25, 25 |
+| Tombstones | 766, 757, 761 | | |
+| Gateway records | 270, 270, 269 | | |
+| Location records | | | 22, 22, 22 |
+| Store's used bytes, MB | 1.4, 1.3, 1.8 | | |
+
+So the records and the gateway's memory level off after an hour. The heap profiles agree: between the 70th and the 100th minute, no function's live memory grew by more than 0.3 MB.
+
+**The store's size was not flat.** It fell to 1.1 MB at each compaction, but compactions were irregular, and none came in the last 11 minutes, in which it reached 3.2 MB. A member compacted only if it led at its own tick, and the faults changed the leader every few seconds. Every member compacts now.
+
+Both soaks failed the first rule for the used bytes, which compared them with the second window. That rule was wrong, since the records grow for an hour. The soak now checks the interval between compactions, and the size after them against the number of records. The size's two constants come from these runs.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -23,18 +24,23 @@ const (
 	maxGrowthFactor = 1.25
 	// retention is the hour for which deletions and verdicts are kept, and a minute for their removal.
 	retention = 61 * time.Minute
+
+	usedBytesGauge = "ovgate_control_store_used_bytes"
+	// After a compaction, the store holds at most baseStoreBytes and recordBytes for each retained record.
+	baseStoreBytes, recordBytes = 384 << 10, 1 << 10
+	// maxCompactionInterval allows for two compactions that a fault prevents.
+	maxCompactionInterval = 3*time.Minute + 2*sampleInterval
 )
 
 // flatGauges maps each gauge that must not grow to the absolute change that counts as noise.
 var flatGauges = map[string]float64{
-	"go_goroutines":                   10,
-	"go_memstats_next_gc_bytes":       2 << 20, // proportional to the live heap
-	"process_resident_memory_bytes":   8 << 20,
-	"process_open_fds":                10,
-	"ovgate_host_location_records":    10,
-	"ovgate_host_connections":         50,
-	"ovgate_control_store_used_bytes": 256 << 10,
-	"store_database_bytes":            1 << 20,
+	"go_goroutines":                 10,
+	"go_memstats_next_gc_bytes":     2 << 20, // proportional to the live heap
+	"process_resident_memory_bytes": 8 << 20,
+	"process_open_fds":              10,
+	"ovgate_host_location_records":  10,
+	"ovgate_host_connections":       50,
+	"store_database_bytes":          1 << 20,
 }
 
 // TestSoak records a run in which control-0, gateway-0 and host-0 are never restarted, so that a leak accumulates.
@@ -57,6 +63,7 @@ func TestSoakRecord(t *testing.T) {
 			checkGauges(t, samples[node])
 		}
 	})
+	t.Run("store", func(t *testing.T) { checkStoreUsage(t, samples["control-0"]) })
 	h, err := loadHistory(filepath.Join(*soakDirectory, soakHistoryFile))
 	if err != nil {
 		t.Fatal(err)
@@ -109,6 +116,35 @@ func checkGauges(t *testing.T, samples []sample) {
 		t.Logf("  %-42s %10.0f", name, medians)
 		if limit := medians[1]*maxGrowthFactor + noise; isFlat && medians[windowCount-1] > limit {
 			t.Errorf("%s of %s grew to %.0f, expected at most %.0f", name, first.Node, medians[windowCount-1], limit)
+		}
+	}
+}
+
+// checkStoreUsage expects regular compactions, and no content beyond the records that are retained.
+// The used bytes grow with those for the first hour, so they cannot be compared with an earlier window.
+func checkStoreUsage(t *testing.T, samples []sample) {
+	samples = slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Values[usedBytesGauge] == 0 })
+	if len(samples) < windowCount {
+		t.Fatalf("%d samples have %s, expected at least %d", len(samples), usedBytesGauge, windowCount)
+	}
+	compactedAt, longestInterval := samples[0].Time, time.Duration(0)
+	for index, s := range samples[1:] {
+		longestInterval = max(longestInterval, s.Time.Sub(compactedAt))
+		// The number of free pages also varies a little without a compaction.
+		if s.Values[usedBytesGauge] < samples[index].Values[usedBytesGauge]-64<<10 {
+			compactedAt = s.Time
+		}
+	}
+	if t.Log("longest time without a compaction:", longestInterval.Round(time.Second)); longestInterval > maxCompactionInterval {
+		t.Errorf("the store grew for %s, expected a compaction within %s", longestInterval, maxCompactionInterval)
+	}
+	for index := range windowCount {
+		lowest := slices.MinFunc(samples[index*len(samples)/windowCount:(index+1)*len(samples)/windowCount], func(a, b sample) int {
+			return cmp.Compare(a.Values[usedBytesGauge], b.Values[usedBytesGauge])
+		}).Values
+		limit := baseStoreBytes + recordBytes*(lowest[`ovgate_control_records{kind="tombstone"}`]+lowest[`ovgate_control_records{kind="gateway"}`])
+		if t.Logf("window %d: at least %.0f bytes in use, limit %.0f", index, lowest[usedBytesGauge], limit); lowest[usedBytesGauge] > limit {
+			t.Errorf("the store used at least %.0f bytes in window %d, expected at most %.0f", lowest[usedBytesGauge], index, limit)
 		}
 	}
 }
