@@ -154,4 +154,4 @@ The late ACK after the freeze was one sample of about 1.8 s. That makes the smoo
 
 A first retransmission later than 300 ms now counts as a short timeout only if a second follows within 1.4 s. Otherwise the guest gets a window of one segment. The cases "after a freeze" of `TestLinuxGuestIsNotPacedByAPause` reproduce it. In one run with each engine, they stalled for 2.40 to 2.44 s before, and afterwards for 2 ms with CUBIC and 0.43 s with BBR. Our first attempt delayed the guest's data instead of the ACK, which gave the guest no long sample.
 
-Widening the window after a second was rejected by reasoning, since it brings back the stall of idle BBR guests. A BBR guest with such a timeout has no protection in a long pause; the small window would cost it more than 2 s too.
+Widening the window after a second was rejected by reasoning, since it brings back the stall of idle BBR guests. A review found what the change costs, by arithmetic. A BBR guest with a timeout of over 1.4 s has no protection in a long pause any more, where the small window had cost it that timeout and about 0.5 s. Neither has one that sends no tail loss probe and retransmits only once in a pause of 1.5 to 2.1 s. Those pacing stalls need an unlucky sample and BBR, whereas the small window's stall was certain. A guest without timestamps is not helped.

@@ -159,3 +159,9 @@ It found four faults:
 The first three are fixed, and probes no longer wait for a tick. Those changes, and the longer interval in the ramp-up, came after this review.
 
 0434f67, d9169a4 and 8be6624 showed no defect. Two limits remain. A deletion file has no age limit, and a tombstone lasts an hour, so an old disk deletes a VM that was later registered with the same ID. The address check starts again whenever the observed address changes, as it did before, so it misses a move behind a NAT that picks an address for each socket.
+
+## Eighth review
+
+By reading, of 4024521, 251f4da, 4342c29, 3554951 and 75228d3. The simulator's changes weaken no check, but lighten a batched run's load further. The compaction by every member is safe. [linux-guest-timers.md](linux-guest-timers.md#a-tail-loss-probe-is-not-a-timeout) has the costs of 4342c29.
+
+The soak's new rule for the store was **not** as strict as the one that it replaced, since it took only each window's minimum. It now also bounds the last median, as the review proposed. The review also warned that three members' compactions may each free too little to be detected.

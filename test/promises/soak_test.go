@@ -25,6 +25,8 @@ const (
 	// retention is the hour for which deletions and verdicts are kept, and a minute for their removal.
 	retention = 61 * time.Minute
 
+	tombstoneGauge = `ovgate_control_records{kind="tombstone"}`
+	gatewayGauge   = `ovgate_control_records{kind="gateway"}`
 	usedBytesGauge = "ovgate_control_store_used_bytes"
 	// After a compaction, the store holds at most baseStoreBytes and recordBytes for each retained record.
 	baseStoreBytes, recordBytes = 384 << 10, 1 << 10
@@ -104,15 +106,7 @@ func checkGauges(t *testing.T, samples []sample) {
 		if !isFlat && name != "data_directory_bytes" && !strings.HasPrefix(name, "ovgate_control_records") {
 			continue
 		}
-		var medians [windowCount]float64
-		for index := range medians {
-			var values []float64
-			for _, s := range samples[index*len(samples)/windowCount : (index+1)*len(samples)/windowCount] {
-				values = append(values, s.Values[name])
-			}
-			slices.Sort(values)
-			medians[index] = values[len(values)/2]
-		}
+		medians := computeMedians(samples, name)
 		t.Logf("  %-42s %10.0f", name, medians)
 		if limit := medians[1]*maxGrowthFactor + noise; isFlat && medians[windowCount-1] > limit {
 			t.Errorf("%s of %s grew to %.0f, expected at most %.0f", name, first.Node, medians[windowCount-1], limit)
@@ -120,8 +114,24 @@ func checkGauges(t *testing.T, samples []sample) {
 	}
 }
 
+func computeMedians(samples []sample, name string) (medians [windowCount]float64) {
+	for index := range medians {
+		var values []float64
+		for _, s := range getWindow(samples, index) {
+			values = append(values, s.Values[name])
+		}
+		slices.Sort(values)
+		medians[index] = values[len(values)/2]
+	}
+	return medians
+}
+
+func getWindow(samples []sample, index int) []sample {
+	return samples[index*len(samples)/windowCount : (index+1)*len(samples)/windowCount]
+}
+
 // checkStoreUsage expects regular compactions, and no content beyond the records that are retained.
-// The used bytes grow with those for the first hour, so they cannot be compared with an earlier window.
+// Those grow for the first hour.
 func checkStoreUsage(t *testing.T, samples []sample) {
 	samples = slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Values[usedBytesGauge] == 0 })
 	if len(samples) < windowCount {
@@ -139,13 +149,19 @@ func checkStoreUsage(t *testing.T, samples []sample) {
 		t.Errorf("the store grew for %s, expected a compaction within %s", longestInterval, maxCompactionInterval)
 	}
 	for index := range windowCount {
-		lowest := slices.MinFunc(samples[index*len(samples)/windowCount:(index+1)*len(samples)/windowCount], func(a, b sample) int {
+		lowest := slices.MinFunc(getWindow(samples, index), func(a, b sample) int {
 			return cmp.Compare(a.Values[usedBytesGauge], b.Values[usedBytesGauge])
 		}).Values
-		limit := baseStoreBytes + recordBytes*(lowest[`ovgate_control_records{kind="tombstone"}`]+lowest[`ovgate_control_records{kind="gateway"}`])
+		limit := baseStoreBytes + recordBytes*(lowest[tombstoneGauge]+lowest[gatewayGauge])
 		if t.Logf("window %d: at least %.0f bytes in use, limit %.0f", index, lowest[usedBytesGauge], limit); lowest[usedBytesGauge] > limit {
 			t.Errorf("the store used at least %.0f bytes in window %d, expected at most %.0f", lowest[usedBytesGauge], index, limit)
 		}
+	}
+	const last = windowCount - 1
+	used, tombstones, gateways := computeMedians(samples, usedBytesGauge), computeMedians(samples, tombstoneGauge), computeMedians(samples, gatewayGauge)
+	addedCount := tombstones[last] - tombstones[1] + gateways[last] - gateways[1]
+	if limit := used[1]*maxGrowthFactor + 256<<10 + recordBytes*addedCount; used[last] > limit {
+		t.Errorf("the median of %s grew to %.0f, expected at most %.0f", usedBytesGauge, used[last], limit)
 	}
 }
 
@@ -160,8 +176,8 @@ func checkRetention(t *testing.T, h *history, samples []sample) {
 	}
 	lossCount := len((&checker{history: h}).findFaults("", period, gatewayLosses...))
 	for name, limit := range map[string]int{
-		`ovgate_control_records{kind="tombstone"}`: removalCount,
-		`ovgate_control_records{kind="gateway"}`:   lossCount + gatewayCount,
+		tombstoneGauge: removalCount,
+		gatewayGauge:   lossCount + gatewayCount,
 	} {
 		t.Logf("%s is %.0f, and at most %d are due", name, last.Values[name], limit)
 		if last.Values[name] > float64(limit) {

@@ -98,8 +98,8 @@ func TestBatchedRunKeepsPromisesAndCountsItsWaits(t *testing.T) {
 		}
 	}
 	// A frame waits for half of the clients' interval on average.
-	if lag := report.ClientGeneratorLag.P50; lag < 25 || report.Resources["batch_interval_ms"] != 80 {
-		t.Errorf("median lag of the clients is %v ms and batch_interval_ms is %v, expected at least 25 and 80", lag, report.Resources["batch_interval_ms"])
+	if lag := report.ClientGeneratorLag.P50; lag < 40 || report.Resources["batch_interval_ms"] != 80 {
+		t.Errorf("median lag of the clients is %v ms and batch_interval_ms is %v, expected at least 40 and 80", lag, report.Resources["batch_interval_ms"])
 	}
 }
 
