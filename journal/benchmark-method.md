@@ -83,3 +83,26 @@ because it is far below the delayed ACK of a tenant's guest. With it, ovgate's l
 - Sixteen hosts allow more batching for each destination than a fleet of 1,200 would. `--hosts` goes up to 250.
 - Clients and hosts together cost more for each round trip than the gateway, so on one machine they can limit `scaling`.
 - veth passes segmentation-offload packets whole. No physical network card was measured.
+
+## Checking for a regression since 27ec689
+
+Three alternating runs of `storm.yaml` for each commit show no difference. The first of 27ec689 missed one limit: a latency p99 of 7.8 ms before the migrations.
+
+| | 27ec689 | 8655358 |
+| --- | --- | --- |
+| Wait, s | 284, 4, 12 | 17, 19, 12 |
+| Stall p99 at 200 migrations a minute, ms | 8.0, 2.9, 4.6 | 3.4, 3.4, 3.0 |
+| At 2,000 | 8.6, 5.8, 5.7 | 5.6, 5.2, 5.2 |
+| Stall maximum at 2,000, ms | 92, 50, 44 | 45, 56, 43 |
+| Gateway CPU per message, µs | 84, 73, 74 | 76, 74, 74 |
+
+The same comparison with `make bench BENCH_FLAGS='--runs 1'` is inconclusive. 27ec689 ran only the first six benchmarks, in about 70 s, and 251f4da all of them. Two runs of 251f4da exceeded the timeout of 250 s, with waits of 189 and 278 s, and left no figures. Its third is the worst of the four in these rows, for HAProxy too. HAProxy's figures are in parentheses.
+
+| | 27ec689 | 251f4da |
+| --- | --- | --- |
+| Wait, s | 12, 104, 73 | 109 |
+| Stall p99, ms | 11.4 (210), 32.1 (210), 32.7 (207) | 37.2 (210) |
+| Round trips per CPU-second | 64,400 (20,500), 23,400 (9,280), 23,400 (11,800) | 11,500 (7,990) |
+| Upload, Gbit/s per core | 8.49 (8.22), 8.02 (7.98), 8.55 (8.55) | 3.48 (4.54) |
+| Download, Gbit/s per core | 7.16 (6.52), 7.48 (6.86), 7.73 (6.45) | 2.08 (2.32) |
+| New sessions per CPU-second | 1,490 (1,030), 1,530 (1,430), 1,650 (1,510) | 518 (479) |

@@ -93,3 +93,20 @@ Three alternating runs of `failures.yaml` for each commit, with seeds 303, 304 a
 | Others' latency p99 then, ms | 225, 95, 106 | 123, 98, 96 |
 | Longest stall, ms | 1,062, 539, 621 | 551, 624, 648 |
 | Slowest reconnect, s | 10.5, 10.2, 10.1 | 10.8, 10.7, 11.3 |
+
+## After the liveness and control-write changes
+
+Three alternating runs for each commit, with seeds 303, 304 and 305. All six kept every promise. The ranges overlap, and the earlier commit had longer waits, so no difference is resolved.
+
+| | 27ec689 | 8655358 |
+| --- | --- | --- |
+| Wait, s | 247, 14, 51 | 7, 7, 12 |
+| Slowest reset, s | 3.7, 3.5, 3.6 | 3.7, 3.7, 3.3 |
+| Stall p99 before the faults, ms | 33.8, 5.5, 7.1 | 7.0, 5.0, 6.5 |
+| During the gateway faults | 458, 205, 307 | 160, 139, 249 |
+| With 1% loss | 77, 36, 73 | 48, 64, 67 |
+| After the faults | 11.8, 23.7, 35.8 | 8.6, 25.6, 19.4 |
+| Others' latency p99 during the gateway faults, ms | 311, 123, 195 | 118, 101, 191 |
+| Longest stall, ms | 1,429, 854, 1,349 | 874, 794, 770 |
+| Slowest reconnect, s | 11.8, 11.0, 12.8 | 11.9, 11.6, 12.3 |
+| Connect p99, ms | 57, 15, 23 | 17, 27, 24 |
