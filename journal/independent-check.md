@@ -186,3 +186,7 @@ So the records and the gateway's memory level off after an hour. The heap profil
 **The store's size was not flat.** It fell to 1.1 MB at each compaction, but compactions were irregular, and none came in the last 11 minutes, in which it reached 3.2 MB. A member compacted only if it led at its own tick, and the faults changed the leader every few seconds. Every member compacts now.
 
 Both soaks failed the first rule for the used bytes, which compared them with the second window. It could not pass, since the records grow for an hour, but the fourth's last median also shows the missing compactions. The soak now checks the interval between compactions, and the size after them against the number of records. It also keeps the first rule, with an allowance for the records. The constants come from these two runs, which both fail the check of the interval.
+
+A sixth soak of 22 minutes had both fixes (3554951, seed 3). Its 49,015 sessions and 500 faults broke no promise. The store was mostly compacted every minute, but once not for 245 s, which **fails** the new check. Its cause is not known. A likely one is that the restarted members never ran for a minute, and that a fault met each tick of `control-0`, which does not retry before its next. No run of an hour has the two fixes.
+
+The whole check passed on 3554951 with seed 2, and detected all eight removed safeguards.
