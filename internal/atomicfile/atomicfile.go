@@ -1,4 +1,5 @@
 // Package atomicfile replaces files so that a reader or a crash sees the old or the new content.
+// Every change survives a power failure once its function has returned without an error.
 package atomicfile
 
 import (
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Write replaces the file at path with what produce writes, and leaves it unchanged on an error.
@@ -16,7 +18,7 @@ func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolved
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
@@ -30,7 +32,7 @@ func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
 	}
-	return nil
+	return SyncDirectory(filepath.Dir(path))
 }
 
 // WriteBytes is Write for content that is in memory.
@@ -39,4 +41,50 @@ func WriteBytes(path string, data []byte, mode fs.FileMode) error {
 		_, err := writer.Write(data)
 		return err
 	})
+}
+
+// CreateDirectory creates the directory at path and its missing parents with mode 0700.
+func CreateDirectory(path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if info, err := os.Stat(path); parent == path || (err == nil && info.IsDir()) {
+		return err
+	}
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	// Unlike Mkdir, MkdirAll accepts a directory that a concurrent caller has created.
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
+// Rename renames a file or directory whose content is already synced. Both paths must have the same parent.
+func Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(newPath))
+}
+
+// Remove deletes the file at path. It returns the errors of os.Remove.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
+	// Windows cannot flush a directory that os.Open has opened.
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("sync directory: %w", err)
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func (authority *Authority) CertificatePEM() []byte { return authority.files.CA 
 
 // Save writes CAFile and CAKeyFile into directory.
 func (authority *Authority) Save(directory string) error {
-	return writeFiles(directory, map[string][]byte{CAFile: authority.files.CA, CAKeyFile: authority.files.Key})
+	return writeFiles(directory, namedFile{CAFile, authority.files.CA}, namedFile{CAKeyFile, authority.files.Key})
 }
 
 // Issue creates the credentials of a node, with a new key.
@@ -120,7 +121,7 @@ func (authority *Authority) Issue(role ovgatev1.Role, name string) (Files, error
 
 // Save writes CAFile, CertificateFile and KeyFile into directory.
 func (files Files) Save(directory string) error {
-	return writeFiles(directory, map[string][]byte{CAFile: files.CA, CertificateFile: files.Certificate, KeyFile: files.Key})
+	return writeFiles(directory, namedFile{CAFile, files.CA}, namedFile{CertificateFile, files.Certificate}, namedFile{KeyFile, files.Key})
 }
 
 // createCertificate returns a certificate and its key in PEM form. A nil issuer means self-signed.
@@ -145,12 +146,15 @@ func createCertificate(template *x509.Certificate, lifetime time.Duration, issue
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
 }
 
-func writeFiles(directory string, contents map[string][]byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return fmt.Errorf("save credentials: %w", err)
-	}
-	for name, content := range contents {
-		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
+type namedFile struct {
+	name    string
+	content []byte
+}
+
+// writeFiles writes files in order, so that the last one exists only if all do.
+func writeFiles(directory string, files ...namedFile) error {
+	for _, file := range files {
+		if err := atomicfile.WriteBytes(filepath.Join(directory, file.name), file.content, 0o600); err != nil {
 			return fmt.Errorf("save credentials: %w", err)
 		}
 	}

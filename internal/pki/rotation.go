@@ -48,7 +48,7 @@ func AddAuthority(directory string) error {
 // ActivateAuthority makes the authority from AddAuthority issue all further certificates.
 func ActivateAuthority(directory string) error {
 	if hasNextAuthority(directory) {
-		return os.Rename(filepath.Join(directory, nextCAKeyFile), filepath.Join(directory, CAKeyFile))
+		return atomicfile.Rename(filepath.Join(directory, nextCAKeyFile), filepath.Join(directory, CAKeyFile))
 	}
 	current, err := LoadAuthority(directory)
 	if err == nil && !hasSeveralCertificates(current.files.CA) {

@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
+
+	"github.com/ovgate/ovgate/internal/atomicfile"
 )
 
 // A data directory holds:
@@ -47,7 +49,7 @@ type storedReplica struct {
 
 func openDataDirectory(config Config) (*dataDirectory, error) {
 	path := config.DataDirectory
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := os.OpenFile(filepath.Join(path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600)

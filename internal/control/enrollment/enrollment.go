@@ -11,9 +11,11 @@ import (
 	"slices"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/wire"
@@ -24,6 +26,8 @@ const (
 	OperatorTokenFile = "operator-token"
 	// bootstrapTokenFile holds that token's hash. A control node adds it to a new store.
 	bootstrapTokenFile = "bootstrap-token.json"
+	// maxConcurrentWrites lets the file system combine the syncs for a large fleet's credentials.
+	maxConcurrentWrites = 32
 )
 
 // Config names a cluster directory and the nodes that get credentials in it.
@@ -63,14 +67,15 @@ func Initialize(config Config) (operatorToken string, err error) {
 	if err != nil {
 		return "", fmt.Errorf("encode the operator token: %w", err)
 	}
-	if err := authority.Save(config.Directory); err != nil {
-		return "", err
-	}
 	if err := errors.Join(
-		os.WriteFile(filepath.Join(config.Directory, OperatorTokenFile), []byte(secret+"\n"), 0o600),
-		os.WriteFile(filepath.Join(config.Directory, bootstrapTokenFile), encoded, 0o600),
+		atomicfile.WriteBytes(filepath.Join(config.Directory, OperatorTokenFile), []byte(secret+"\n"), 0o600),
+		atomicfile.WriteBytes(filepath.Join(config.Directory, bootstrapTokenFile), encoded, 0o600),
 	); err != nil {
 		return "", fmt.Errorf("save the operator token: %w", err)
+	}
+	// The CA key is written last, so that a run that a crash has interrupted can be repeated.
+	if err := authority.Save(config.Directory); err != nil {
+		return "", err
 	}
 	return secret, Enroll(config)
 }
@@ -96,21 +101,26 @@ func Enroll(config Config) error {
 			}
 		}
 	}
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentWrites)
 	for role, names := range namesByRole {
 		for _, name := range names {
-			files, err := authority.Issue(role, name)
-			if err != nil {
-				return err
-			}
-			if err := files.Save(CredentialsDirectory(config.Directory, name)); err != nil {
-				return err
-			}
+			writes.Go(func() error {
+				files, err := authority.Issue(role, name)
+				if err != nil {
+					return err
+				}
+				return files.Save(CredentialsDirectory(config.Directory, name))
+			})
 		}
+	}
+	if err := writes.Wait(); err != nil {
+		return err
 	}
 	for _, name := range config.Controls {
 		encoded, err := os.ReadFile(filepath.Join(config.Directory, bootstrapTokenFile))
 		if err == nil {
-			err = os.WriteFile(filepath.Join(CredentialsDirectory(config.Directory, name), bootstrapTokenFile), encoded, 0o600)
+			err = atomicfile.WriteBytes(filepath.Join(CredentialsDirectory(config.Directory, name), bootstrapTokenFile), encoded, 0o600)
 		}
 		if err != nil {
 			return fmt.Errorf("copy the operator token's hash for %q: %w", name, err)
