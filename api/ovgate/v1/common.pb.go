@@ -416,6 +416,8 @@ type Registration struct {
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// Control nodes: the number of members of the embedded store, which may not all have registered.
+	MemberCount   uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *Registration) GetPublicAddress() string {
 		return x.PublicAddress
 	}
 	return ""
+}
+
+func (x *Registration) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
 }
 
 // Verdict states that a gateway incarnation is dead. It is final. A gateway or control node signs it.
@@ -674,7 +683,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xd6\x02\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xf9\x02\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -688,7 +697,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"data_ports\x18\b \x03(\rR\tdataPorts\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
 	"\x0epublic_address\x18\n" +
-	" \x01(\tR\rpublicAddress\"\x88\x01\n" +
+	" \x01(\tR\rpublicAddress\x12!\n" +
+	"\fmember_count\x18\v \x01(\rR\vmemberCount\"\x88\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

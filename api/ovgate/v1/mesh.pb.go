@@ -97,6 +97,7 @@ type MeshMessage struct {
 	//	*MeshMessage_AddressConflict
 	//	*MeshMessage_ConnectionUpdate
 	//	*MeshMessage_ConnectionAck
+	//	*MeshMessage_SilenceObjection
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -274,6 +275,15 @@ func (x *MeshMessage) GetConnectionAck() *ConnectionAck {
 	return nil
 }
 
+func (x *MeshMessage) GetSilenceObjection() *SilenceObjection {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_SilenceObjection); ok {
+			return x.SilenceObjection
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -339,6 +349,10 @@ type MeshMessage_ConnectionAck struct {
 	ConnectionAck *ConnectionAck `protobuf:"bytes,15,opt,name=connection_ack,json=connectionAck,proto3,oneof"`
 }
 
+type MeshMessage_SilenceObjection struct {
+	SilenceObjection *SilenceObjection `protobuf:"bytes,16,opt,name=silence_objection,json=silenceObjection,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -368,6 +382,8 @@ func (*MeshMessage_AddressConflict) isMeshMessage_Body() {}
 func (*MeshMessage_ConnectionUpdate) isMeshMessage_Body() {}
 
 func (*MeshMessage_ConnectionAck) isMeshMessage_Body() {}
+
+func (*MeshMessage_SilenceObjection) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -755,7 +771,7 @@ func (x *UnknownVM) GetVmId() []byte {
 	return nil
 }
 
-// SilenceQuery asks a host whether it also has not heard a gateway incarnation.
+// SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -809,7 +825,7 @@ func (x *SilenceQuery) GetAskedAtNs() int64 {
 	return 0
 }
 
-// SilenceConfirmation confirms a SilenceQuery. A host that hears the incarnation sends nothing.
+// SilenceConfirmation confirms a SilenceQuery.
 type SilenceConfirmation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -862,6 +878,68 @@ func (x *SilenceConfirmation) GetAskedAtNs() int64 {
 	return 0
 }
 
+// SilenceObjection answers a SilenceQuery, from a host that still hears the incarnation.
+type SilenceObjection struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AskedAtNs   int64                  `protobuf:"varint,2,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
+	// The time since the incarnation's last message to the host.
+	SilenceNs     int64 `protobuf:"varint,3,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilenceObjection) Reset() {
+	*x = SilenceObjection{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilenceObjection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilenceObjection) ProtoMessage() {}
+
+func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
+func (*SilenceObjection) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SilenceObjection) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SilenceObjection) GetAskedAtNs() int64 {
+	if x != nil {
+		return x.AskedAtNs
+	}
+	return 0
+}
+
+func (x *SilenceObjection) GetSilenceNs() int64 {
+	if x != nil {
+		return x.SilenceNs
+	}
+	return 0
+}
+
 // VerdictQuery asks for the verdict on an incarnation. A node without one sends nothing.
 type VerdictQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -872,7 +950,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +962,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +975,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -917,7 +995,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1007,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1020,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -967,7 +1045,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1057,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1070,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1020,7 +1098,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xd4\a\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa0\b\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1038,7 +1116,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\tchallenge\x18\f \x01(\v2\x14.ovgate.v1.ChallengeH\x00R\tchallenge\x12G\n" +
 	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflict\x12J\n" +
 	"\x11connection_update\x18\x0e \x01(\v2\x1b.ovgate.v1.ConnectionUpdateH\x00R\x10connectionUpdate\x12A\n" +
-	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAckB\x06\n" +
+	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAck\x12J\n" +
+	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjectionB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1064,7 +1143,12 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"W\n" +
 	"\x13SilenceConfirmation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
-	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"0\n" +
+	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"s\n" +
+	"\x10SilenceObjection\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
+	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\x12\x1d\n" +
+	"\n" +
+	"silence_ns\x18\x03 \x01(\x03R\tsilenceNs\"0\n" +
 	"\fVerdictQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x1d\n" +
 	"\vRebootQuery\x12\x0e\n" +
@@ -1092,7 +1176,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1106,13 +1190,14 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*UnknownVM)(nil),           // 9: ovgate.v1.UnknownVM
 	(*SilenceQuery)(nil),        // 10: ovgate.v1.SilenceQuery
 	(*SilenceConfirmation)(nil), // 11: ovgate.v1.SilenceConfirmation
-	(*VerdictQuery)(nil),        // 12: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 13: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 14: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 15: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 16: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 17: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 18: ovgate.v1.Location
+	(*SilenceObjection)(nil),    // 12: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 13: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 14: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 15: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 16: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 17: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 18: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 19: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1122,23 +1207,24 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	9,  // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
 	10, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
 	11, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	12, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	15, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	13, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	14, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	13, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	16, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	14, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	15, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	16, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	17, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	15, // 15: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	18, // 16: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 17: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	18, // 18: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	18, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	12, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	16, // 16: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	19, // 17: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 18: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	19, // 19: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1164,6 +1250,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_AddressConflict)(nil),
 		(*MeshMessage_ConnectionUpdate)(nil),
 		(*MeshMessage_ConnectionAck)(nil),
+		(*MeshMessage_SilenceObjection)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1171,7 +1258,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
