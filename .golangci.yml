@@ -30,9 +30,7 @@ linters:
             - "**/internal/tcp/restart/*.go"
             - "**/internal/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
-            - "**/internal/gateway/engine/*.go"
             - "**/internal/gateway/locator/*.go"
-            - "**/internal/gateway/native/*.go"
             - "**/internal/host/conntrack/*.go"
             - "**/internal/host/placement/*.go"
             - "**/internal/host/snoop/*.go"
@@ -58,11 +56,7 @@ linters:
             - {pkg: github.com/ovgate/ovgate/internal/broker, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/cli, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/control, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/gateway$, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/gateway/locator, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/gateway/native, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/gateway/netstack, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/gateway/relay, desc: a shared package imports no daemon and no client}
+            - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/host, desc: a shared package imports no daemon and no client}
         control:
           files:

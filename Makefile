@@ -27,7 +27,6 @@ CORE_COUNT = $(shell nproc)
 test: lint
 	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 4 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
 	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) ./test/...
-	OVGATE_TEST_ENGINE=netstack go test -race -timeout 30m ./test/realclients
 
 # Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.
 FUZZ_TIME ?= 15s

@@ -22,11 +22,11 @@ import (
 
 // options are the command's flags.
 type options struct {
-	binaryDirectory, reportFile, cpuList, engine, holdSystem string
-	benchmarkNames                                           []string
-	gatewayFlags, haproxySettings, haproxySysctls            []string
-	runCount, hostCount                                      int
-	duration                                                 time.Duration
+	binaryDirectory, reportFile, cpuList, holdSystem string
+	benchmarkNames                                   []string
+	gatewayFlags, haproxySettings, haproxySysctls    []string
+	runCount, hostCount                              int
+	duration                                         time.Duration
 }
 
 func main() {
@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Measure ovgate beside HAProxy with TLS over kernel VXLAN",
 		Example: `  make bench BENCH_REPORT=report.json
-  make bench BENCH_FLAGS='--rows round_trips,memory --engine native --cpus 16-31'
+  make bench BENCH_FLAGS='--rows round_trips,memory --cpus 16-31'
   make bench BENCH_FLAGS='--rows bulk_upload --hold ovgate'`,
 		Args:          cobra.NoArgs,
 		SilenceUsage:  true,
@@ -62,7 +62,6 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&o.runCount, "runs", 3, "`count` of runs of each system for each row")
 	flags.DurationVar(&o.duration, "duration", 2*time.Second, "measured time of one run")
 	flags.IntVar(&o.hostCount, "hosts", 16, "`count` of hosts, each with one guest, in the rows with many sessions")
-	flags.StringVar(&o.engine, "engine", "", "`name` of the gateway engine (default: that of ovgated)")
 	flags.StringArrayVar(&o.gatewayFlags, "gateway-flag", nil, "further `flag` of ovgated gateway (repeatable)")
 	flags.StringArrayVar(&o.haproxySettings, "haproxy-setting", nil, "further `line` of HAProxy's global section, which overrides the row's (repeatable)")
 	flags.StringArrayVar(&o.haproxySysctls, "haproxy-sysctl", nil, "`NAME=VALUE` for HAProxy's network namespace, which overrides the row's (repeatable)")

@@ -17,7 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
@@ -34,7 +34,7 @@ func (listener transportListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return relay.NewTransport(conn), nil
+	return loop.NewTransport(conn), nil
 }
 
 // acceptClients runs until listener is closed.
@@ -60,7 +60,7 @@ func (inc *incarnation) serveClient(conn *tls.Conn) {
 	request.Client = client
 	err := net.ErrClosed
 	if admission.Release(conn) {
-		err = inc.selectLoop().Start(request, conn, admission.Unwrap(conn).(*relay.Transport))
+		err = inc.selectLoop().Start(request, conn, admission.Unwrap(conn).(*loop.Transport))
 	}
 	if err != nil {
 		inc.gate.releaseSession()
@@ -69,12 +69,12 @@ func (inc *incarnation) serveClient(conn *tls.Conn) {
 }
 
 // readRequest reports whether the gate has admitted a session. Otherwise it has refused the client.
-func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (relay.Request, bool) {
+func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (loop.Request, bool) {
 	open, err := readOpen(conn)
 	if err != nil {
 		inc.metrics.refusals.WithLabelValues("invalid_open").Inc()
 		slog.Debug("no Open frame", "client", client, "error", err)
-		return relay.Request{}, false
+		return loop.Request{}, false
 	}
 	ticket := &ovgatev1.Ticket{}
 	request, failure := inc.admitSession(open, ticket)
@@ -116,30 +116,30 @@ func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
 }
 
 // admitSession verifies the ticket of open into ticket, and checks the conditions of coverage again.
-func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticket) (relay.Request, *ovgatev1.Failure) {
+func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticket) (loop.Request, *ovgatev1.Failure) {
 	const unavailable = ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE
 	if err := inc.mesh.VerifyTicket(open.Ticket, ticket); errors.Is(err, mesh.ErrStaleTicket) {
-		return relay.Request{}, newFailure(unavailable, err)
+		return loop.Request{}, newFailure(unavailable, err)
 	} else if err != nil {
-		return relay.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+		return loop.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
 	}
 	if lag := inc.subscription.Lag(); lag > feed.MaxLag {
-		return relay.Request{}, newFailure(unavailable, fmt.Errorf("the gateway's directory feed is %s behind", lag.Round(time.Second)))
+		return loop.Request{}, newFailure(unavailable, fmt.Errorf("the gateway's directory feed is %s behind", lag.Round(time.Second)))
 	}
 	targets, failure := inc.selectTargets(ticket)
 	if failure != nil {
-		return relay.Request{}, failure
+		return loop.Request{}, failure
 	}
 	if err := inc.gate.admitTicket(ticket, inc.getTime()); errors.Is(err, errTicketUsed) {
-		return relay.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+		return loop.Request{}, newFailure(ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
 	} else if err != nil {
-		return relay.Request{}, newFailure(unavailable, err)
+		return loop.Request{}, newFailure(unavailable, err)
 	}
-	return relay.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Service: ticket.Service, Port: uint16(ticket.Port), Targets: targets}, nil
+	return loop.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Service: ticket.Service, Port: uint16(ticket.Port), Targets: targets}, nil
 }
 
 // selectTargets returns the ticket's VMs that exist, and are paused or on a host that the gateway hears.
-func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []relay.Target, failure *ovgatev1.Failure) {
+func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.Target, failure *ovgatev1.Failure) {
 	failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, errors.New("the ticket has no valid target"))
 	for _, target := range ticket.Targets {
 		location, locationErr := wire.DecodeLocation(target.Location)
@@ -154,7 +154,7 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []relay.
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("the gateway does not hear host %s", location.Host.Name))
 			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		default:
-			targets = append(targets, relay.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})
+			targets = append(targets, loop.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})
 		}
 	}
 	if len(targets) > 0 {
@@ -163,7 +163,7 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []relay.
 	return nil, failure
 }
 
-// EndSession implements relay.Gateway.
+// EndSession implements loop.Gateway.
 func (inc *incarnation) EndSession(summary *ovgatev1.Session, reason string) {
 	inc.gate.releaseSession()
 	inc.metrics.closes.WithLabelValues(reason).Inc()

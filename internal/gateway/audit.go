@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -27,7 +27,7 @@ type auditLog struct {
 }
 
 func startAuditLog(lost prometheus.Counter) *auditLog {
-	audit := &auditLog{closes: make(chan *closeRecord, relay.MaxSessionCount), done: make(chan struct{}), lost: lost}
+	audit := &auditLog{closes: make(chan *closeRecord, loop.MaxSessionCount), done: make(chan struct{}), lost: lost}
 	go func() {
 		defer close(audit.done)
 		for record := range audit.closes {

@@ -14,11 +14,8 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
-	"github.com/ovgate/ovgate/internal/gateway/native"
-	"github.com/ovgate/ovgate/internal/gateway/netstack"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -34,7 +31,8 @@ const (
 	maxMTU        = 65535
 )
 
-var engines = map[string]engine.Factory{"native": native.New, "netstack": netstack.New}
+// engineName is the only value of the setting engine, which existing configuration files may have.
+const engineName = "native"
 
 // Config holds the settings of `ovgated gateway`. Start from DefaultConfig.
 type Config struct {
@@ -67,11 +65,11 @@ type Options struct {
 func DefaultConfig() Config {
 	return Config{
 		Listen:        "0.0.0.0:7446",
-		Engine:        "native",
+		Engine:        engineName,
 		MTU:           1500,
 		HostTimeout:   5 * time.Minute,
 		ClientTimeout: 10 * time.Minute,
-		MaxSessions:   relay.MaxSessionCount,
+		MaxSessions:   loop.MaxSessionCount,
 		MemoryMiB:     16 << 10,
 		Public:        public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
@@ -84,7 +82,8 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Advertise, "advertise", config.Advertise, "`HOST[:PORT]` at which clients reach --listen (default: its IP address, or that of --cluster-listen)")
 	flags.StringVar(&config.ClusterListen, "cluster-listen", config.ClusterListen, "underlay `IP:PORT` for other nodes, on TCP and UDP; tunnel data uses the next --loops UDP ports")
 	flags.IntVar(&config.PortOffset, "port-offset", config.PortOffset, "`number` added to every nonzero port of this process, so that several share one configuration file")
-	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg: native or netstack")
+	flags.StringVar(&config.Engine, "engine", config.Engine, "TCP implementation of the guest leg: native")
+	flags.Lookup("engine").Hidden = true
 	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
 	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
@@ -103,12 +102,12 @@ func (config *Config) validate() error {
 	validator.RequireControls(config.Controls)
 	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
 	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
-	require(engines[config.Engine] != nil, "engine", config.Engine, "native or netstack")
-	require(config.Loops >= 0 && config.Loops <= relay.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", relay.MaxLoopCount))
+	require(config.Engine == engineName, "engine", config.Engine, "native, the only engine since netstack was removed; delete this setting")
+	require(config.Loops >= 0 && config.Loops <= loop.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", loop.MaxLoopCount))
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(config.HostTimeout >= time.Second, "host-timeout", config.HostTimeout.String(), "at least 1s")
 	require(config.ClientTimeout >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
-	require(config.MaxSessions > 0 && config.MaxSessions <= relay.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", relay.MaxSessionCount))
+	require(config.MaxSessions > 0 && config.MaxSessions <= loop.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", loop.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
 	config.Public.Validate(&validator)
 	return validator.Err()
@@ -140,7 +139,7 @@ func (config *Config) GetLoopCount() int {
 
 // ComputeSessionCapacity returns the number of sessions that a process with the given descriptor limit can hold.
 func ComputeSessionCapacity(descriptorLimit int) int {
-	return min(relay.MaxSessionCount, descriptorLimit-min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors))
+	return min(loop.MaxSessionCount, descriptorLimit-min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors))
 }
 
 // divideMemory returns the session capacity, and the bytes that remain for the growth of windows.

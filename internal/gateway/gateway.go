@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	go credentials.Watch(watchContext, config.Credentials, nil)
 	go adjustGCPercent(watchContext)
 
-	slog.Info("gateway starting", "name", credentials.Name, "engine", config.Engine, "loop_count", p.loopCount, "metrics", monitoring.Addr)
+	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", monitoring.Addr)
 	return repeatIncarnations(ctx, p.runIncarnation)
 }
 

@@ -15,8 +15,8 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -39,7 +39,7 @@ var (
 	errIsolated = errors.New("it hears no other node")
 )
 
-// incarnation is one lease of an ingress address, with its sessions. It implements relay.Gateway.
+// incarnation is one lease of an ingress address, with its sessions. It implements loop.Gateway.
 type incarnation struct {
 	*process
 	id           model.IncarnationID
@@ -88,8 +88,8 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	})()
 
 	var loops, workers sync.WaitGroup
-	for _, loop := range inc.loops {
-		loops.Go(loop.Run)
+	for _, eventLoop := range inc.loops {
+		loops.Go(eventLoop.Run)
 	}
 	server := inc.newClusterServer()
 	workers.Go(func() { _ = server.ServeTLS(listeners.cluster, "", "") })
@@ -107,8 +107,8 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	cause := context.Cause(ctx)
 	slog.Warn("incarnation ended", "incarnation", inc.id, "cause", cause)
 	inc.gate.markTerminating()
-	for _, loop := range inc.loops {
-		loop.Stop()
+	for _, eventLoop := range inc.loops {
+		eventLoop.Stop()
 	}
 	loops.Wait()
 	inc.issueOwnVerdict(errors.Is(cause, errDrained))
@@ -161,14 +161,13 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, growthBudget int64) error {
 	budget := session.NewBudget(growthBudget)
 	for index, socket := range dataSockets {
-		loop, err := relay.NewLoop(relay.Config{
+		eventLoop, err := loop.New(loop.Config{
 			Gateway:        inc,
 			Index:          index,
 			LoopCount:      len(dataSockets),
 			Incarnation:    inc.id,
 			IngressAddress: ingressAddress,
 			Socket:         socket,
-			NewEngine:      engines[inc.config.Engine],
 			MTU:            inc.config.MTU,
 			HostTimeout:    inc.config.HostTimeout,
 			ClientTimeout:  inc.config.ClientTimeout,
@@ -182,7 +181,7 @@ func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress
 			}
 			return err
 		}
-		inc.loops = append(inc.loops, &monitoredLoop{Loop: loop})
+		inc.loops = append(inc.loops, &monitoredLoop{Loop: eventLoop})
 	}
 	return nil
 }
@@ -234,7 +233,7 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 	}
 }
 
-// IsFenced implements relay.Gateway. After a freeze this long, a verdict is likely and may even
+// IsFenced implements loop.Gateway. After a freeze this long, a verdict is likely and may even
 // have expired, so the incarnation delivers nothing more.
 func (inc *incarnation) IsFenced(now time.Duration) bool {
 	if now-time.Duration(inc.lastSupervision.Load()) < liveness.IsolationThreshold {

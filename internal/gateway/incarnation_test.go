@@ -10,8 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/ovgate/ovgate/internal/gateway/engine"
-	"github.com/ovgate/ovgate/internal/gateway/native"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -48,27 +46,26 @@ func TestFailedLoopCreationReleasesEarlierLoops(t *testing.T) {
 	defer socket.Close()
 	p := &process{config: DefaultConfig()}
 	p.metrics = newMetrics(prometheus.NewRegistry(), &p.current)
-	p.config.Engine = registerSingleUseEngine(t)
+	// epoll refuses /dev/null, which replaces the second socket.
+	unwatchable, err := tunnel.Listen(netip.MustParseAddrPort("127.0.0.1:0"), tunnel.SocketOptions{ExternalPoll: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unwatchable.Close()
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer null.Close()
+	if err := syscall.Dup3(int(null.Fd()), unwatchable.Descriptor(), syscall.O_CLOEXEC); err != nil {
+		t.Fatal(err)
+	}
 
 	expected := len(listDescriptors())
-	if (&incarnation{process: p}).createLoops([]*tunnel.Socket{socket, socket}, netip.MustParseAddr("198.19.240.1"), 0) == nil {
-		t.Fatal("the second loop was created without an engine")
+	if (&incarnation{process: p}).createLoops([]*tunnel.Socket{socket, unwatchable}, netip.MustParseAddr("198.19.240.1"), 0) == nil {
+		t.Fatal("the second loop was created without a socket")
 	}
 	if count := len(listDescriptors()); count != expected {
 		t.Errorf("%d descriptors are open, expected %d", count, expected)
 	}
-}
-
-// registerSingleUseEngine returns the name of an engine that can be created only once.
-func registerSingleUseEngine(t *testing.T) string {
-	isUsed := false
-	engines[t.Name()] = func(config engine.Config) (engine.Engine, error) {
-		if isUsed {
-			return nil, syscall.ENOMEM
-		}
-		isUsed = true
-		return native.New(config)
-	}
-	t.Cleanup(func() { delete(engines, t.Name()) })
-	return t.Name()
 }

@@ -120,29 +120,29 @@ func (inc *incarnation) runLookups(ctx context.Context) {
 	}
 }
 
-// AcquireRoute implements relay.Gateway.
+// AcquireRoute implements loop.Gateway.
 func (inc *incarnation) AcquireRoute(user locator.UserSet, location model.Location) (newest model.Location) {
 	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { newest = table.Acquire(user, location, now) })
 	return newest
 }
 
-// ReleaseRoute implements relay.Gateway.
+// ReleaseRoute implements loop.Gateway.
 func (inc *incarnation) ReleaseRoute(user locator.UserSet, vm model.VMID) {
 	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { table.Release(user, vm) })
 }
 
-// ReportTimeout implements relay.Gateway.
+// ReportTimeout implements loop.Gateway.
 func (inc *incarnation) ReportTimeout(vm model.VMID) {
 	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportTimeout(vm, now) })
 }
 
-// IsUnknownToHost implements relay.Gateway.
+// IsUnknownToHost implements loop.Gateway.
 func (inc *incarnation) IsUnknownToHost(vm model.VMID) (isUnknown bool) {
 	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { isUnknown = table.IsUnknownToHost(vm) })
 	return isUnknown
 }
 
-// ProbeEndpoint implements relay.Gateway.
+// ProbeEndpoint implements loop.Gateway.
 func (inc *incarnation) ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID) {
 	inc.mesh.SendTo(endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationProbe{LocationProbe: &ovgatev1.LocationProbe{VmId: vm[:]}}})
 }

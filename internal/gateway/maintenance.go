@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 const (
@@ -39,8 +39,8 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 
 func (inc *incarnation) countStalledSessions() {
 	count := 0
-	for _, loop := range inc.loops {
-		count += loop.CountStalledSessions()
+	for _, eventLoop := range inc.loops {
+		count += eventLoop.CountStalledSessions()
 	}
 	inc.stalledCount.Store(uint32(count))
 }
@@ -70,7 +70,7 @@ func (inc *incarnation) resetFraction(fraction float64) {
 	if fraction == 0 {
 		return
 	}
-	for _, loop := range inc.loops {
-		loop.ResetSessions(func(*relay.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline")
+	for _, eventLoop := range inc.loops {
+		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline")
 	}
 }

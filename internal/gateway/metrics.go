@@ -6,12 +6,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 type metrics struct {
-	relay            *relay.Metrics
+	relay            *loop.Metrics
 	refusals, closes *prometheus.CounterVec
 	lostAuditRecords prometheus.Counter
 	synFloods        prometheus.Counter
@@ -47,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
 	return &metrics{
-		relay:            relay.NewMetrics(registerer),
+		relay:            loop.NewMetrics(registerer),
 		refusals:         factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
 		closes:           closes,
 		synFloods:        factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 // journal/loop-overload.md has the measurements for these values. A sample is taken in each locator.ProbeInterval.
@@ -84,7 +84,7 @@ func (control loadControl) getAdmissionRate() rate.Limit {
 
 // monitoredLoop is an event loop with the state of its load.
 type monitoredLoop struct {
-	*relay.Loop
+	*loop.Loop
 	overloadDetector
 }
 
@@ -92,10 +92,10 @@ type monitoredLoop struct {
 // busy with particular sessions, and not short of processors, so selectLoop only avoids them.
 func (inc *incarnation) sampleLoopDelays() {
 	delays, overloadedCount := make([]time.Duration, len(inc.loops)), 0
-	for index, loop := range inc.loops {
-		delays[index] = loop.SampleDelay(inc.getTime())
+	for index, eventLoop := range inc.loops {
+		delays[index] = eventLoop.SampleDelay(inc.getTime())
 		inc.metrics.loopDelay.Observe(delays[index].Seconds())
-		if loop.addSample(delays[index]); loop.isOverloaded.Load() {
+		if eventLoop.addSample(delays[index]); eventLoop.isOverloaded.Load() {
 			overloadedCount++
 		}
 	}
@@ -116,11 +116,11 @@ func (inc *incarnation) GetAdmissionRate() rate.Limit { return inc.gate.getStatu
 
 // selectLoop returns the loop with the fewest sessions, and an overloaded one only if all are.
 func (inc *incarnation) selectLoop() *monitoredLoop {
-	getCost := func(loop *monitoredLoop) int {
-		if loop.isOverloaded.Load() {
-			return relay.MaxSessionCount + loop.SessionCount()
+	getCost := func(eventLoop *monitoredLoop) int {
+		if eventLoop.isOverloaded.Load() {
+			return loop.MaxSessionCount + eventLoop.SessionCount()
 		}
-		return loop.SessionCount()
+		return eventLoop.SessionCount()
 	}
 	return slices.MinFunc(inc.loops, func(a, b *monitoredLoop) int { return cmp.Compare(getCost(a), getCost(b)) })
 }

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 func TestOverloadDetectorIgnoresShortDelays(t *testing.T) {
@@ -57,7 +57,7 @@ func TestAdmissionRateRecoversGradually(t *testing.T) {
 }
 
 func TestNewSessionsAvoidAnOverloadedLoop(t *testing.T) {
-	inc := &incarnation{loops: []*monitoredLoop{{Loop: &relay.Loop{}}, {Loop: &relay.Loop{}}}}
+	inc := &incarnation{loops: []*monitoredLoop{{Loop: &loop.Loop{}}, {Loop: &loop.Loop{}}}}
 	inc.loops[0].isOverloaded.Store(true)
 	if inc.selectLoop() != inc.loops[1] {
 		t.Error("selectLoop returned the overloaded loop, expected the other")

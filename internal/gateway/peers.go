@@ -104,19 +104,19 @@ func (inc *incarnation) refreshWitnesses() {
 	}
 }
 
-// GetWitnesses implements relay.Gateway.
+// GetWitnesses implements loop.Gateway.
 func (inc *incarnation) GetWitnesses() ([]byte, uint32) {
 	witnesses := inc.peers.witnesses.Load()
 	return witnesses.encoded, witnesses.version
 }
 
-// IsHostHeard implements relay.Gateway.
+// IsHostHeard implements loop.Gateway.
 func (inc *incarnation) IsHostHeard(name string) bool {
 	// The summary may not yet have a host that has just started.
 	return inc.peers.heardHosts.Load().names[name] || inc.mesh.IsHeard(inc.mesh.GetHost(name))
 }
 
-// IsHostEndpoint implements relay.Gateway.
+// IsHostEndpoint implements loop.Gateway.
 func (inc *incarnation) IsHostEndpoint(endpoint netip.AddrPort) bool {
 	peer := inc.mesh.GetPeerByEndpoint(endpoint)
 	return peer != nil && peer.Role == ovgatev1.Role_ROLE_HOST

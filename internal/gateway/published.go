@@ -5,8 +5,8 @@ import (
 	"log/slog"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
@@ -60,7 +60,7 @@ func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
 }
 
 // AdmitPublicSession implements public.Gateway.
-func (inc *incarnation) AdmitPublicSession(request *relay.Request) bool {
+func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 	description := &ovgatev1.Ticket{Id: request.ID, Tenant: request.Tenant, Service: request.Service, Port: uint32(request.Port)}
 	err := inc.checkReady()
 	if err == nil && len(request.Targets) == 0 {
@@ -80,7 +80,7 @@ func (inc *incarnation) AdmitPublicSession(request *relay.Request) bool {
 }
 
 // StartPublicSession implements public.Gateway.
-func (inc *incarnation) StartPublicSession(request relay.Request, descriptor int) bool {
+func (inc *incarnation) StartPublicSession(request loop.Request, descriptor int) bool {
 	err := inc.selectLoop().StartPlain(request, descriptor)
 	if err != nil {
 		inc.gate.releaseSession()
@@ -93,7 +93,7 @@ func (inc *incarnation) StartPublicSession(request relay.Request, descriptor int
 func (inc *incarnation) ReleasePublicSession() { inc.gate.releaseSession() }
 
 // CheckHealth implements public.Gateway.
-func (inc *incarnation) CheckHealth(request relay.Request) {
+func (inc *incarnation) CheckHealth(request loop.Request) {
 	inc.loops[request.ID%uint64(len(inc.loops))].CheckHealth(request)
 }
 

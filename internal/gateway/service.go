@@ -13,7 +13,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 func (inc *incarnation) newClusterServer() *http.Server {
@@ -29,13 +29,13 @@ func (inc *incarnation) newClusterServer() *http.Server {
 }
 
 // newSessionFilter selects the sessions that match every non-empty field of filter, except stalled.
-func newSessionFilter(filter *ovgatev1.ListSessionsRequest) (func(*relay.Request) bool, error) {
+func newSessionFilter(filter *ovgatev1.ListSessionsRequest) (func(*loop.Request) bool, error) {
 	id, err := strconv.ParseUint(filter.Id, 16, 64)
 	if err != nil && filter.Id != "" {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("session ID %q is not 16 hexadecimal digits", filter.Id))
 	}
 	matches := func(expected, actual string) bool { return expected == "" || expected == actual }
-	return func(request *relay.Request) bool {
+	return func(request *loop.Request) bool {
 		return (filter.Id == "" || id == request.ID) && matches(filter.Tenant, request.Tenant) &&
 			matches(filter.User, request.User) && matches(filter.Vm, request.Targets[0].Name)
 	}, nil
@@ -48,8 +48,8 @@ func (inc *incarnation) ListSessions(_ context.Context, request *ovgatev1.ListSe
 		return nil, err
 	}
 	response := &ovgatev1.ListSessionsResponse{}
-	for _, loop := range inc.loops {
-		for _, session := range loop.ListSessions(filter) {
+	for _, eventLoop := range inc.loops {
+		for _, session := range eventLoop.ListSessions(filter) {
 			if !request.Stalled || session.StallReason != "" {
 				session.Gateway = inc.registration.Name
 				response.Sessions = append(response.Sessions, session)
@@ -65,8 +65,8 @@ func (inc *incarnation) DeleteSession(_ context.Context, request *ovgatev1.Delet
 	if err != nil {
 		return nil, err
 	}
-	for _, loop := range inc.loops {
-		if request.Id != "" && loop.ResetSessions(filter, "an administrator deleted the session") > 0 {
+	for _, eventLoop := range inc.loops {
+		if request.Id != "" && eventLoop.ResetSessions(filter, "an administrator deleted the session") > 0 {
 			return &ovgatev1.DeleteSessionResponse{}, nil
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/bytequeue"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 // guaranteedWindow is the size to which a window may grow when the Budget is exhausted.
@@ -189,7 +189,7 @@ func (stream *Stream) sendToClient(data []byte, now time.Duration) int {
 	stream.clientCredit -= count
 	stream.ToClient.ByteCount += uint64(count)
 	stream.ToClient.LastProgress = now
-	if increment := stream.budget.consumeWindow(&stream.ToClient.window, count, now, engine.MaxWindow); increment > 0 {
+	if increment := stream.budget.consumeWindow(&stream.ToClient.window, count, now, tcp.MaxWindow); increment > 0 {
 		stream.guest.GrantWindow(increment)
 	}
 	return count

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 // testEnd records one leg. credit is the number of bytes that its far end may send.
@@ -43,7 +43,7 @@ func TestStreamRelaysBothDirectionsWithinCredit(t *testing.T) {
 		source := rand.NewChaCha8([32]byte{seed})
 		random, payload := rand.New(source), make([]byte, 3<<20)
 		_, _ = source.Read(payload)
-		client, guest, budget := &testEnd{credit: frame.InitialCredit}, &testEnd{credit: engine.InitialWindow}, NewBudget(budgetSize)
+		client, guest, budget := &testEnd{credit: frame.InitialCredit}, &testEnd{credit: tcp.InitialWindow}, NewBudget(budgetSize)
 		var stream Stream
 		stream.Open(client, guest, budget, 0)
 		upload, download, acknowledged, granted := payload, payload, 0, frame.InitialCredit
@@ -74,7 +74,7 @@ func TestStreamRelaysBothDirectionsWithinCredit(t *testing.T) {
 				client.isBlocked = random.IntN(3) == 0
 				stream.Flush(now)
 			}
-			if err != nil || len(client.received) > granted || stream.ToClient.Queued() > engine.MaxWindow || now > time.Minute {
+			if err != nil || len(client.received) > granted || stream.ToClient.Queued() > tcp.MaxWindow || now > time.Minute {
 				t.Fatalf("seed %d at %s: error %v, %d bytes sent with a credit of %d, %d queued", seed, now, err, len(client.received), granted, stream.ToClient.Queued())
 			}
 		}
@@ -101,8 +101,8 @@ func TestStreamRefusesDataBeyondCredit(t *testing.T) {
 // The segment that fills a gap makes TCP deliver up to a whole window at once.
 func TestStreamHoldsNothingThatTheClientCanTake(t *testing.T) {
 	var stream Stream
-	client, guest := &testEnd{}, &testEnd{credit: engine.InitialWindow}
-	stream.Open(client, guest, NewBudget(engine.MaxWindow), 0)
+	client, guest := &testEnd{}, &testEnd{credit: tcp.InitialWindow}
+	stream.Open(client, guest, NewBudget(tcp.MaxWindow), 0)
 	stream.OnClientCredit(frame.MaxWindow, 0)
 	for range 8 {
 		size := guest.credit

@@ -7,13 +7,13 @@
 // data center and the owner decides when to give up:
 //
 //   - There is no passive or simultaneous open, and urgent data is ordinary data.
-//   - The retransmission timeout lies between 200 ms and engine.MaxRetransmissionTimeout.
+//   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout.
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - The window shrinks for a guest's first transmission after a pause that interrupted its bulk data (package restart).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
-// Input and RunTimers change the state and call the engine.Owner. Flush then emits the packets.
+// Input and RunTimers change the state and call the Owner. Flush then emits the packets.
 package tcp
 
 import (
@@ -23,7 +23,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/tcp/restart"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
@@ -51,7 +50,7 @@ const (
 // Conn is one connection. It is not safe for concurrent use. Every time is monotonic and positive.
 type Conn struct {
 	// owner is nil after Release, which any callback may cause.
-	owner    engine.Owner
+	owner    Owner
 	state    state
 	isPaused bool
 	hasSACK  bool
@@ -67,7 +66,7 @@ type Conn struct {
 }
 
 // Open starts the handshake. The connection is paused until Resume.
-func (c *Conn) Open(config Config, owner engine.Owner) {
+func (c *Conn) Open(config Config, owner Owner) {
 	*c = Conn{owner: owner, state: stateSynSent, isPaused: true, endpoints: newEndpoints(config.Local, config.Remote)}
 	c.timestamps.offset = config.TimestampOffset
 	initial := seqnum.Value(config.InitialSequence)
@@ -122,7 +121,7 @@ func (c *Conn) Resume(now, backlog time.Duration) {
 			receive.isAckDue = true
 		case receive.repeatsLeft > 0 || receive.timerAt != 0:
 			// The timer counts this ACK as a repeat.
-			receive.timerAt, receive.repeatsLeft = receive.ackHoldEnd, min(receive.repeatsLeft+1, engine.WindowUpdateRepeatCount)
+			receive.timerAt, receive.repeatsLeft = receive.ackHoldEnd, min(receive.repeatsLeft+1, windowUpdateRepeatCount)
 		default:
 			receive.timerAt = c.send.backlogEnd
 		}
@@ -156,9 +155,9 @@ func (c *Conn) finishConnection(final state, err error) {
 	c.owner.OnClosed(err)
 }
 
-// GetStatistics implements engine.Conn.
-func (c *Conn) GetStatistics() engine.Statistics {
-	return engine.Statistics{SendWindow: int(c.send.window), RetransmissionCount: uint64(c.send.retransmissionCount)}
+// GetStatistics describes the connection for an operator.
+func (c *Conn) GetStatistics() Statistics {
+	return Statistics{SendWindow: int(c.send.window), RetransmissionCount: uint64(c.send.retransmissionCount)}
 }
 
 // GetDeadline returns the time at which RunTimers and Flush are due, or zero.

@@ -13,7 +13,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/checksum"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 )
 
 const (
@@ -252,7 +251,7 @@ func TestZeroWindows(t *testing.T) {
 	s.window = 1
 	s.inject(ack, 0, 0, nil, nil)
 	s.expect("A 0+1 ack 0")
-	for offset := 0; offset < engine.InitialWindow; offset += 5000 {
+	for offset := 0; offset < InitialWindow; offset += 5000 {
 		s.inject(ack, offset, 1, make([]byte, 5000), nil)
 	}
 	s.expect("acked 1, A 1+0 ack 65536")
@@ -301,11 +300,11 @@ func TestBlindSegmentsAreChallenged(t *testing.T) {
 // Two sequence numbers that are 2^31 apart each compare as less than the other.
 func TestSegmentOppositeToAZeroWindowIsRefused(t *testing.T) {
 	s := connect(t)
-	for offset := 0; offset < engine.InitialWindow; offset += 4096 {
+	for offset := 0; offset < InitialWindow; offset += 4096 {
 		s.inject(ack, offset, 0, make([]byte, 4096), nil)
 	}
 	s.expect("A 0+0 ack 65536")
-	s.inject(fin|ack, engine.InitialWindow-1<<31, 0, nil, nil)
+	s.inject(fin|ack, InitialWindow-1<<31, 0, nil, nil)
 	s.expect("A 0+0 ack 65536")
 }
 
@@ -405,8 +404,8 @@ func (s *script) checkInvariants() {
 	if hasWork := send.queue.Len() > 0 || send.isFinQueued && !send.isFinAcknowledged; hasWork && !s.isPaused && s.GetDeadline() == 0 {
 		s.t.Fatal("data is unacknowledged and no timer runs")
 	}
-	if len(s.received) > engine.InitialWindow {
-		s.t.Fatalf("%d bytes were delivered beyond the window", len(s.received)-engine.InitialWindow)
+	if len(s.received) > InitialWindow {
+		s.t.Fatalf("%d bytes were delivered beyond the window", len(s.received)-InitialWindow)
 	}
 }
 
@@ -414,6 +413,6 @@ func TestBareAckBeyondTheWindowIsProcessed(t *testing.T) {
 	s := connect(t)
 	s.Write([]byte("x"))
 	s.expect("A 0+1 ack 0")
-	s.inject(ack, engine.InitialWindow+testMSS, 1, nil, nil)
+	s.inject(ack, InitialWindow+testMSS, 1, nil, nil)
 	s.expect("acked 1")
 }

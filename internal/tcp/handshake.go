@@ -4,12 +4,10 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 )
 
 const (
-	// receiveWindowScale lets the window field express engine.MaxWindow.
+	// receiveWindowScale lets the window field express MaxWindow.
 	receiveWindowScale = 5
 	// minMSS keeps a hostile MSS option from turning a transfer into tiny packets.
 	minMSS = 88
@@ -35,7 +33,7 @@ func (c *Conn) flushSyn(now time.Duration) {
 		send.flights[0].isRetransmitted = true
 		send.retransmissionCount++
 	}
-	send.timer, send.timerAt = timerRetransmission, now+min(synTimeout<<send.backoff, engine.MaxRetransmissionTimeout)
+	send.timer, send.timerAt = timerRetransmission, now+min(synTimeout<<send.backoff, MaxRetransmissionTimeout)
 }
 
 // handleSynSent follows RFC 9293, section 3.10.7.3.
@@ -52,7 +50,7 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 		}
 		return
 	case isReset:
-		c.finishConnection(stateClosed, engine.ErrRefused)
+		c.finishConnection(stateClosed, ErrRefused)
 		return
 	case !in.flags.Contains(header.TCPFlagSyn):
 		return

@@ -5,8 +5,6 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
-
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 )
 
 // challengeInterval limits the answers to unacceptable segments without data, which ends an
@@ -44,7 +42,7 @@ func (c *Conn) handleReset(in *incoming) {
 	switch {
 	case c.state == stateTimeWait:
 	case in.sequence == receive.next:
-		c.finishConnection(stateClosed, engine.ErrReset)
+		c.finishConnection(stateClosed, ErrReset)
 	case in.sequence.InRange(receive.next-1, receive.edge+1):
 		c.guard.Close()
 		receive.isAckDue = true
@@ -61,7 +59,7 @@ func (c *Conn) isAcceptable(in *incoming, now time.Duration) bool {
 	offset := int64(int32(in.sequence - c.receive.next))
 	maxOffset := int64(c.receive.next.Size(c.receive.edge))
 	if len(in.payload) == 0 && !in.flags.Contains(header.TCPFlagFin) {
-		maxOffset += engine.MaxWindow
+		maxOffset += MaxWindow
 	}
 	return !isOld && offset+int64(len(in.payload)) >= 0 && offset <= maxOffset &&
 		in.acknowledgment.InRange(c.send.unacknowledged-seqnum.Value(c.send.maxWindow), c.send.next+1)

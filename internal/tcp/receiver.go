@@ -7,15 +7,13 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
-
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 )
 
 const (
 	// ackDelay is the wait for data on which an ACK can travel, in a request-response exchange.
 	ackDelay = 40 * time.Millisecond
 	// An ACK whose loss would leave the guest waiting for its own backed-off timer is repeated, at
-	// intervals that double from repeatInterval to engine.MaxRetransmissionTimeout, until the guest sends new data.
+	// intervals that double from repeatInterval to MaxRetransmissionTimeout, until the guest sends new data.
 	repeatInterval   = 20 * time.Millisecond
 	shortRepeatCount = 2
 	longRepeatCount  = 6
@@ -24,7 +22,7 @@ const (
 	// ackBacklogDivisor gives the part of a resumed guest's backlog for which a bare ACK waits.
 	ackBacklogDivisor = 16
 	// smallWindow is a window that may keep the guest from sending.
-	smallWindow = engine.InitialWindow / 4
+	smallWindow = InitialWindow / 4
 	// maxFragmentCount bounds the work for a segment that arrives out of order.
 	maxFragmentCount = 128
 )
@@ -65,7 +63,7 @@ type receiver struct {
 }
 
 func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duration) {
-	*r = receiver{next: next, edge: next + engine.InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
+	*r = receiver{next: next, edge: next + InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
 	if hasWindowScale {
 		r.windowScale = receiveWindowScale
 	}
@@ -83,7 +81,7 @@ func (c *Conn) GrantWindow(increment int) {
 	}
 	r.isAckDue = true
 	if remaining < c.send.mss {
-		r.repeatAck(engine.WindowUpdateRepeatCount)
+		r.repeatAck(windowUpdateRepeatCount)
 	} else if remaining < smallWindow {
 		r.repeatAck(longRepeatCount)
 	}
@@ -123,7 +121,7 @@ func (c *Conn) flushAck(now time.Duration) {
 		r.isSACKDue = false
 	}
 	if r.timerAt == 0 && r.repeatsLeft > 0 {
-		r.timerAt = max(now, c.send.backlogEnd) + min(repeatInterval<<r.repeatShift, engine.MaxRetransmissionTimeout)
+		r.timerAt = max(now, c.send.backlogEnd) + min(repeatInterval<<r.repeatShift, MaxRetransmissionTimeout)
 	}
 }
 

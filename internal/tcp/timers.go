@@ -2,8 +2,6 @@ package tcp
 
 import (
 	"time"
-
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 )
 
 const (
@@ -49,7 +47,7 @@ func (e *roundTripEstimator) addSample(sample time.Duration) {
 
 func (s *sender) getRetransmissionTimeout() time.Duration {
 	timeout := max(s.roundTrip.smoothed+4*s.roundTrip.variation, minRetransmissionTimeout)
-	return min(timeout<<s.backoff, engine.MaxRetransmissionTimeout)
+	return min(timeout<<s.backoff, MaxRetransmissionTimeout)
 }
 
 // getProbeTimeout follows RFC 8985, section 7.2. After a resume, a user is waiting, so the probe

@@ -100,7 +100,7 @@ func TestStableInterfaceWithoutRoot(t *testing.T) {
 		shell.expectOutput(program+" completion bash", "complete .*"+program)
 	}
 	t.Cleanup(func() { shell.expectOutput("ovgate-sim down --dir state", "") })
-	shell.expectOutput("ovgate-sim up --dir state --controls 1 --gateways 2 --hosts 2 --detach "+strings.Join(harness.GetEngineFlags(), " "), "")
+	shell.expectOutput("ovgate-sim up --dir state --controls 1 --gateways 2 --hosts 2 --detach", "")
 	nodes := harness.DecodeRows[harness.Node](t, shell.expectRows("ovgate-sim node list --dir state", "name", "role", "pid", "data_dir", "metrics_url"))
 	for _, node := range nodes {
 		expectEndpoints(t, node)

@@ -50,7 +50,7 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	directory := t.TempDir()
 	c := &Cluster{Directory: directory, ConfigFile: filepath.Join(directory, "admin.yaml"), t: t}
 	t.Cleanup(c.checkLogs)
-	up := c.NewSimCommand(slices.Concat([]string{"up"}, GetEngineFlags(), flags)...)
+	up := c.NewSimCommand(slices.Concat([]string{"up"}, flags)...)
 	// A killed `up` would leave its nodes to end in the background, during the directory's removal.
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.WaitDelay = commandTimeout
@@ -63,15 +63,6 @@ func (c *Cluster) WithTest(t testing.TB) *Cluster {
 	view := *c
 	view.t = t
 	return &view
-}
-
-// GetEngineFlags returns the flags of `ovgate-sim up`, `demo` or `run` for the gateway engine that
-// OVGATE_TEST_ENGINE names. Without that variable, gateways run the default engine.
-func GetEngineFlags() []string {
-	if engine := os.Getenv("OVGATE_TEST_ENGINE"); engine != "" {
-		return []string{"--engine", engine}
-	}
-	return nil
 }
 
 // StartProcess starts command, which must end with the test's context, and returns its first line

@@ -44,14 +44,14 @@ var safeguards = map[string]safeguard{
 	// Only the gateways do.
 	"epoch_comparison_at_gateways": {ruleEpoch, []edit{
 		{"gateway/locator/table.go", "if !location.Supersedes(e.location) {", "if location == e.location || e.location.State == model.StateDeleted {"},
-		{"gateway/relay/route.go", "kind == locator.Moved && location.Supersedes(r.location)", "kind == locator.Moved"},
+		{"gateway/loop/route.go", "kind == locator.Moved && location.Supersedes(r.location)", "kind == locator.Moved"},
 	}},
 	// A gateway has the right route, but an ordinary TCP. The edits also remove the two measures
 	// that would hide that: the cap on the retransmission timeout, and the host's buffer.
 	"resume_retransmission": {ruleStall, []edit{
-		{"gateway/relay/route.go", "leg.conn.Pause()", ""},
+		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
 		{"tcp/conn.go", "if !c.isPaused {\n\t\tc.pausedAt = now", "if !c.isPaused {\n\t\treturn"},
-		{"tcp/timers.go", "min(timeout<<s.backoff, engine.MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*engine.MaxRetransmissionTimeout)"},
+		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
 		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
 	}},
 	"verdict":     {ruleClientReset, []edit{{"liveness/monitor.go", "return nil, true", "return nil, false"}}},

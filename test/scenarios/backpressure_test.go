@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,8 +17,6 @@ const (
 	maxBufferedSize = 32 * mebibyte
 	// maxMemoryGrowth allows for a 16 MiB window, and for garbage.
 	maxMemoryGrowth = 64 * mebibyte
-	// maxNetstackMemoryGrowth also allows for that engine's packet copies.
-	maxNetstackMemoryGrowth = 128 * mebibyte
 )
 
 func readPeakMemory(t *testing.T, pid int) (size int64) {
@@ -42,15 +39,11 @@ func watchMemory(t *testing.T, c *harness.Cluster, user clientEnd) (check func()
 	for name, pid := range pids {
 		initialSizes[name] = readPeakMemory(t, pid)
 	}
-	limit := int64(maxMemoryGrowth)
-	if slices.Contains(harness.GetEngineFlags(), "netstack") {
-		limit = maxNetstackMemoryGrowth
-	}
 	return func() {
 		t.Helper()
 		for name, pid := range pids {
-			if growth := readPeakMemory(t, pid) - initialSizes[name]; growth > limit {
-				t.Errorf("memory of %s grew by %d bytes, expected at most %d", name, growth, limit)
+			if growth := readPeakMemory(t, pid) - initialSizes[name]; growth > maxMemoryGrowth {
+				t.Errorf("memory of %s grew by %d bytes, expected at most %d", name, growth, maxMemoryGrowth)
 			} else {
 				t.Logf("memory of %s grew by %d MiB", name, growth/mebibyte)
 			}

@@ -65,7 +65,7 @@ func TestSessionsSurviveMigrations(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	arguments := append([]string{"demo", "--dir", t.TempDir()}, harness.GetEngineFlags()...)
+	arguments := []string{"demo", "--dir", t.TempDir()}
 	output, err := harness.Run(exec.CommandContext(t.Context(), harness.GetBinary(t, "ovgate-sim"), arguments...))
 	if err != nil || !strings.Contains(output, "Worst stall") {
 		t.Fatalf("demo returned %v with output:\n%s", err, output)

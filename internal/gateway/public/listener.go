@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
 const (
@@ -86,12 +86,12 @@ func (server *Server) acceptClients(service *publishedService, listener *os.File
 	}
 }
 
-// connection is an admitted client. It implements relay.Observer.
+// connection is an admitted client. It implements loop.Observer.
 type connection struct {
 	server     *Server
 	descriptor int
 	tuple      tuple
-	request    relay.Request
+	request    loop.Request
 	// pool is nil once a backend has accepted. backend is the one whose sessionCount includes the connection.
 	pool    *pool
 	backend *backend
@@ -138,7 +138,7 @@ func (server *Server) admitClient(p *pool, descriptor int, client netip.AddrPort
 
 func (c *connection) startSession() {
 	request := c.request
-	c.request = relay.Request{}
+	c.request = loop.Request{}
 	if !c.server.config.Gateway.StartPublicSession(request, c.descriptor) {
 		c.OnEnd()
 	}
@@ -151,7 +151,7 @@ func (c *connection) refuse() {
 	c.OnEnd()
 }
 
-func (c *connection) OnOpen(target *relay.Target) {
+func (c *connection) OnOpen(target *loop.Target) {
 	c.backend.sessionCount.Add(-1)
 	c.pool, c.backend = nil, c.pool.findBackend(target.Location.VM)
 	c.backend.sessionCount.Add(1)

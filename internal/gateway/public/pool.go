@@ -10,7 +10,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -23,7 +23,7 @@ const (
 
 // backend is the state of one VM of a pool at this gateway. It outlives updates of the pool.
 type backend struct {
-	target                     relay.Target
+	target                     loop.Target
 	sessionCount, failureCount atomic.Int32
 	isChecking                 atomic.Bool
 	// nextCheck belongs to Server.Run.
@@ -33,7 +33,7 @@ type backend struct {
 // locateFunc is Gateway.LocateVM.
 type locateFunc func(model.VMID) (location model.Location, isCovered bool)
 
-func (member *backend) locateTarget(locate locateFunc) (target relay.Target, isCovered bool) {
+func (member *backend) locateTarget(locate locateFunc) (target loop.Target, isCovered bool) {
 	target = member.target
 	target.Location, isCovered = locate(target.Location.VM)
 	return target, isCovered
@@ -62,7 +62,7 @@ func newPool(record *ovgatev1.PublicationRecord, previous *pool) *pool {
 		id, idErr := model.DecodeVMID(target.Location.GetVmId())
 		address, addressErr := netip.ParseAddr(target.Address)
 		if idErr == nil && addressErr == nil && address.Is4() {
-			member := &backend{target: relay.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: model.Location{VM: id}}}
+			member := &backend{target: loop.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: model.Location{VM: id}}}
 			created.backends = append(created.backends, cmp.Or(known[id], member))
 		}
 	}
@@ -79,9 +79,9 @@ func (p *pool) findBackend(vm model.VMID) *backend {
 
 // selectTargets orders the covered backends: healthy before unhealthy, then running before paused,
 // then by the least connections. Ties are broken at random, so that gateways do not act in step.
-func (p *pool) selectTargets(locate locateFunc) []relay.Target {
+func (p *pool) selectTargets(locate locateFunc) []loop.Target {
 	type candidate struct {
-		target relay.Target
+		target loop.Target
 		rank   uint64
 	}
 	candidates := make([]candidate, 0, len(p.backends))
@@ -100,17 +100,17 @@ func (p *pool) selectTargets(locate locateFunc) []relay.Target {
 		candidates = append(candidates, next)
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	targets := make([]relay.Target, min(len(candidates), maxTargetCount))
+	targets := make([]loop.Target, min(len(candidates), maxTargetCount))
 	for index := range targets {
 		targets[index] = candidates[index].target
 	}
 	return targets
 }
 
-func (p *pool) newRequest(targets []relay.Target, observer relay.Observer) relay.Request {
-	return relay.Request{
+func (p *pool) newRequest(targets []loop.Target, observer loop.Observer) loop.Request {
+	return loop.Request{
 		ID: rand.Uint64(), Tenant: p.record.Tenant, Service: p.record.Service, Port: uint16(p.record.BackendPort),
-		Targets: targets, Plain: &relay.Plain{Observer: observer},
+		Targets: targets, Plain: &loop.Plain{Observer: observer},
 	}
 }
 
@@ -120,7 +120,7 @@ type healthCheck struct {
 	hasOpened bool
 }
 
-func (check *healthCheck) OnOpen(*relay.Target) { check.hasOpened = true }
+func (check *healthCheck) OnOpen(*loop.Target) { check.hasOpened = true }
 
 func (check *healthCheck) OnEnd() {
 	if check.hasOpened {
@@ -132,7 +132,7 @@ func (check *healthCheck) OnEnd() {
 }
 
 // takeDueChecks returns the health checks to start at now. A backend has one at a time.
-func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []relay.Request) {
+func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []loop.Request) {
 	interval := time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
 	for _, member := range p.backends {
 		switch {
@@ -144,7 +144,7 @@ func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []r
 			member.nextCheck = now + interval
 			if target, isCovered := member.locateTarget(locate); isCovered {
 				member.isChecking.Store(true)
-				requests = append(requests, p.newRequest([]relay.Target{target}, &healthCheck{backend: member}))
+				requests = append(requests, p.newRequest([]loop.Target{target}, &healthCheck{backend: member}))
 			}
 		}
 	}

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/relay"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -41,11 +41,11 @@ type Gateway interface {
 	// LocateVM returns a VM's newest location, and whether the gateway covers the VM.
 	LocateVM(vm model.VMID) (model.Location, bool)
 	// AdmitPublicSession counts a session, which StartPublicSession or ReleasePublicSession must follow.
-	AdmitPublicSession(request *relay.Request) bool
+	AdmitPublicSession(request *loop.Request) bool
 	// StartPublicSession takes over descriptor, and reports whether an event loop has it.
-	StartPublicSession(request relay.Request, descriptor int) bool
+	StartPublicSession(request loop.Request, descriptor int) bool
 	ReleasePublicSession()
-	CheckHealth(request relay.Request)
+	CheckHealth(request loop.Request)
 	CountRefusal(reason string)
 	CountSYNFlood()
 	IsFenced(now time.Duration) bool

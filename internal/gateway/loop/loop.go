@@ -1,11 +1,11 @@
-// Package relay is the gateway's data path. Each Loop is one goroutine with an epoll instance and
+// Package loop is the gateway's data path. Each Loop is one goroutine with an epoll instance and
 // a tunnel socket. It owns its sessions and runs every packet to completion:
 //
-//	toward the guest:  clientLeg.read -> session -> session.Stream -> engine.Conn -> guestLeg.ReservePacket
-//	toward the client: Loop.handleDatagram -> engine.Conn -> session.Stream -> clientLeg.SendData
+//	toward the guest:  clientLeg.read -> session -> session.Stream -> tcp.Endpoint -> guestLeg.ReservePacket
+//	toward the client: Loop.handleDatagram -> tcp.Endpoint -> session.Stream -> clientLeg.SendData
 //
 // A session's TCP port selects its loop, so hosts send each packet straight to the loop that owns it.
-package relay
+package loop
 
 import (
 	"encoding/binary"
@@ -21,10 +21,10 @@ import (
 	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/model"
 	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -38,7 +38,7 @@ const (
 	// receiveBatchLimit is the number of tunnel batches in one iteration, before clients get a turn.
 	// It covers the answers to eventBatchSize client events, so that new work cannot crowd them out.
 	receiveBatchLimit = 16
-	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the engine's timers.
+	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the TCP timers.
 	maxTimerDelay  = time.Second
 	readBufferSize = 256 << 10
 	// strayResetRate bounds, per second, the answers to packets without a connection.
@@ -76,8 +76,7 @@ type Config struct {
 	Incarnation      model.IncarnationID
 	IngressAddress   netip.Addr
 	// Socket must have ExternalPoll set. The caller closes it after Run returns.
-	Socket    *tunnel.Socket
-	NewEngine engine.Factory
+	Socket *tunnel.Socket
 	// MTU is that of the underlay.
 	MTU                        int
 	HostTimeout, ClientTimeout time.Duration
@@ -104,7 +103,7 @@ type Loop struct {
 	now          time.Duration
 	lastTimerRun time.Duration
 	isStopping   bool
-	engine       engine.Engine
+	stack        *tcp.Stack
 	receiver     *tunnel.Receiver
 	sender       *tunnel.Sender
 	strayResets  *rate.Limiter
@@ -129,8 +128,8 @@ type Loop struct {
 	output                   stagedOutput
 }
 
-// NewLoop returns a Loop, on which the caller must call Run or Discard.
-func NewLoop(config Config) (*Loop, error) {
+// New returns a Loop, on which the caller must call Run or Discard.
+func New(config Config) (*Loop, error) {
 	loop := &Loop{
 		config:       config,
 		receiver:     config.Socket.NewReceiver(receiveBatchSize),
@@ -143,19 +142,16 @@ func NewLoop(config Config) (*Loop, error) {
 		readBuffer:   make([]byte, readBufferSize),
 		recordBuffer: make([]byte, maxRecordSize),
 	}
+	loop.stack = tcp.NewStack(tcp.StackConfig{
+		Address: config.IngressAddress,
+		MTU:     config.MTU - tunnel.Overhead,
+		Now:     func() time.Duration { return loop.now },
+	})
 	var err error
 	if loop.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
 	err = errors.Join(loop.openEventDescriptor(&loop.wakeDescriptor), loop.openEventDescriptor(&loop.probe.descriptor), loop.watchDescriptor(config.Socket.Descriptor(), unix.EPOLLIN))
-	if err == nil {
-		loop.engine, err = config.NewEngine(engine.Config{
-			Address: config.IngressAddress,
-			MTU:     config.MTU - tunnel.Overhead,
-			Now:     func() time.Duration { return loop.now },
-			Wake:    loop.wake,
-		})
-	}
 	if err != nil {
 		loop.closeDescriptors()
 		return nil, fmt.Errorf("create event loop: %w", err)
@@ -248,7 +244,7 @@ func (loop *Loop) Run() {
 		}
 		for batch := 0; hasDatagrams && batch < receiveBatchLimit; batch++ {
 			// Sending first lets the guests work while the loop relays their earlier answers.
-			loop.engine.Poll()
+			loop.stack.Flush()
 			loop.sender.Flush()
 			loop.now = time.Since(loop.config.StartTime)
 			hasDatagrams = loop.receiver.Poll(handleDatagram)
@@ -257,7 +253,7 @@ func (loop *Loop) Run() {
 		// would add work faster than an overloaded loop can read the acknowledgments.
 		if !hasDatagrams || loop.now-loop.lastTimerRun >= maxTimerDelay {
 			loop.lastTimerRun = loop.now
-			loop.engine.RunTimers()
+			loop.stack.RunTimers()
 		}
 		deadline = loop.finishIteration(count)
 		if loop.probe.isReached && !hasDatagrams {
@@ -310,12 +306,12 @@ func (loop *Loop) finishIteration(eventCount int) time.Duration {
 	clear(deferred)
 	loop.spareDeferred = deferred
 	deadline := timerwheel.GetEarlier(loop.resumeLegs(), loop.expireClosedLegs())
-	deadline = timerwheel.GetEarlier(deadline, loop.engine.Poll())
+	deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
 	loop.sender.Flush()
 	loop.output.flush()
 	if len(loop.bulk.queue) > 0 {
 		loop.runBulkTurns(eventCount)
-		deadline = timerwheel.GetEarlier(deadline, loop.engine.Poll())
+		deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
 		loop.sender.Flush()
 		loop.output.flush()
 	}
@@ -342,6 +338,5 @@ func (loop *Loop) shutDown() {
 			leg.release()
 		}
 	}
-	loop.engine.Close()
 	loop.closeDescriptors()
 }

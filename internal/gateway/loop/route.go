@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"fmt"
@@ -157,7 +157,7 @@ func (loop *Loop) resumeLegs() time.Duration {
 		batch := loop.resumeQueue[:min(len(loop.resumeQueue), resumeBatchSize)]
 		for index, leg := range batch {
 			if leg.resumeConnection(); index == resumeFlushIndex {
-				loop.engine.Poll()
+				loop.stack.Flush()
 				loop.sender.Flush()
 			}
 		}

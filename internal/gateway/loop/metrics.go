@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

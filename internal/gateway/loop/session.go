@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"crypto/tls"
@@ -10,9 +10,9 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/model"
 	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -218,7 +218,7 @@ func (s *session) resetLegs(code ovgatev1.ErrorCode, message string) {
 func (s *session) sendFailure(failure *ovgatev1.Failure) {
 	if s.state != stateEnded {
 		// The bytes that only wait for a turn precede the failure.
-		s.flushBacklog(engine.MaxWindow)
+		s.flushBacklog(tcp.MaxWindow)
 		s.client.sendMessage(frame.TypeReset, failure)
 		s.endRelay(wire.FormatErrorCode(failure.Code))
 		s.deadline = s.loop.now + resetLinger

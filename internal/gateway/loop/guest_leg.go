@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"errors"
@@ -7,17 +7,17 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// guestLeg is a TCP port with its connection. It implements engine.Owner and session.Guest, and
+// guestLeg is a TCP port with its connection. It implements tcp.Owner and session.Guest, and
 // outlives its session in TIME-WAIT or until the guest has confirmed a reset.
 type guestLeg struct {
 	loop    *Loop
-	route   *route      // nil after release
-	session *session    // nil once the connection has closed
-	conn    engine.Conn // nil once the connection has been aborted or reset
+	route   *route        // nil after release
+	session *session      // nil once the connection has closed
+	conn    *tcp.Endpoint // nil once the connection has been aborted or reset
 	port    uint16
 	remote  netip.AddrPort
 	// routeIndex is the leg's index in route.legs.
@@ -46,14 +46,9 @@ func (loop *Loop) connectGuest(s *session) (*guestLeg, *ovgatev1.Failure) {
 		leg.release()
 		return nil, newVMGoneFailure(target.Name)
 	}
-	conn, err := loop.engine.Connect(port, leg.remote, leg)
-	if err != nil {
-		leg.release()
-		return nil, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, Message: err.Error()}
-	}
-	leg.conn = conn
+	leg.conn = loop.stack.Connect(port, leg.remote, leg)
 	if !leg.route.isPaused() {
-		conn.Resume(0)
+		leg.conn.Resume(0)
 	}
 	return leg, nil
 }
@@ -147,7 +142,7 @@ func (leg *guestLeg) OnClosed(err error) {
 	} else {
 		leg.release()
 	}
-	if errors.Is(err, engine.ErrRefused) || s.state == stateConnecting {
+	if errors.Is(err, tcp.ErrRefused) || s.state == stateConnecting {
 		s.handleRefusal()
 		return
 	}

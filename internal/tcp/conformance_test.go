@@ -1,4 +1,4 @@
-package engine_test
+package tcp_test
 
 import (
 	"bytes"
@@ -10,31 +10,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/gateway/engine"
-	"github.com/ovgate/ovgate/internal/gateway/native"
-	"github.com/ovgate/ovgate/internal/gateway/netstack"
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 const testTimeout = 3 * time.Minute
 
-var engines = map[string]engine.Factory{"native": native.New, "netstack": netstack.New}
-
 // impairment holds the fractions of packets that are affected, in each direction.
 type impairment struct{ loss, duplication, reordering float64 }
 
-// driver plays the event loop for one connection. It implements engine.Owner.
+// driver plays the event loop for one connection. It implements tcp.Owner.
 type driver struct {
 	t          *testing.T
 	random     *rand.Rand
 	impairment impairment
 	peer       peer
-	engine     engine.Engine
-	conn       engine.Conn
+	stack      *tcp.Stack
+	conn       *tcp.Endpoint
 	now        time.Duration
 	// pollInterval is the longest wait of an iteration.
 	pollInterval time.Duration
-	wake         chan struct{}
 	incoming     chan []byte
 	outgoing     [][]byte
 	// reordered holds the packets that follow the next one: toward the guest, and from it.
@@ -90,8 +85,8 @@ func (d *driver) runUntil(isDone func() bool) {
 		if time.Since(start) > testTimeout {
 			d.t.Fatalf("no result after %s: %d bytes received, %d acknowledged", testTimeout, len(d.received), d.acknowledged)
 		}
-		d.engine.RunTimers()
-		d.engine.Poll()
+		d.stack.RunTimers()
+		d.stack.Flush()
 		for _, data := range d.outgoing {
 			d.transmit(0, data, d.peer.deliver)
 		}
@@ -101,49 +96,34 @@ func (d *driver) runUntil(isDone func() bool) {
 			if packet.Parse(data, &packet.Packet{}) == nil {
 				d.transmit(1, data, d.conn.Input)
 			}
-		case <-d.wake:
 		case <-time.After(d.pollInterval):
 		}
 	}
 }
 
-// startDriver begins a connection from a new engine to port of a new peer.
-func startDriver(t *testing.T, newEngine engine.Factory, startPeer peerFactory, port uint16) *driver {
-	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, pollInterval: time.Millisecond, wake: make(chan struct{}, 1), incoming: make(chan []byte, 1<<14)}
+// startDriver begins a connection from a new stack to port of a new peer.
+func startDriver(t *testing.T, startPeer peerFactory, port uint16) *driver {
+	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, pollInterval: time.Millisecond, incoming: make(chan []byte, 1<<14)}
 	d.peer = startPeer(t, func(data []byte) { d.incoming <- data })
-	var err error
-	d.engine, err = newEngine(engine.Config{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }, Wake: func() {
-		select {
-		case d.wake <- struct{}{}:
-		default:
-		}
-	}})
-	if err == nil {
-		d.conn, err = d.engine.Connect(40000, netip.AddrPortFrom(guestEndpoint.Addr(), port), d)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.engine.Close)
+	d.stack = tcp.NewStack(tcp.StackConfig{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }})
+	d.conn = d.stack.Connect(40000, netip.AddrPortFrom(guestEndpoint.Addr(), port), d)
 	t.Cleanup(d.conn.Release)
 	d.conn.Resume(0)
 	return d
 }
 
-// forEachPair runs test for each engine with each peer.
-func forEachPair(t *testing.T, port uint16, test func(*testing.T, *driver)) {
+// forEachPeer runs test with each peer.
+func forEachPeer(t *testing.T, port uint16, test func(*testing.T, *driver)) {
 	peers := map[string]peerFactory{
 		"gVisor":                startGVisorPeer,
 		"Linux":                 newLinuxPeerFactory(),
 		"Linux without options": newLinuxPeerFactory("tcp_sack", "tcp_timestamps", "tcp_window_scaling"),
 	}
-	for engineName, newEngine := range engines {
-		for peerName, startPeer := range peers {
-			t.Run(engineName+"/"+peerName, func(t *testing.T) {
-				t.Parallel()
-				test(t, startDriver(t, newEngine, startPeer, port))
-			})
-		}
+	for peerName, startPeer := range peers {
+		t.Run(peerName, func(t *testing.T) {
+			t.Parallel()
+			test(t, startDriver(t, startPeer, port))
+		})
 	}
 }
 
@@ -182,10 +162,10 @@ func (d *driver) exchangeEcho(size int, step func() bool) {
 				d.conn.CloseWrite()
 			}
 		}
-		if len(d.received) > granted+engine.InitialWindow {
-			d.t.Fatalf("%d bytes were delivered with a window that ends at %d", len(d.received), granted+engine.InitialWindow)
+		if len(d.received) > granted+tcp.InitialWindow {
+			d.t.Fatalf("%d bytes were delivered with a window that ends at %d", len(d.received), granted+tcp.InitialWindow)
 		}
-		if step() && len(d.received)-granted >= engine.InitialWindow/4 {
+		if step() && len(d.received)-granted >= tcp.InitialWindow/4 {
 			d.conn.GrantWindow(len(d.received) - granted)
 			granted = len(d.received)
 		}
@@ -198,7 +178,7 @@ func (d *driver) exchangeEcho(size int, step func() bool) {
 
 func TestEchoOverImpairedPath(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, guestEndpoint.Port(), func(_ *testing.T, d *driver) {
+	forEachPeer(t, guestEndpoint.Port(), func(_ *testing.T, d *driver) {
 		d.impairment = impairment{loss: 0.01, duplication: 0.02, reordering: 0.02}
 		d.exchangeEcho(1<<20, func() bool { return true })
 	})
@@ -206,30 +186,30 @@ func TestEchoOverImpairedPath(t *testing.T) {
 
 func TestEchoThroughZeroWindows(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, guestEndpoint.Port(), func(_ *testing.T, d *driver) {
+	forEachPeer(t, guestEndpoint.Port(), func(_ *testing.T, d *driver) {
 		d.exchangeEcho(10<<20, func() bool { return d.now > 3*time.Second })
 	})
 }
 
 func TestEchoThroughPauses(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
+	forEachPeer(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
 		nextPause := 100_000
 		d.exchangeEcho(1<<20, func() bool {
 			if len(d.received) >= nextPause {
 				nextPause += 200_000
-				d.engine.Poll()
+				d.stack.Flush()
 				d.outgoing = nil
 				d.conn.Pause()
 				resumeAt := d.now + 100*time.Millisecond
 				d.runUntil(func() bool {
-					if d.engine.Poll(); len(d.outgoing) > 0 {
+					if d.stack.Flush(); len(d.outgoing) > 0 {
 						t.Fatal("a paused connection sent a packet")
 					}
 					return d.now >= resumeAt
 				})
 				d.conn.Resume(0)
-				if d.engine.Poll(); len(d.outgoing) == 0 {
+				if d.stack.Flush(); len(d.outgoing) == 0 {
 					t.Fatal("a resumed connection sent nothing")
 				}
 			}
@@ -240,9 +220,9 @@ func TestEchoThroughPauses(t *testing.T) {
 
 func TestClosedPortRefuses(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, 8, func(t *testing.T, d *driver) {
+	forEachPeer(t, 8, func(t *testing.T, d *driver) {
 		d.runUntil(func() bool { return d.isClosed })
-		if !errors.Is(d.closeErr, engine.ErrRefused) || d.isConnected {
+		if !errors.Is(d.closeErr, tcp.ErrRefused) || d.isConnected {
 			t.Errorf("error %v, connected %t", d.closeErr, d.isConnected)
 		}
 	})
@@ -250,7 +230,7 @@ func TestClosedPortRefuses(t *testing.T) {
 
 func TestAbortResetsTheGuest(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
+	forEachPeer(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
 		wait := d.serve(echo)
 		d.runUntil(func() bool { return d.isConnected })
 		d.conn.Write([]byte("x"))
@@ -264,13 +244,13 @@ func TestAbortResetsTheGuest(t *testing.T) {
 
 func TestGuestResetIsNotAnEndOfStream(t *testing.T) {
 	t.Parallel()
-	forEachPair(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
+	forEachPeer(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
 		// A close with unread data sends RST.
 		wait := d.serve(func(conn net.Conn) error { _, err := conn.Read(make([]byte, 1)); return err })
 		d.runUntil(func() bool { return d.isConnected })
 		d.conn.Write([]byte("xy"))
 		d.runUntil(func() bool { return d.isClosed })
-		if err := wait(); err != nil || !errors.Is(d.closeErr, engine.ErrReset) || d.hasFin {
+		if err := wait(); err != nil || !errors.Is(d.closeErr, tcp.ErrReset) || d.hasFin {
 			t.Errorf("guest's error %v, close error %v, FIN %t", err, d.closeErr, d.hasFin)
 		}
 	})

@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"bytes"
@@ -10,11 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
-	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
-
-func (*fuzzPeer) GrantWindow(int) {}
 
 // plainClient is the client of an open plain session.
 type plainClient struct {
@@ -28,10 +25,11 @@ func (plainClient) OnEnd()         {}
 func (loop fuzzLoop) openPlainClient(t *testing.T) plainClient {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	requireSuccess(t, err)
-	target := Target{Address: fuzzGuest.Addr(), Location: model.Location{VM: fuzzHeader.VM, Epoch: 1, State: model.StateRunning}}
-	s := loop.newPlainSession(Request{Targets: []Target{target}, Plain: &Plain{Observer: plainClient{}}}, descriptors[0])
+	request := loop.newRequest()
+	request.Plain = &Plain{Observer: plainClient{}}
+	s := loop.newPlainSession(request, descriptors[0])
 	s.start()
-	s.guest.OnConnected()
+	loop.answerPackets()
 	t.Cleanup(func() {
 		s.closeClient()
 		unix.Close(descriptors[1])
@@ -46,19 +44,19 @@ func (client plainClient) sendFromGuest(data []byte) {
 }
 
 func (client plainClient) readAvailable() []byte {
-	buffer := make([]byte, 2*engine.InitialWindow)
+	buffer := make([]byte, 2*tcp.InitialWindow)
 	count, _ := unix.Read(client.descriptor, buffer)
 	return buffer[:max(count, 0)]
 }
 
 func newWindowPayload() []byte {
-	payload := make([]byte, engine.InitialWindow)
+	payload := make([]byte, tcp.InitialWindow)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
 	return payload
 }
 
 func TestSmallMessagesOvertakeBulkTransfers(t *testing.T) {
-	const turnsPerIteration = iterationBulkSize / engine.InitialWindow
+	const turnsPerIteration = iterationBulkSize / tcp.InitialWindow
 	loop, payload := newFuzzLoop(t), newWindowPayload()
 	interactive := loop.openPlainClient(t)
 	var downloads []plainClient
@@ -94,10 +92,11 @@ func TestUploadContinuesWithoutFurtherEvents(t *testing.T) {
 	_, err := unix.Write(client.descriptor, payload)
 	requireSuccess(t, err)
 	client.session.handleSocketEvents(unix.EPOLLIN)
-	if len(loop.peer.written) != maxSmallSize {
-		t.Fatalf("the event relayed %d bytes, expected %d", len(loop.peer.written), maxSmallSize)
+	if count := client.session.stream.ToGuest.Queued(); count != maxSmallSize {
+		t.Fatalf("the event relayed %d bytes, expected %d", count, maxSmallSize)
 	}
 	loop.finishIteration(1)
+	loop.answerPackets()
 	if !bytes.Equal(loop.peer.written, payload) {
 		t.Fatalf("the guest got %d bytes, expected the payload of %d", len(loop.peer.written), len(payload))
 	}

@@ -1,4 +1,4 @@
-package engine_test
+package tcp_test
 
 import (
 	"errors"
@@ -11,15 +11,15 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 const (
 	// windowSlack covers the rounding of a scaled window.
 	windowSlack = 128
 	stallLimit  = 2 * time.Second
-	// toGuest is the direction of the engine's packets in driver.filter.
+	// toGuest is the direction of the gateway's packets in driver.filter.
 	toGuest = 0
 )
 
@@ -52,13 +52,13 @@ func (d *driver) idleFor(duration time.Duration) {
 	d.pollInterval = time.Millisecond
 }
 
-// pausePath is the network and the host between an engine and a guest.
+// pausePath is the network and the host between the gateway and a guest.
 type pausePath struct {
 	windowScale uint8
 	// start is the sequence number of the guest's first byte. The guest sends nothing beyond edge, unless that is 0.
 	start seqnum.Value
 	edge  int
-	// lastAck is the engine's last packet.
+	// lastAck is the gateway's last packet.
 	lastAck []byte
 	// queue holds the guest's packets while isPaused, as a TAP device does.
 	isPaused  bool
@@ -98,7 +98,7 @@ type pacingCase struct {
 	idleTime time.Duration
 	// freezeTime, if not 0, delays one earlier ACK, which lengthens the guest's timeouts.
 	freezeTime time.Duration
-	// isPauseUnknown and isQueueLate mean that the engine learns of the pause, or gets the guest's queue, after the resume.
+	// isPauseUnknown and isQueueLate mean that the gateway learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
 	disabledOptions             []string
 }
@@ -106,17 +106,17 @@ type pacingCase struct {
 // measureStall returns the time from the resume, or from a later write, to the end of a reply.
 //
 // BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
-func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory, endSetup func()) time.Duration {
+func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 	const startupSize, exchangeCount = 2 << 20, 30
 	mss := testMTU - 52
 	if len(c.disabledOptions) > 0 {
 		mss = testMTU - 40
 	}
 	replySize := 40 * mss
-	d, path := startDriver(t, newEngine, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{}
+	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{}
 	d.filter = path.filterPacket
 	d.useCongestionControl(c.algorithm)
-	sizes, end, granted := make(chan int, 1), 0, engine.InitialWindow
+	sizes, end, granted := make(chan int, 1), 0, tcp.InitialWindow
 	defer close(sizes)
 	d.serve(func(conn net.Conn) (err error) {
 		for size := range sizes {
@@ -130,8 +130,8 @@ func (c pacingCase) measureStall(t *testing.T, newEngine engine.Factory, endSetu
 	writeBytes := func(size int) { sizes <- size; end += size }
 	receiveUpTo := func(size int) {
 		d.runUntil(func() bool {
-			d.conn.GrantWindow(len(d.received) + engine.InitialWindow - granted)
-			granted = len(d.received) + engine.InitialWindow
+			d.conn.GrantWindow(len(d.received) + tcp.InitialWindow - granted)
+			granted = len(d.received) + tcp.InitialWindow
 			return len(d.received) >= size
 		})
 	}
@@ -220,20 +220,18 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	var group sync.WaitGroup
 	// The transfers before the pauses take turns, which leaves a CPU to the cases that resume.
 	var setupMutex sync.Mutex
-	for engineName, newEngine := range engines {
-		for _, c := range cases {
-			group.Go(func() {
-				t.Run(engineName+"/"+c.name, func(t *testing.T) {
-					setupMutex.Lock()
-					endSetup := sync.OnceFunc(setupMutex.Unlock)
-					defer endSetup()
-					stall := c.measureStall(t, newEngine, endSetup)
-					if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
-						t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
-					}
-				})
+	for _, c := range cases {
+		group.Go(func() {
+			t.Run(c.name, func(t *testing.T) {
+				setupMutex.Lock()
+				endSetup := sync.OnceFunc(setupMutex.Unlock)
+				defer endSetup()
+				stall := c.measureStall(t, endSetup)
+				if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
+					t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
+				}
 			})
-		}
+		})
 	}
 	group.Wait()
 }
@@ -241,70 +239,60 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 // The loop's clock is that of its iteration, so it can be behind a timer that has expired.
 func TestLostRestartProbeIsRepeatedAfterALongIteration(t *testing.T) {
 	t.Parallel()
-	for engineName, newEngine := range engines {
-		t.Run(engineName, func(t *testing.T) {
-			t.Parallel()
-			d := startDriver(t, newEngine, startGVisorPeer, guestEndpoint.Port())
-			d.serve(echo)
-			d.runUntil(func() bool { return d.isConnected })
-			d.conn.Write(make([]byte, 2*testMTU))
-			d.runUntil(func() bool { return len(d.received) == 2*testMTU })
-			d.conn.Pause()
-			d.conn.Write([]byte("x"))
-			d.runFor(300 * time.Millisecond)
-			d.conn.Resume(0)
-			for range 3 {
-				d.engine.Poll()
-				d.outgoing = nil
-				time.Sleep(30 * time.Millisecond)
-			}
-			d.engine.Poll()
-			deadline := d.now + 10*time.Second
-			if d.runUntil(func() bool { return len(d.received) > 2*testMTU || d.now > deadline }); d.now > deadline {
-				t.Error("the byte has no echo 10 s after the resume")
-			}
-		})
+	d := startDriver(t, startGVisorPeer, guestEndpoint.Port())
+	d.serve(echo)
+	d.runUntil(func() bool { return d.isConnected })
+	d.conn.Write(make([]byte, 2*testMTU))
+	d.runUntil(func() bool { return len(d.received) == 2*testMTU })
+	d.conn.Pause()
+	d.conn.Write([]byte("x"))
+	d.runFor(300 * time.Millisecond)
+	d.conn.Resume(0)
+	for range 3 {
+		d.stack.Flush()
+		d.outgoing = nil
+		time.Sleep(30 * time.Millisecond)
+	}
+	d.stack.Flush()
+	deadline := d.now + 10*time.Second
+	if d.runUntil(func() bool { return len(d.received) > 2*testMTU || d.now > deadline }); d.now > deadline {
+		t.Error("the byte has no echo 10 s after the resume")
 	}
 }
 
 // A guest without the connection takes the sequence number of its RST from the ACK that it answers.
 func TestLostResetIsNoticedDuringASmallWindow(t *testing.T) {
 	t.Parallel()
-	for engineName, newEngine := range engines {
-		t.Run(engineName, func(t *testing.T) {
-			t.Parallel()
-			d, path := startDriver(t, newEngine, newLinuxPeerFactory(), guestEndpoint.Port()), &pausePath{}
-			d.filter = path.filterPacket
-			steps := make(chan struct{}, 1)
-			d.serve(func(conn net.Conn) error {
-				<-steps
-				_, err := conn.Write(make([]byte, testMTU-52))
-				<-steps
-				return errors.Join(err, conn.(*net.TCPConn).SetLinger(0))
-			})
-			d.runUntil(func() bool { return d.isConnected })
-			d.runFor(50 * time.Millisecond)
-			path.isPaused = true
-			d.conn.Pause()
-			steps <- struct{}{}
-			d.runFor(time.Second)
-			path.isPaused = false
-			for _, data := range path.queue {
-				d.incoming <- data
-			}
-			d.runUntil(func() bool { return len(d.incoming) == 0 })
-			d.conn.Resume(0)
-			d.runFor(time.Second)
+	d, path := startDriver(t, newLinuxPeerFactory(), guestEndpoint.Port()), &pausePath{}
+	d.filter = path.filterPacket
+	steps := make(chan struct{}, 1)
+	d.serve(func(conn net.Conn) error {
+		<-steps
+		_, err := conn.Write(make([]byte, testMTU-52))
+		<-steps
+		return errors.Join(err, conn.(*net.TCPConn).SetLinger(0))
+	})
+	d.runUntil(func() bool { return d.isConnected })
+	d.runFor(50 * time.Millisecond)
+	path.isPaused = true
+	d.conn.Pause()
+	steps <- struct{}{}
+	d.runFor(time.Second)
+	path.isPaused = false
+	for _, data := range path.queue {
+		d.incoming <- data
+	}
+	d.runUntil(func() bool { return len(d.incoming) == 0 })
+	d.conn.Resume(0)
+	d.runFor(time.Second)
 
-			path.isPaused, path.queue = true, nil
-			close(steps)
-			d.runUntil(func() bool { return len(path.queue) > 0 })
-			path.isPaused = false
-			d.conn.Write([]byte("x"))
-			deadline := d.now + 5*time.Second
-			if d.runUntil(func() bool { return d.isClosed || d.now > deadline }); !errors.Is(d.closeErr, engine.ErrReset) {
-				t.Errorf("the connection's error is %v after 5 s, expected %v", d.closeErr, engine.ErrReset)
-			}
-		})
+	path.isPaused, path.queue = true, nil
+	close(steps)
+	d.runUntil(func() bool { return len(path.queue) > 0 })
+	path.isPaused = false
+	d.conn.Write([]byte("x"))
+	deadline := d.now + 5*time.Second
+	if d.runUntil(func() bool { return d.isClosed || d.now > deadline }); !errors.Is(d.closeErr, tcp.ErrReset) {
+		t.Errorf("the connection's error is %v after 5 s, expected %v", d.closeErr, tcp.ErrReset)
 	}
 }

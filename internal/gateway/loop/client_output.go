@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"crypto/tls"
@@ -11,14 +11,14 @@ import (
 
 	"github.com/ovgate/ovgate/internal/bytequeue"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 const (
 	// stagedOutputLimit is the plaintext size at which staged output is written.
 	stagedOutputLimit = 128 << 10
 	// maxUnsentSize is reached only by a client that provokes control frames without reading them.
-	maxUnsentSize = 2 * engine.MaxWindow
+	maxUnsentSize = 2 * tcp.MaxWindow
 )
 
 var (

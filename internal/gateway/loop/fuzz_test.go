@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"bytes"
@@ -18,7 +18,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/engine"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
@@ -59,13 +58,14 @@ var (
 	fuzzHeader  = tunnel.Header{VNI: 5, VM: model.VMID{1}, Epoch: 1, Incarnation: 9}
 )
 
-// fuzzPeer is the gateway, the engine and the guest's connection of a loop, and records what reaches the guest.
+// fuzzPeer is the gateway of a loop, and records what reaches the guest.
 type fuzzPeer struct {
 	Gateway
-	engine.Conn
-	written              []byte
-	inputCount, endCount int
-	isFenced             bool
+	written []byte
+	// firstSequence is the sequence number of written[0].
+	firstSequence uint32
+	endCount      int
+	isFenced      bool
 }
 
 func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.Location {
@@ -79,21 +79,6 @@ func (*fuzzPeer) IsHostHeard(string) bool                   { return true }
 func (peer *fuzzPeer) IsFenced(time.Duration) bool          { return peer.isFenced }
 func (*fuzzPeer) GetWitnesses() ([]byte, uint32)            { return nil, 0 }
 func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string) { peer.endCount++ }
-
-func (peer *fuzzPeer) Connect(uint16, netip.AddrPort, engine.Owner) (engine.Conn, error) {
-	return peer, nil
-}
-func (*fuzzPeer) RunTimers()          {}
-func (*fuzzPeer) Poll() time.Duration { return 0 }
-func (*fuzzPeer) Close()              {}
-
-func (peer *fuzzPeer) Input([]byte)                { peer.inputCount++ }
-func (peer *fuzzPeer) Write(data []byte)           { peer.written = append(peer.written, data...) }
-func (*fuzzPeer) CloseWrite()                      {}
-func (*fuzzPeer) Resume(time.Duration)             {}
-func (*fuzzPeer) Abort()                           {}
-func (*fuzzPeer) Release()                         {}
-func (*fuzzPeer) GetStatistics() engine.Statistics { return engine.Statistics{} }
 
 // fuzzLoop is a Loop that the test's goroutine drives. Its VM's host is the loop's own socket.
 type fuzzLoop struct {
@@ -120,16 +105,21 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	requireSuccess(t, err)
 	t.Cleanup(func() { socket.Close() })
 	peer := &fuzzPeer{}
-	loop, err := NewLoop(Config{
+	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		NewEngine: func(engine.Config) (engine.Engine, error) { return peer, nil },
-		Budget:    stream.NewBudget(0), Metrics: NewMetrics(prometheus.NewRegistry()),
+		Budget: stream.NewBudget(0), Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)
+	loop.now = time.Second
 	clientTLS := credentials.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	clientTLS.CurvePreferences = []tls.CurveID{tls.X25519}
 	return fuzzLoop{loop, peer, credentials.NewServerTLS(), clientTLS}
+}
+
+func (loop fuzzLoop) newRequest() Request {
+	location := model.Location{VM: fuzzHeader.VM, Epoch: 1, State: model.StateRunning, Host: model.Host{Endpoint: loop.config.Socket.Endpoint()}}
+	return Request{Port: fuzzGuest.Port(), Targets: []Target{{VNI: fuzzHeader.VNI, Address: fuzzGuest.Addr(), Location: location}}}
 }
 
 // startSession returns a connecting session, and the function that encrypts its client's plaintext.
@@ -145,8 +135,7 @@ func (loop fuzzLoop) startSession(t testing.TB) (s *session, encrypt func(plaint
 	requireSuccess(t, err)
 
 	*loop.peer = fuzzPeer{}
-	location := model.Location{VM: fuzzHeader.VM, Epoch: 1, State: model.StateRunning, Host: model.Host{Endpoint: loop.config.Socket.Endpoint()}}
-	s = &session{loop: loop.Loop, request: Request{Port: fuzzGuest.Port(), Targets: []Target{{VNI: fuzzHeader.VNI, Address: fuzzGuest.Addr(), Location: location}}}}
+	s = &session{loop: loop.Loop, request: loop.newRequest()}
 	s.client = clientLeg{session: s, descriptor: descriptors[0], tls: server, transport: serverTransport}
 	s.start()
 	leg := s.guest
@@ -194,7 +183,7 @@ func FuzzClientFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, plaintext, raw []byte, partSize uint8, isOpen bool) {
 		s, encrypt := loop.startSession(t)
 		if isOpen {
-			s.guest.OnConnected()
+			loop.answerPackets()
 		}
 		var ciphertext []byte
 		for record := range slices.Chunk(plaintext, 3*int(partSize)+2) {
@@ -203,8 +192,10 @@ func FuzzClientFrames(f *testing.F) {
 		for part := range slices.Chunk(append(ciphertext, raw...), int(partSize)+1) {
 			if s.client.descriptor >= 0 {
 				s.decryptInput(part)
+				loop.stack.Flush()
 			}
 		}
+		loop.answerPackets()
 		written, expected := loop.peer.written, listDataBytes(plaintext)
 		if !bytes.HasPrefix(expected, written) || len(written) > frame.InitialCredit || !isOpen && len(written) > 0 || s.state == stateOpen && len(written) != len(expected) {
 			t.Errorf("the guest got %q in state %d, and the Data frames hold %q", written, s.state, expected)
@@ -218,8 +209,8 @@ func FuzzTunnelInput(f *testing.F) {
 	// Every process of the fuzzer must use the same port.
 	const port = 40000
 	loop.ports.available = []uint16{port}
-	s, _ := loop.startSession(f)
-	s.guest.OnConnected()
+	loop.startSession(f)
+	loop.answerPackets()
 	segment := packet.EmptySegment{
 		Source: fuzzGuest.Addr().As4(), SourcePort: fuzzGuest.Port(), Destination: fuzzIngress.As4(), DestinationPort: port, Flags: header.TCPFlagAck,
 	}.Encode()
@@ -228,15 +219,18 @@ func FuzzTunnelInput(f *testing.F) {
 	valid = append(valid, segment[:]...)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		loop.peer.inputCount = 0
+		loop.counters.packetsFromGuests = 0
 		loop.handleDatagram(loop.config.Socket.Endpoint(), datagram)
-		if loop.peer.inputCount == 0 {
+		if loop.counters.packetsFromGuests == 0 {
 			if bytes.Equal(datagram, valid) {
 				t.Fatal("the valid datagram was dropped")
 			}
 			return
 		}
 		inner := header.IPv4(datagram[8+4*int(datagram[0]):])
+		if inner.TransportProtocol() != header.TCPProtocolNumber {
+			return
+		}
 		if !bytes.Equal(datagram[4:7], valid[4:7]) || !bytes.Contains(datagram, fuzzHeader.VM[:]) || !bytes.Contains(datagram, valid[36:44]) ||
 			!bytes.Equal(inner[12:20], segment[12:20]) || header.TCP(inner.Payload()).SourcePort() != fuzzGuest.Port() || inner.More() || inner.FragmentOffset() != 0 {
 			t.Errorf("TCP got the datagram %x", datagram)

@@ -1,4 +1,4 @@
-package engine_test
+package tcp_test
 
 import (
 	"bytes"

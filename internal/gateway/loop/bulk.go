@@ -1,4 +1,4 @@
-package relay
+package loop
 
 import (
 	"slices"
@@ -74,7 +74,7 @@ func (loop *Loop) runBulkTurns(eventCount int) {
 		s.isBulkQueued = false
 		s.relayPending(bulk.getTurnSizes(loop.now))
 		// The send queue's new bytes are still in the cache.
-		loop.engine.Poll()
+		loop.stack.Flush()
 		loop.sender.Flush()
 	}
 	bulk.queue = slices.Delete(bulk.queue, 0, turnCount)

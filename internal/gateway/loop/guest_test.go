@@ -1,0 +1,59 @@
+package loop
+
+import (
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// answerPackets acts as the guest until the loop sends nothing more. It accepts every
+// connection, and acknowledges and records the bytes of the latest one.
+func (loop fuzzLoop) answerPackets() {
+	for {
+		loop.stack.Flush()
+		loop.sender.Flush()
+		var answers [][]byte
+		collectAnswer := func(_ netip.AddrPort, datagram []byte) {
+			if answer := loop.peer.receiveSegment(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()); answer != nil {
+				answers = append(answers, answer)
+			}
+		}
+		for loop.receiver.Poll(collectAnswer) {
+		}
+		if len(answers) == 0 {
+			return
+		}
+		for _, answer := range answers {
+			loop.handleDatagram(loop.config.Socket.Endpoint(), answer)
+		}
+	}
+}
+
+// receiveSegment returns the datagram that answers segment, or nil.
+func (peer *fuzzPeer) receiveSegment(segment header.TCP) []byte {
+	switch {
+	case segment.Flags() == header.TCPFlagSyn:
+		peer.written = nil
+		peer.firstSequence = segment.SequenceNumber() + 1
+		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagSyn|header.TCPFlagAck, 0, peer.firstSequence)
+	case len(segment.Payload()) > 0 && segment.SequenceNumber() == peer.firstSequence+uint32(len(peer.written)):
+		peer.written = append(peer.written, segment.Payload()...)
+		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagAck, 1, peer.firstSequence+uint32(len(peer.written)))
+	}
+	return nil
+}
+
+func encodeGuestDatagram(port uint16, flags header.TCPFlags, sequence, acknowledgment uint32) []byte {
+	segment := packet.EmptySegment{
+		Source: fuzzGuest.Addr().As4(), Destination: fuzzIngress.As4(), SourcePort: fuzzGuest.Port(), DestinationPort: port,
+		Sequence: sequence, Acknowledgment: acknowledgment, Flags: flags,
+	}.Encode()
+	// In the checksum's one's complement arithmetic, this window equals the zero that it replaces.
+	header.TCP(segment[header.IPv4MinimumSize:]).SetWindowSize(0xffff)
+	datagram := make([]byte, tunnel.HeaderSize)
+	fuzzHeader.Encode(datagram)
+	return append(datagram, segment[:]...)
+}

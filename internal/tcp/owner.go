@@ -1,0 +1,57 @@
+package tcp
+
+import (
+	"errors"
+	"time"
+)
+
+// InitialWindow is the receive window of a new connection, before any Conn.GrantWindow.
+const InitialWindow = 64 << 10
+
+// MaxWindow is the largest receive window that an owner grants.
+const MaxWindow = 1 << 20
+
+// MaxRetransmissionTimeout bounds the wait after a path recovers without notice.
+const MaxRetransmissionTimeout = 500 * time.Millisecond
+
+// windowUpdateRepeatCount is how often a Conn repeats the ACK that opens a zero window, at most
+// MaxRetransmissionTimeout apart, until the guest sends data. Without the repeats, a lost update
+// costs the guest's probe interval, which grows to 2 minutes in Linux.
+const windowUpdateRepeatCount = 240
+
+// The causes of Owner.OnClosed.
+var (
+	ErrRefused = errors.New("the guest refused the connection")
+	ErrReset   = errors.New("the guest reset the connection")
+)
+
+// Statistics describe a Conn for an operator.
+type Statistics struct {
+	// SendWindow is the guest's receive window in bytes.
+	SendWindow          int
+	RetransmissionCount uint64
+}
+
+// Owner receives the packets and events of a Conn. It checks each packet's identity, decides when the
+// guest is paused, sizes the receive window and gives up on a guest, which a Conn never does by itself.
+// Inside a callback, it may call any method of any Conn except Input.
+type Owner interface {
+	// ReservePacket returns the buffer for one outgoing IPv4 packet. The Conn fills all of it,
+	// checksums included, before it calls any Owner again.
+	ReservePacket(size int) []byte
+	OnConnected()
+	// OnData delivers the next bytes of the stream, within the granted window. It does not retain data.
+	OnData(data []byte)
+	// OnFin ends the guest's stream.
+	OnFin()
+	// OnAcknowledged reports that count written bytes have left the send queue.
+	OnAcknowledged(count int)
+	// AllowRetransmission may be asked before a timer causes one. If it reports false, the guest is
+	// probably busy with other connections, and the Conn waits.
+	AllowRetransmission() bool
+	// OnTimeout reports each expiry of the retransmission timer.
+	OnTimeout()
+	// OnClosed is the last event. A nil error means that both FINs were delivered; until Release, the
+	// connection then still answers a retransmitted FIN and obeys Pause and Resume (TIME-WAIT).
+	OnClosed(err error)
+}
