@@ -37,6 +37,8 @@ Those runs also lost 2,156 and 6,129 sessions. In the examples that were read, t
 
 ## Batches
 
+**Removed.** fc94469 is the last commit with this mode. It lightened the load that the machine could not carry, and so a pass with it said little about the product. The runner now reports the saturation, and the full size runs on several machines.
+
 The estimate of 42 cores was wrong in one assumption: that the cost of a message is fixed. A host spent about 100 µs on each wake-up, for one packet and with cold caches. We had expected a saturated machine to batch by itself. It does not: Linux serves a sleeping thread first, so a host waited 0.5 ms for a CPU and found the next single packet.
 
 These runs have the full fleet and ramp-up, and then 80 s with a drain, a gateway's kill and a machine loss. Each row is one run, from bd5d9fa, and keeps the changes above it unless it says otherwise. Until row 12, other work used two to four of the cores at times.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"time"
@@ -38,7 +37,6 @@ With --topology, this machine runs only its share, and leaves the result in --di
 	output := addReportFlags(flags)
 	flags.Int64Var(&seed, "seed", 0, "use this seed instead of the workload's")
 	configureCluster := addDaemonFlags(flags)
-	batchInterval := flags.Duration("batch-interval", 0, "interval at which nodes and guests work in batches, which saves CPU time and adds to every stall; by default 80ms above 6,000 sessions for each core, and otherwise 0")
 	topologyPath := flags.String("topology", "", "YAML `file` that lists the machines of the run")
 	machineName := flags.String("machine", "", "`name` of this machine in the topology")
 	startTime := flags.Int64("start-time", 0, "start of the ramp-up in Unix `seconds`, by the first machine's clock")
@@ -54,12 +52,6 @@ With --topology, this machine runs only its share, and leaves the result in --di
 			definition.Seed = seed
 		}
 		options := runner.Options{Directory: *directory, ConfigureCluster: configureCluster, Progress: command.ErrOrStderr()}
-		if flags.Changed("batch-interval") {
-			if *batchInterval != 0 && (*batchInterval < time.Millisecond || *batchInterval > 100*time.Millisecond) {
-				return fmt.Errorf("--batch-interval is %v, expected 0, or 1ms to 100ms", *batchInterval)
-			}
-			options.BatchInterval = batchInterval
-		}
 		if *topologyPath != "" {
 			return runShare(command.Context(), definition, options, *topologyPath, *machineName, time.Unix(*startTime, 0))
 		}

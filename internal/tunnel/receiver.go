@@ -61,14 +61,6 @@ func (receiver *Receiver) Run(handle DatagramHandler, endBatch func()) {
 		}
 		return count == len(receiver.headers)
 	}
-	if poller, isPolled := receiver.socket.interceptor.(Poller); isPolled {
-		emptyQueue := func(descriptor uintptr) {
-			for processBatch(descriptor) {
-			}
-		}
-		poller.RunPolls(func() bool { return receiver.socket.raw.Control(emptyQueue) == nil })
-		return
-	}
 	for receiver.socket.raw.Read(processBatch) == nil {
 	}
 }

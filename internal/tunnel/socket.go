@@ -21,12 +21,6 @@ type Interceptor interface {
 	Intercept(destination netip.AddrPort, message []byte, segmentSize int, send SendFunc) bool
 }
 
-// Poller is an Interceptor that also decides when Receiver.Run reads, so that no datagram wakes the process.
-type Poller interface {
-	// RunPolls calls poll until it returns false.
-	RunPolls(poll func() (isOpen bool))
-}
-
 // SendFunc transmits message as datagrams of segmentSize bytes, without interception.
 type SendFunc func(destination netip.AddrPort, message []byte, segmentSize int)
 
@@ -55,7 +49,7 @@ func Listen(endpoint netip.AddrPort, options SocketOptions) (*Socket, error) {
 		return nil, fmt.Errorf("listen on UDP %s: the underlay needs an IPv4 address", endpoint)
 	}
 	flags := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
-	if _, isPolled := options.Interceptor.(Poller); !isPolled && !options.ExternalPoll {
+	if !options.ExternalPoll {
 		flags |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors with the poller.
 	}
 	descriptor, err := unix.Socket(unix.AF_INET, flags, 0)

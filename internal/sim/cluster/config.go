@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 )
 
 // MaxGatewayProcessCount is the number of processes for which each gateway node has ports.
@@ -24,9 +23,6 @@ type Config struct {
 	GatewayCoreCount int
 	// HostCoreCount is GOMAXPROCS of a host process. Zero means 2, or 1 if hosts outnumber the cores.
 	HostCoreCount int
-	// BatchInterval, if not zero, is the interval at which nodes read their UDP sockets and guests run
-	// their timers. The gateways' event loops are exempt.
-	BatchInterval time.Duration `json:",omitempty"`
 	// ControlFlags, GatewayFlags and HostFlags are further ovgated flags, such as "--engine=epoll".
 	ControlFlags, GatewayFlags, HostFlags []string
 	// Addresses maps node names to IPv4 addresses, which several nodes may share. Every other node

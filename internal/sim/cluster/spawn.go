@@ -116,9 +116,6 @@ func (c *Cluster) getCoreCount(role Role) int {
 		}
 		return cmp.Or(config.HostCoreCount, defaultHostCoreCount)
 	case RoleGateway:
-		if config.BatchInterval > 0 {
-			return cmp.Or(config.GatewayCoreCount, 1)
-		}
 		if isCrowded {
 			// Hosts and clients need the rest, and each further event loop finds smaller batches.
 			machineCoreCount = machineCoreCount * 3 / 8
@@ -126,10 +123,6 @@ func (c *Cluster) getCoreCount(role Role) int {
 		share := machineCoreCount / (len(c.LocalNames(RoleGateway)) * config.getGatewayProcessCount())
 		return cmp.Or(config.GatewayCoreCount, max(share, 2))
 	case RoleControl:
-		if config.BatchInterval > 0 {
-			// Batches leave the machine enough CPU time for twice the rate of new sessions.
-			return max(machineCoreCount/8, 2)
-		}
 		if isCrowded {
 			// Admission control scales with the processors. With all of them, a broker would admit
 			// many times the sessions that the rest of the machine can open.
@@ -159,9 +152,7 @@ func (c *Cluster) spawnProcess(label string, command *exec.Cmd, onExit func(proc
 	command.Stdin, command.Stdout, command.Stderr = inputReader, log, log
 	start := startInOwnSession
 	if c.options.SharesSession && label != keeperName {
-		start = func(command *exec.Cmd) error {
-			return scheduling.StartProcess(command, c.state.Config.BatchInterval > 0)
-		}
+		start = scheduling.StartProcess
 	}
 	if err := start(command); err != nil {
 		input.Close()

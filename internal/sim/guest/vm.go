@@ -236,7 +236,7 @@ func (vm *VM) run(function func()) {
 	vm.sendBatch()
 	workspacePool.Put(vm.workspace)
 	vm.workspace = nil
-	vm.wakeupAlarm.Set(alarm.RoundToTick(vm.stack.Clock.GetNextDeadline()))
+	vm.wakeupAlarm.Set(vm.stack.Clock.GetNextDeadline())
 }
 
 func (vm *VM) acceptConnections() {

@@ -18,13 +18,11 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway"
 	"github.com/ovgate/ovgate/internal/host"
-	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/fault"
 	"github.com/ovgate/ovgate/internal/sim/guest"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
-	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // RunIfRequested returns at once, unless package cluster started this process. It must be the
@@ -82,7 +80,6 @@ func runNode(directory, name, indexText string, extraFlags []string) (err error)
 		return err
 	}
 	defer p.injector.Close()
-	alarm.SetTickInterval(p.cluster.Config().BatchInterval)
 	// As in ovgated, the first signal ends the context and the second one the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
@@ -109,18 +106,6 @@ func (p *process) configureDaemon(common *daemon.Config, addFlags func(*pflag.Fl
 	return common.ConfigureLogging()
 }
 
-// tickPoller is a tunnel.Poller that reads at the ticks of the process.
-type tickPoller struct{ tunnel.Interceptor }
-
-func (tickPoller) RunPolls(poll func() bool) { alarm.PollAtTicks(poll) }
-
-func (p *process) getInterceptor() tunnel.Interceptor {
-	if p.cluster.Config().BatchInterval > 0 {
-		return tickPoller{p.injector}
-	}
-	return p.injector
-}
-
 // dialFromNode connects from the node's own address, by which partitions recognize it.
 func (p *process) dialFromNode(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.node.Address.AsSlice()}}
@@ -132,7 +117,7 @@ func (p *process) runControl(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode})
+	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode})
 }
 
 func (p *process) runGateway(ctx context.Context) error {
@@ -140,7 +125,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	return gateway.Run(ctx, config, gateway.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode, FeedInterceptor: p.injector.InterceptRecord})
+	return gateway.Run(ctx, config, gateway.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode, FeedInterceptor: p.injector.InterceptRecord})
 }
 
 func (p *process) runHost(ctx context.Context) error {
@@ -151,7 +136,7 @@ func (p *process) runHost(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	agent, err := host.Start(ctx, config, host.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode})
+	agent, err := host.Start(ctx, config, host.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode})
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,6 @@ func (r *run) startClients(tokens map[string]string) error {
 		Setup: r.setup, Client: clientConfig, Tokens: tokens, Slots: planSlots(r.workload, r.plan),
 		SourcePrefix: r.cluster.ClientPrefix(), DescriptorLimit: r.layout.descriptorLimit,
 	}
-	config.BatchInterval = clientBatchFactor * r.layout.batchInterval
 	config.Public = r.describePublicNetwork()
 	if r.share != nil {
 		config.SourcePrefix = netip.Prefix{}

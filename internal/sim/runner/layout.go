@@ -22,12 +22,6 @@ const (
 	// maxHarmlessFreeze is the longest gateway_freeze that loses no session.
 	maxHarmlessFreeze = 1500 * time.Millisecond
 
-	// journal/fleet-on-one-machine.md has the measurements for these three.
-	maxUnbatchedSessionsPerCore = 6000
-	defaultBatchInterval        = 80 * time.Millisecond
-	// clientBatchFactor lengthens the clients' interval, which is in no round trip of a guest's TCP.
-	clientBatchFactor = 4
-
 	// Lower bounds of the memory that a run needs on one machine, so that a workload that cannot
 	// fit is refused before it invokes the kernel's out-of-memory killer.
 	minHostBytes    = 8 << 20
@@ -45,7 +39,6 @@ type layout struct {
 	descriptorLimit     int
 	gatewayProcessCount int
 	memoryBytes         int64
-	batchInterval       time.Duration
 }
 
 // prepareLayout checks that this machine can run definition, and applies its descriptor limit.
@@ -71,14 +64,6 @@ func prepareLayout(definition *workload.Workload, machineCount int) (result layo
 			"with %d descriptors a gateway node needs %d processes, and it can have %d", result.descriptorLimit, result.gatewayProcessCount, cluster.MaxGatewayProcessCount)}
 	}
 	return result, nil
-}
-
-// selectBatchInterval returns 0 for a machine whose cores can serve each frame and datagram by itself.
-func selectBatchInterval(sessionCount, coreCount int) time.Duration {
-	if sessionCount > maxUnbatchedSessionsPerCore*coreCount {
-		return defaultBatchInterval
-	}
-	return 0
 }
 
 func checkFaultSupport(faults []workload.Fault) error {
@@ -173,7 +158,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	}
 	config := cluster.Config{
 		ControlCount: controlCount, GatewayCount: r.workload.Fleet.GatewayCount, HostCount: r.workload.Fleet.HostCount,
-		Seed: uint64(r.workload.Seed), Traffic: setup, BatchInterval: r.layout.batchInterval,
+		Seed: uint64(r.workload.Seed), Traffic: setup,
 		Faults: cluster.Faults{Network: convertNetwork(r.workload.Network), LocationUpdates: convertLocationUpdates(r.workload.LocationUpdates)},
 	}
 	r.configurePublication(&config)
@@ -188,9 +173,6 @@ func (r *run) startCluster(ctx context.Context) error {
 	r.layout.gatewayProcessCount = config.GatewayProcessCount * machineCount
 	r.printf("starting %d control nodes, %d gateway nodes (processes in each: %d) and %d hosts in %s",
 		config.ControlCount, config.GatewayCount, r.layout.gatewayProcessCount, config.HostCount, r.options.Directory)
-	if config.BatchInterval > 0 {
-		r.printf("nodes and guests work in batches every %v, and clients every %v; both waits count as stall", config.BatchInterval, clientBatchFactor*config.BatchInterval)
-	}
 	r.cluster, err = cluster.Start(ctx, r.options.Directory, config, cluster.Options{SharesSession: true, OnExit: func(process cluster.Process, err error) {
 		r.addViolation("promise: %s exited without a scheduled fault: %v; its log is %s", process.Name, err, process.LogFile)
 	}})

@@ -35,14 +35,6 @@ func TestGatewayProcessCountLeavesRoomUnderFaults(t *testing.T) {
 	}
 }
 
-func TestOnlyTheWholeFleetIsBatchedOn32Cores(t *testing.T) {
-	for name, expected := range map[string]time.Duration{"storm.yaml": 0, "failures.yaml": 0, "gentrix.yaml": defaultBatchInterval} {
-		if interval := selectBatchInterval(loadWorkload(t, name).Sessions.ConcurrentCount, 32); interval != expected {
-			t.Errorf("batch interval of %s is %v, expected %v", name, interval, expected)
-		}
-	}
-}
-
 func TestUnsupportedWorkloadNamesItsField(t *testing.T) {
 	for field, change := range map[string]func(*workload.Workload){
 		"resources.memory_gib_per_machine":       func(definition *workload.Workload) { definition.Fleet.VMCount = 1e9 },

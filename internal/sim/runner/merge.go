@@ -23,7 +23,7 @@ const (
 // maximumFigures are the resource figures whose merged value is the maximum. The others are sums.
 var maximumFigures = []string{
 	"cores_per_machine", "memory_gib_per_machine", "file_descriptors_per_process", "gateway_processes_per_node",
-	"startup_s", "wall_time_s", "host_buffer_peak_bytes", "batch_interval_ms",
+	"startup_s", "wall_time_s", "host_buffer_peak_bytes",
 }
 
 // shareResult is what one machine has observed. Its record directory is relative to the file.

@@ -72,7 +72,6 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		"memory_gib_per_machine":             float64(r.layout.memoryBytes) / (1 << 30),
 		"file_descriptors_per_process":       float64(r.layout.descriptorLimit),
 		"gateway_processes_per_node":         float64(r.layout.gatewayProcessCount),
-		"batch_interval_ms":                  float64(r.layout.batchInterval) / float64(time.Millisecond),
 		"startup_s":                          r.startupTime.Seconds(),
 		"guest_retransmission_timeout_count": float64(timeoutCount),
 		"leaked_gateway_session_count":       float64(final.gatewaySessionCount),

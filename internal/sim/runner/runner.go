@@ -12,7 +12,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -33,8 +32,6 @@ type Options struct {
 	Directory string
 	// ConfigureCluster, if not nil, may change the cluster's configuration before its start.
 	ConfigureCluster func(*cluster.Config)
-	// BatchInterval, if not nil, replaces the interval that the runner selects from the workload and the core count.
-	BatchInterval *time.Duration
 	// Progress receives a line of text every few seconds, and one for each fault.
 	Progress io.Writer
 }
@@ -89,10 +86,6 @@ func newRun(definition *workload.Workload, options Options, share *Share) (r *ru
 	}
 	if r.layout, err = prepareLayout(definition, machineCount); err != nil {
 		return nil, err
-	}
-	r.layout.batchInterval = selectBatchInterval(definition.Sessions.ConcurrentCount/machineCount, runtime.GOMAXPROCS(0))
-	if options.BatchInterval != nil {
-		r.layout.batchInterval = *options.BatchInterval
 	}
 	if r.plan, err = workload.NewPlan(definition); err != nil {
 		return nil, err

@@ -87,22 +87,6 @@ func TestRunDrivesMigrationsAndFaults(t *testing.T) {
 	}
 }
 
-func TestBatchedRunKeepsPromisesAndCountsItsWaits(t *testing.T) {
-	report, err := runWorkload(t.Context(), t, loadShortWorkload(t), Options{Directory: t.TempDir(), BatchInterval: new(defaultBatchInterval)}, io.Discard)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, violation := range report.Violations {
-		if !strings.HasPrefix(violation, "goal: ") {
-			t.Error(violation)
-		}
-	}
-	// A frame waits for half of the clients' interval on average.
-	if lag := report.ClientGeneratorLag.P50; lag < 40 || report.Resources["batch_interval_ms"] != 80 {
-		t.Errorf("median lag of the clients is %v ms and batch_interval_ms is %v, expected at least 40 and 80", lag, report.Resources["batch_interval_ms"])
-	}
-}
-
 func TestUnscheduledCrashFailsTheRun(t *testing.T) {
 	definition, directory := loadShortWorkload(t), t.TempDir()
 	definition.Faults, definition.Expected = nil, workload.Expected{}

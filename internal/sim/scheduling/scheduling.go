@@ -13,12 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These replace Linux's default time slice of about 3 ms. Kernels before 6.12 ignore them.
-const (
-	timeSlice = 500 * time.Microsecond
-	// batchTimeSlice lets a host finish a batch before it waits for a CPU again.
-	batchTimeSlice = 5 * time.Millisecond
-)
+// timeSlice is requested in place of Linux's default of about 3 ms. Kernels before 6.12 ignore it.
+const timeSlice = 500 * time.Microsecond
 
 // StartProcess starts command in its own process group, so that a terminal's SIGINT goes to the
 // caller only.
@@ -26,8 +22,7 @@ const (
 // The process stays in the caller's session. Linux divides CPU time equally among sessions, which
 // would give a process with 10,000 clients the share of an idle host. Its policy is SCHED_BATCH,
 // so that a receiver does not preempt the sender that wakes it in the middle of a batch.
-// isBatched states that the process has a batch interval.
-func StartProcess(command *exec.Cmd, isBatched bool) error {
+func StartProcess(command *exec.Cmd) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// The child inherits the attributes of the calling thread.
 	runtime.LockOSThread()
@@ -38,9 +33,6 @@ func StartProcess(command *exec.Cmd, isBatched bool) error {
 	}
 	batch := *original
 	batch.Policy, batch.Priority, batch.Runtime = unix.SCHED_BATCH, 0, uint64(timeSlice)
-	if isBatched {
-		batch.Runtime = uint64(batchTimeSlice)
-	}
 	if err := unix.SchedSetAttr(0, &batch, 0); err != nil {
 		return fmt.Errorf("set the scheduling policy SCHED_BATCH: %w", err)
 	}

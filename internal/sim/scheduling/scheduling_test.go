@@ -22,7 +22,7 @@ func TestProcessSharesSessionWithBatchPolicy(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	originalPolicy := getPolicy(t, 0)
 	command := exec.Command("sleep", "60")
-	if err := StartProcess(command, false); err != nil {
+	if err := StartProcess(command); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {

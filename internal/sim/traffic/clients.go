@@ -27,10 +27,7 @@ const (
 	descriptorsPerSession = 2
 	// maxSessionsPerWorker keeps a worker with one processor well below saturation.
 	maxSessionsPerWorker = 5000
-	// Linux divides a saturated machine among the threads. With maxSessionsPerBatchedWorker there
-	// are few enough workers that the gateways' event loops keep their share.
-	maxSessionsPerBatchedWorker = 10000
-	maxWorkerCoreCount          = 4
+	maxWorkerCoreCount   = 4
 	// commandQueueLength bounds the commands that wait for one worker. Senders block beyond it.
 	commandQueueLength = 16384
 	workerExitTimeout  = 10 * time.Second
@@ -51,8 +48,6 @@ type ClientsConfig struct {
 	// A count of 0 means 1. With an index of -1 there is no worker.
 	MachineIndex, MachineCount int
 	Public                     PublicNetwork
-	// BatchInterval, if not zero, is the interval at which a worker starts the frames and dials that are due.
-	BatchInterval time.Duration
 }
 
 // Progress summarizes the clients' state.
@@ -96,11 +91,7 @@ func StartClients(config ClientsConfig) (*Clients, error) {
 	slots := slices.Clone(config.Slots)
 	state := generator(config.Setup.Seed)
 	state.getRandom().Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-	sessionLimit := maxSessionsPerWorker
-	if config.BatchInterval > 0 {
-		sessionLimit = maxSessionsPerBatchedWorker
-	}
-	sessionsPerWorker := min(max(cmp.Or(config.DescriptorLimit, defaultDescriptorLimit)/descriptorsPerSession, 1), sessionLimit)
+	sessionsPerWorker := min(max(cmp.Or(config.DescriptorLimit, defaultDescriptorLimit)/descriptorsPerSession, 1), maxSessionsPerWorker)
 	workerCount := max((len(slots)+config.BurstSessionCount+sessionsPerWorker-1)/sessionsPerWorker, 1)
 	machineCount := max(config.MachineCount, 1)
 	workerCount = (workerCount + machineCount - 1) / machineCount * machineCount
@@ -146,7 +137,7 @@ func (clients *Clients) startWorker(executable string, config workerConfig) erro
 	if err != nil {
 		return errors.Join(err, input.Close())
 	}
-	if err := scheduling.StartProcess(process.command, config.BatchInterval > 0); err != nil {
+	if err := scheduling.StartProcess(process.command); err != nil {
 		return err
 	}
 	clients.processes = append(clients.processes, process)

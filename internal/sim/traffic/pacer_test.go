@@ -9,7 +9,7 @@ import (
 
 func TestDialStartsWithoutTurnAfterMaxWait(t *testing.T) {
 	// This pacer never starts a turn, like that of a worker without CPU time.
-	pacer, started := &dialPacer{maxWait: maxTurnWait}, make(chan struct{})
+	pacer, started := &dialPacer{}, make(chan struct{})
 	go func() {
 		pacer.waitForTurn(monotime.Now() - int64(maxTurnWait))
 		close(started)

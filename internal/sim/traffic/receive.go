@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/record"
 )
 
@@ -49,7 +48,7 @@ func (end *endpoint) getReadLimit(bufferSize int) (byteCount int, retryTime int6
 func (end *endpoint) receiveData(data []byte) {
 	receiver := &end.Receiver
 	if receiver.BytesPerSecond != 0 {
-		idleLimit := end.environment.clock() - int64(limitedReadInterval+alarm.GetTickInterval())
+		idleLimit := end.environment.clock() - int64(limitedReadInterval)
 		receiver.NextReadTime = max(receiver.NextReadTime, idleLimit) + int64(len(data))*int64(time.Second)/receiver.BytesPerSecond
 	}
 	for len(data) > 0 && !end.HasEnded {

@@ -74,12 +74,7 @@ func (session *clientSession) updateEndpoint(update func(*endpoint)) {
 
 // scheduleWrite requires the mutex.
 func (session *clientSession) scheduleWrite() {
-	wakeTime := session.endpoint.getWakeTime()
-	// The queue holds probes and answers. A probe that waited for a tick would miss its blackout.
-	if len(session.endpoint.queue) == 0 {
-		wakeTime = alarm.RoundToTick(wakeTime)
-	}
-	switch {
+	switch wakeTime := session.endpoint.getWakeTime(); {
 	case session.isWriting:
 	case wakeTime == never:
 		session.writeAlarm.Set(0)

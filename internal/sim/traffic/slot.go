@@ -48,7 +48,7 @@ func (worker *worker) startSlot(slot *slot, openTime int64) {
 
 func (slot *slot) scheduleLifetime(openTime int64, isFirst bool) {
 	slot.worker.pendingCount.Add(1)
-	alarm.New(func() { slot.startLifetime(openTime, isFirst) }).Set(alarm.RoundToTick(openTime))
+	alarm.New(func() { slot.startLifetime(openTime, isFirst) }).Set(openTime)
 }
 
 func (slot *slot) startLifetime(openTime int64, isFirst bool) {
@@ -143,7 +143,7 @@ func (current *lifetime) scheduleRetry() {
 		return
 	}
 	current.isRetry = true
-	alarm.New(func() { current.attemptConnection(retryTime) }).Set(alarm.RoundToTick(retryTime))
+	alarm.New(func() { current.attemptConnection(retryTime) }).Set(retryTime)
 }
 
 // drawRetryDelay advances retryCount. Step 0 is the immediate retry, which a client may skip,

@@ -19,8 +19,6 @@ const (
 	firstVerificationSlot = 1 << 30
 	// maxRampMargin is the end of the ramp-up that is left for the last sessions to open.
 	maxRampMargin = 250 * time.Millisecond
-	// rampBatchFactor lengthens the batch interval in the ramp-up, which needs the most CPU time and has no pause.
-	rampBatchFactor = 3
 )
 
 // dialFunction makes one connection attempt and describes its result in attempt.
@@ -86,8 +84,6 @@ func spreadTime(start, duration int64, index, count int) int64 {
 
 func (worker *worker) beginRun(timeline Timeline) {
 	worker.timeline = timeline
-	alarm.SetTickInterval(worker.config.BatchInterval)
-	alarm.SetInitialTickInterval(rampBatchFactor*worker.config.BatchInterval, timeline.Start)
 	duration := timeline.Start - timeline.RampStart
 	duration -= min(duration/10, int64(maxRampMargin))
 	for index, initial := range worker.config.Slots {
