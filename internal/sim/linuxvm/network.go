@@ -39,6 +39,9 @@ func runWithPrivateNamespace(function func() error) error {
 
 // createNetwork creates the named namespace with its interfaces, and returns the TAP device.
 func createNetwork(name string, address netip.Prefix) (device *os.File, err error) {
+	if err := mountNamespaceDirectory(); err != nil {
+		return nil, err
+	}
 	err = runWithPrivateNamespace(func() error {
 		namespace, err := netns.NewNamed(name)
 		if err != nil {
