@@ -25,7 +25,7 @@ linters:
             - "**/internal/liveness/*.go"
             - "**/internal/model/*.go"
             - "**/internal/packet/*.go"
-            - "**/internal/session/*.go"
+            - "**/internal/gateway/session/*.go"
             - "**/internal/tcp/*.go"
             - "**/internal/tcp/restart/*.go"
             - "**/internal/timerwheel/*.go"

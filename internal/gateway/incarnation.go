@@ -17,10 +17,10 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/session"
 	"github.com/ovgate/ovgate/internal/tunnel"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -141,7 +141,7 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err != nil {
 		return nil, fmt.Errorf("leased ingress address: %w", err)
 	}
-	capacity, growthBudget := p.config.divideMemory(p.descriptorLimit)
+	capacity, limits := p.config.computeLimits(p.descriptorLimit)
 	inc.gate = newGate(capacity)
 	inc.locations = newLocations(inc)
 	inc.peers.initialize()
@@ -154,12 +154,11 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err := inc.createPublicServer(); err != nil {
 		return nil, err
 	}
-	return inc, inc.createLoops(listeners.data, ingressAddress, growthBudget)
+	return inc, inc.createLoops(listeners.data, ingressAddress, limits)
 }
 
 // createLoops creates one loop for each socket, or none.
-func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, growthBudget int64) error {
-	budget := session.NewBudget(growthBudget)
+func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, limits *session.Limits) error {
 	for index, socket := range dataSockets {
 		eventLoop, err := loop.New(loop.Config{
 			Gateway:        inc,
@@ -170,8 +169,7 @@ func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress
 			Socket:         socket,
 			MTU:            inc.config.MTU,
 			HostTimeout:    inc.config.HostTimeout,
-			ClientTimeout:  inc.config.ClientTimeout,
-			Budget:         budget,
+			Limits:         limits,
 			Metrics:        inc.metrics.relay,
 			StartTime:      inc.startTime,
 		})

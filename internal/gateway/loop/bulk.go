@@ -31,9 +31,9 @@ const (
 
 // bulkScheduler gives turns to the sessions with bulk work, in round-robin order.
 type bulkScheduler struct {
-	queue []*session
+	queue []*relay
 	// flushing is the session in flushBacklog, which may send allowance more bytes.
-	flushing         *session
+	flushing         *relay
 	allowance        int
 	interactiveUntil time.Duration
 }
@@ -46,7 +46,7 @@ func (bulk *bulkScheduler) getTurnSizes(now time.Duration) (readSize, writeSize 
 }
 
 // countClientData records size bytes from the client, before the stream takes them.
-func (s *session) countClientData(size int) {
+func (s *relay) countClientData(size int) {
 	loop, toGuest := s.loop, &s.stream.ToGuest
 	loop.counters.bytesToGuests += size
 	total := uint32(toGuest.ByteCount+s.stream.ToClient.ByteCount) + uint32(toGuest.Queued())
@@ -57,7 +57,7 @@ func (s *session) countClientData(size int) {
 	s.previousByteCount = total
 }
 
-func (s *session) queueBulkWork() {
+func (s *relay) queueBulkWork() {
 	if !s.isBulkQueued {
 		s.isBulkQueued = true
 		s.loop.bulk.queue = append(s.loop.bulk.queue, s)
@@ -81,7 +81,7 @@ func (loop *Loop) runBulkTurns(eventCount int) {
 }
 
 // flushBacklog sends up to size bytes of the stream's backlog, and queues a turn for the rest.
-func (s *session) flushBacklog(size int) {
+func (s *relay) flushBacklog(size int) {
 	if bulk := &s.loop.bulk; s.state == stateOpen && !s.stream.IsFlushed() {
 		bulk.flushing, bulk.allowance = s, size
 		s.stream.Flush(s.loop.now)

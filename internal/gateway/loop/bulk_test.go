@@ -15,7 +15,7 @@ import (
 
 // plainClient is the client of an open plain session.
 type plainClient struct {
-	session    *session
+	session    *relay
 	descriptor int
 }
 

@@ -14,7 +14,7 @@ import (
 
 var errNotOpen = errors.New("the client sent stream frames before the session was open")
 
-func (s *session) handleSocketEvents(events uint32) {
+func (s *relay) handleSocketEvents(events uint32) {
 	leg := &s.client
 	if events&unix.EPOLLOUT != 0 && leg.unsent.Len() > 0 {
 		leg.writeUnsent()
@@ -35,7 +35,7 @@ func (s *session) handleSocketEvents(events uint32) {
 }
 
 // readClient makes one read of up to size bytes, and schedules the next.
-func (s *session) readClient(size int) {
+func (s *relay) readClient(size int) {
 	leg, buffer := &s.client, s.loop.readBuffer[:size]
 	if leg.descriptor < 0 {
 		return
@@ -72,7 +72,7 @@ func (s *session) readClient(size int) {
 }
 
 // decryptInput handles ciphertext and whatever crypto/tls still holds.
-func (s *session) decryptInput(ciphertext []byte) {
+func (s *relay) decryptInput(ciphertext []byte) {
 	leg, transport, loop := &s.client, s.client.transport, s.loop
 	transport.input = ciphertext
 	for !leg.isFinishing && !s.isAbandoned && leg.descriptor >= 0 {
@@ -97,7 +97,7 @@ func (s *session) decryptInput(ciphertext []byte) {
 	transport.input = nil
 }
 
-func (s *session) handleFrames(plaintext []byte) (err error) {
+func (s *relay) handleFrames(plaintext []byte) (err error) {
 	for len(plaintext) > 0 && s.state != stateEnded && err == nil {
 		var received frame.Frame
 		if received, plaintext, err = s.client.decoder.Next(plaintext); err == nil {
@@ -107,7 +107,7 @@ func (s *session) handleFrames(plaintext []byte) (err error) {
 	return err
 }
 
-func (s *session) handleFrame(received frame.Frame) error {
+func (s *relay) handleFrame(received frame.Frame) error {
 	switch received.Type {
 	case frame.TypeData, frame.TypeFin, frame.TypeCredit:
 		if s.state != stateOpen {
@@ -135,7 +135,7 @@ func (s *session) handleFrame(received frame.Frame) error {
 }
 
 // handleClientLoss runs when the client's socket has ended, with io.EOF for a FIN.
-func (s *session) handleClientLoss(err error) {
+func (s *relay) handleClientLoss(err error) {
 	hasSentAll := s.stream.ToGuest.HasEnded && (errors.Is(err, io.EOF) || s.client.isFinishing || s.stream.ToClient.HasEnded)
 	switch {
 	case s.state == stateOpen && hasSentAll:

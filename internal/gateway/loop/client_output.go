@@ -28,7 +28,7 @@ var (
 
 // clientLeg is the client's connection. It implements session.Client for TLS, and plainLeg does for plain TCP.
 type clientLeg struct {
-	session *session
+	session *relay
 	// descriptor is -1 once the socket is closed.
 	descriptor int
 	tls        *tls.Conn

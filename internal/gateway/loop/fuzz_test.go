@@ -19,10 +19,10 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/pki"
-	stream "github.com/ovgate/ovgate/internal/session"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -107,7 +107,7 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	peer := &fuzzPeer{}
 	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		Budget: stream.NewBudget(0), Metrics: NewMetrics(prometheus.NewRegistry()),
+		Limits: &session.Limits{Budget: session.NewBudget(0)}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)
@@ -123,7 +123,7 @@ func (loop fuzzLoop) newRequest() Request {
 }
 
 // startSession returns a connecting session, and the function that encrypts its client's plaintext.
-func (loop fuzzLoop) startSession(t testing.TB) (s *session, encrypt func(plaintext []byte) []byte) {
+func (loop fuzzLoop) startSession(t testing.TB) (s *relay, encrypt func(plaintext []byte) []byte) {
 	serverEnd, clientEnd := net.Pipe()
 	serverTransport, clientTransport := &Transport{Conn: serverEnd}, &Transport{Conn: clientEnd}
 	server, client := tls.Server(serverTransport, loop.serverTLS), tls.Client(clientTransport, loop.clientTLS)
@@ -135,7 +135,7 @@ func (loop fuzzLoop) startSession(t testing.TB) (s *session, encrypt func(plaint
 	requireSuccess(t, err)
 
 	*loop.peer = fuzzPeer{}
-	s = &session{loop: loop.Loop, request: loop.newRequest()}
+	s = &relay{loop: loop.Loop, request: loop.newRequest()}
 	s.client = clientLeg{session: s, descriptor: descriptors[0], tls: server, transport: serverTransport}
 	s.start()
 	leg := s.guest

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -16,7 +15,7 @@ import (
 type guestLeg struct {
 	loop    *Loop
 	route   *route        // nil after release
-	session *session      // nil once the connection has closed
+	session *relay        // nil once the connection has closed
 	conn    *tcp.Endpoint // nil once the connection has been aborted or reset
 	port    uint16
 	remote  netip.AddrPort
@@ -33,7 +32,7 @@ type guestLeg struct {
 }
 
 // connectGuest opens a connection to the session's current target.
-func (loop *Loop) connectGuest(s *session) (*guestLeg, *ovgatev1.Failure) {
+func (loop *Loop) connectGuest(s *relay) (*guestLeg, *ovgatev1.Failure) {
 	target := s.getTarget()
 	port, ok := loop.allocatePort()
 	if !ok {
@@ -90,17 +89,11 @@ func (leg *guestLeg) ReservePacket(size int) []byte {
 	return datagram[tunnel.HeaderSize:]
 }
 
-func (leg *guestLeg) OnConnected() { leg.session.openStream() }
+func (leg *guestLeg) OnConnected() { leg.session.handleGuestConnected() }
 
-func (leg *guestLeg) OnData(data []byte) {
-	s := leg.session
-	if err := s.stream.OnGuestData(data, leg.loop.now); err != nil {
-		s.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, "guest leg: "+err.Error())
-	}
-	s.checkCompletion()
-}
+func (leg *guestLeg) OnData(data []byte) { leg.session.handleGuestData(data) }
 
-func (leg *guestLeg) OnFin() { leg.session.stream.OnGuestFin(leg.loop.now) }
+func (leg *guestLeg) OnFin() { leg.session.handleGuestFin() }
 
 func (leg *guestLeg) OnAcknowledged(count int) {
 	leg.route.retransmissions.countAck()
@@ -108,9 +101,7 @@ func (leg *guestLeg) OnAcknowledged(count int) {
 		leg.loop.config.Metrics.stall.Observe((leg.loop.now - leg.resumedAt).Seconds())
 		leg.resumedAt = 0
 	}
-	s := leg.session
-	s.stream.OnGuestAcknowledged(count, leg.loop.now)
-	s.checkCompletion()
+	leg.session.handleGuestAcknowledged(count)
 }
 
 func (leg *guestLeg) AllowRetransmission() bool {
@@ -136,25 +127,13 @@ func (leg *guestLeg) OnTimeout() {
 
 func (leg *guestLeg) OnClosed(err error) {
 	s := leg.session
-	s.guest, leg.session = nil, nil
+	leg.session = nil
 	if err == nil {
 		leg.loop.closedLegs.timeWait.push(leg, leg.loop.now+timeWaitDuration)
 	} else {
 		leg.release()
 	}
-	if errors.Is(err, tcp.ErrRefused) || s.state == stateConnecting {
-		s.handleRefusal()
-		return
-	}
-	s.isGuestReset = err != nil
-	s.checkCompletion()
-}
-
-// handleRefusal handles a guest that answered the SYN with a RST or an ICMP error.
-func (s *session) handleRefusal() {
-	s.failAttempt(&ovgatev1.Failure{
-		Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Message: fmt.Sprintf("VM %s refused the connection to port %d", s.getTarget().Name, s.request.Port),
-	})
+	s.handleGuestClosed(err)
 }
 
 // abort resets the connection, and keeps the port until the guest confirms that it has none.

@@ -8,17 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	stream "github.com/ovgate/ovgate/internal/session"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 )
 
 // inspectionBatchSize bounds the time for which a listing holds up the loop.
 const inspectionBatchSize = 256
 
 // visitSessions calls visit, on the loop's goroutine, for each session that exists throughout the call.
-func (loop *Loop) visitSessions(visit func(*session)) {
-	var sessions []*session
+func (loop *Loop) visitSessions(visit func(*relay)) {
+	var sessions []*relay
 	loop.runTaskAndWait(func() {
-		sessions = make([]*session, 0, len(loop.sessions))
+		sessions = make([]*relay, 0, len(loop.sessions))
 		for s := range loop.sessions {
 			sessions = append(sessions, s)
 		}
@@ -38,7 +38,7 @@ func (loop *Loop) visitSessions(visit func(*session)) {
 
 // ListSessions describes the sessions for whose request, with its current target first, matches returns true.
 func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovgatev1.Session) {
-	loop.visitSessions(func(s *session) {
+	loop.visitSessions(func(s *relay) {
 		if matches(&s.request) {
 			description := s.buildSummary()
 			// The kernel retransmits on the client leg. The call fails if that socket has closed.
@@ -70,7 +70,7 @@ func (loop *Loop) CountStalledSessions() (count int) {
 
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
 func (loop *Loop) ResetSessions(matches func(*Request) bool, message string) (count int) {
-	loop.visitSessions(func(s *session) {
+	loop.visitSessions(func(s *relay) {
 		if matches(&s.request) {
 			s.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, message)
 			// A client that has vanished must not hold up a drain, even if its session had ended before.
@@ -91,7 +91,7 @@ func (loop *Loop) getRouteStallReason(r *route) string {
 	return ""
 }
 
-func (s *session) getStallReason() string {
+func (s *relay) getStallReason() string {
 	if s.guest != nil {
 		if reason := s.loop.getRouteStallReason(s.guest.route); reason != "" {
 			return reason
@@ -100,7 +100,7 @@ func (s *session) getStallReason() string {
 			return "guest_unresponsive"
 		}
 	}
-	isStuck := func(direction *stream.Direction) bool {
+	isStuck := func(direction *session.Direction) bool {
 		return s.state == stateOpen && direction.Queued() > 0 && s.loop.now-direction.LastProgress > time.Second
 	}
 	switch {
@@ -112,7 +112,7 @@ func (s *session) getStallReason() string {
 	return ""
 }
 
-func (s *session) getStateName() string {
+func (s *relay) getStateName() string {
 	switch toGuest, toClient := s.stream.ToGuest.HasEnded, s.stream.ToClient.HasEnded; {
 	case s.state == stateConnecting:
 		return "connecting"
@@ -124,8 +124,8 @@ func (s *session) getStateName() string {
 	return "open"
 }
 
-func (s *session) buildSummary() *ovgatev1.Session {
-	describeDirection := func(direction *stream.Direction) *ovgatev1.SessionLeg {
+func (s *relay) buildSummary() *ovgatev1.Session {
+	describeDirection := func(direction *session.Direction) *ovgatev1.SessionLeg {
 		return &ovgatev1.SessionLeg{
 			ByteCount:   direction.ByteCount,
 			IdleMs:      uint64((s.loop.now - max(direction.LastProgress, s.startedAt)).Milliseconds()),

@@ -1,8 +1,8 @@
 // Package loop is the gateway's data path. Each Loop is one goroutine with an epoll instance and
 // a tunnel socket. It owns its sessions and runs every packet to completion:
 //
-//	toward the guest:  clientLeg.read -> session -> session.Stream -> tcp.Endpoint -> guestLeg.ReservePacket
-//	toward the client: Loop.handleDatagram -> tcp.Endpoint -> session.Stream -> clientLeg.SendData
+//	toward the guest:  client leg -> relay -> session.Session -> tcp.Endpoint -> guestLeg.ReservePacket
+//	toward the client: Loop.handleDatagram -> tcp.Endpoint -> relay -> session.Session -> client leg
 //
 // A session's TCP port selects its loop, so hosts send each packet straight to the loop that owns it.
 package loop
@@ -22,8 +22,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
-	stream "github.com/ovgate/ovgate/internal/session"
 	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -78,10 +78,10 @@ type Config struct {
 	// Socket must have ExternalPoll set. The caller closes it after Run returns.
 	Socket *tunnel.Socket
 	// MTU is that of the underlay.
-	MTU                        int
-	HostTimeout, ClientTimeout time.Duration
-	Budget                     *stream.Budget
-	Metrics                    *Metrics
+	MTU         int
+	HostTimeout time.Duration
+	Limits      *session.Limits
+	Metrics     *Metrics
 	// StartTime is the origin of the monotonic times.
 	StartTime time.Time
 }
@@ -108,40 +108,26 @@ type Loop struct {
 	sender       *tunnel.Sender
 	strayResets  *rate.Limiter
 	counters     counters
-	bulk         bulkScheduler
-
-	sessions map[*session]struct{}
-	// clients is indexed by descriptor.
-	clients []*session
-	// deferred holds the sessions with work for the end of this iteration or the next one.
-	deferred, spareDeferred []*session
-	timers                  *timerwheel.Wheel
+	clientSide
 
 	ports       portTable
 	routes      map[model.VMID]*route
 	resumeQueue []*guestLeg
 	nextResume  time.Duration
 	closedLegs  closedLegQueues
-
-	// All client legs share these buffers, so an idle session holds none.
-	readBuffer, recordBuffer []byte
-	output                   stagedOutput
 }
 
 // New returns a Loop, on which the caller must call Run or Discard.
 func New(config Config) (*Loop, error) {
 	loop := &Loop{
-		config:       config,
-		receiver:     config.Socket.NewReceiver(receiveBatchSize),
-		sender:       config.Socket.NewSender(),
-		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
-		sessions:     map[*session]struct{}{},
-		timers:       timerwheel.New(timerResolution),
-		ports:        newPortTable(config.Index, config.LoopCount),
-		routes:       map[model.VMID]*route{},
-		readBuffer:   make([]byte, readBufferSize),
-		recordBuffer: make([]byte, maxRecordSize),
+		config:      config,
+		receiver:    config.Socket.NewReceiver(receiveBatchSize),
+		sender:      config.Socket.NewSender(),
+		strayResets: rate.NewLimiter(strayResetRate, strayResetRate),
+		ports:       newPortTable(config.Index, config.LoopCount),
+		routes:      map[model.VMID]*route{},
 	}
+	loop.initializeClientSide()
 	loop.stack = tcp.NewStack(tcp.StackConfig{
 		Address: config.IngressAddress,
 		MTU:     config.MTU - tunnel.Overhead,
@@ -238,8 +224,8 @@ func (loop *Loop) Run() {
 				hasDatagrams = true
 			case descriptor == loop.probe.descriptor:
 				loop.probe.isReached = true
-			case descriptor < len(loop.clients) && loop.clients[descriptor] != nil:
-				loop.clients[descriptor].handleSocketEvents(event.Events)
+			default:
+				loop.handleClientEvents(descriptor, event.Events)
 			}
 		}
 		for batch := 0; hasDatagrams && batch < receiveBatchLimit; batch++ {
@@ -298,22 +284,16 @@ func (loop *Loop) runTasks() {
 
 // finishIteration runs the deferred work and some bulk work, sends all staged output and returns the next deadline.
 func (loop *Loop) finishIteration(eventCount int) time.Duration {
-	deferred := loop.deferred
-	loop.deferred = loop.spareDeferred[:0]
-	for _, s := range deferred {
-		s.runDeferredWork()
-	}
-	clear(deferred)
-	loop.spareDeferred = deferred
+	loop.runDeferredWork()
 	deadline := timerwheel.GetEarlier(loop.resumeLegs(), loop.expireClosedLegs())
 	deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
 	loop.sender.Flush()
-	loop.output.flush()
+	loop.flushClients()
 	if len(loop.bulk.queue) > 0 {
 		loop.runBulkTurns(eventCount)
 		deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
 		loop.sender.Flush()
-		loop.output.flush()
+		loop.flushClients()
 	}
 	loop.counters.publishCounts(loop.config.Metrics)
 	if len(loop.deferred)+len(loop.bulk.queue) > 0 {
@@ -328,10 +308,7 @@ func (loop *Loop) shutDown() {
 	loop.mutex.Unlock()
 	loop.isStopping = true
 	loop.runTasks()
-	for s := range loop.sessions {
-		s.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST, "the gateway incarnation has ended")
-		s.closeClient()
-	}
+	loop.endSessions()
 	loop.sender.Flush()
 	for _, leg := range loop.ports.legs {
 		if leg != nil {

@@ -52,15 +52,15 @@ func (loop *Loop) CheckHealth(request Request) {
 	})
 }
 
-func (loop *Loop) newPlainSession(request Request, descriptor int) *session {
-	s := &session{loop: loop, request: request}
+func (loop *Loop) newPlainSession(request Request, descriptor int) *relay {
+	s := &relay{loop: loop, request: request}
 	s.client = clientLeg{session: s, descriptor: descriptor, isPlain: true}
 	return s
 }
 
-func (s *session) openPlain() {
+func (s *relay) openPlain() {
 	leg, plain := &s.client, s.request.Plain
-	s.stream.Open(plainLeg{leg}, s.guest, s.loop.config.Budget, s.loop.now)
+	s.stream.Open(plainLeg{leg}, s.guest, s.loop.config.Limits.Budget, s.loop.now)
 	s.stream.OnClientCredit(unlimitedCredit, s.loop.now)
 	plain.Observer.OnOpen(s.getTarget())
 	if leg.descriptor < 0 {
@@ -74,7 +74,7 @@ func (s *session) openPlain() {
 	}
 }
 
-func (s *session) handlePlainEvents(events uint32) {
+func (s *relay) handlePlainEvents(events uint32) {
 	leg := &s.client
 	leg.hasHungUp = leg.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	switch {
@@ -92,7 +92,7 @@ func (s *session) handlePlainEvents(events uint32) {
 
 // limitPlainRead returns the part of buffer that the stream can take. The rest of the input stays
 // in the socket, which pushes back on the client.
-func (s *session) limitPlainRead(buffer []byte) []byte {
+func (s *relay) limitPlainRead(buffer []byte) []byte {
 	s.client.isReadable = false
 	if s.state != stateOpen || s.stream.ToGuest.HasEnded {
 		return nil
@@ -100,27 +100,27 @@ func (s *session) limitPlainRead(buffer []byte) []byte {
 	return buffer[:min(len(buffer), int(s.client.readCredit))]
 }
 
-func (s *session) relayPlainInput(data []byte) {
+func (s *relay) relayPlainInput(data []byte) {
 	s.client.readCredit -= int32(len(data))
 	s.countClientData(len(data))
 	s.checkPlainResult(s.stream.OnClientData(data))
 }
 
-func (s *session) handlePlainFin() {
+func (s *relay) handlePlainFin() {
 	// Once its error has been taken, a socket that was reset reads like one that was closed.
 	if s.client.writeErr == nil {
 		s.checkPlainResult(s.stream.OnClientFin())
 	}
 }
 
-func (s *session) checkPlainResult(err error) {
+func (s *relay) checkPlainResult(err error) {
 	if err != nil {
 		s.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, "client leg: "+err.Error())
 	}
 }
 
 // maintainPlain runs on the session's timer.
-func (s *session) maintainPlain() {
+func (s *relay) maintainPlain() {
 	if s.state == stateOpen {
 		s.stream.OnClientCredit(unlimitedCredit, s.loop.now)
 		s.checkCompletion()
@@ -131,7 +131,7 @@ func (s *session) maintainPlain() {
 
 // closePlainIfDelivered closes the socket of an ended session, which is a RST unless both FINs have
 // passed. If the guest ended the session, the client first has to acknowledge the guest's bytes.
-func (s *session) closePlainIfDelivered() {
+func (s *relay) closePlainIfDelivered() {
 	leg := &s.client
 	if s.closeReason == reasonClosed || s.isGuestReset {
 		if s.loop.output.leg == leg {

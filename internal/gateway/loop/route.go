@@ -95,7 +95,7 @@ func (loop *Loop) NotifyRoute(kind locator.EventKind, location model.Location) {
 			loop.queueResumes(r)
 		case kind == locator.TimedOut && location == r.location:
 			message := fmt.Sprintf("the VM was paused, or its host %s unreachable, for %s", location.Host.Name, loop.config.HostTimeout)
-			failRoute(r, func(*session) *ovgatev1.Failure {
+			failRoute(r, func(*relay) *ovgatev1.Failure {
 				return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, Message: message}
 			})
 		}
@@ -117,13 +117,13 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 	case model.StateRunning:
 		loop.queueResumes(r)
 	case model.StateDeleted:
-		failRoute(r, func(s *session) *ovgatev1.Failure { return newVMGoneFailure(s.getTarget().Name) })
+		failRoute(r, func(s *relay) *ovgatev1.Failure { return newVMGoneFailure(s.getTarget().Name) })
 	}
 }
 
 // failRoute fails the sessions of r. The legs without one stay unless the VM is deleted, because
 // its guest may still have their connections when it returns.
-func failRoute(r *route, newFailure func(*session) *ovgatev1.Failure) {
+func failRoute(r *route, newFailure func(*relay) *ovgatev1.Failure) {
 	for _, leg := range slices.Clone(r.legs) {
 		if leg.isRelaying() {
 			failure := newFailure(leg.session)
@@ -139,7 +139,7 @@ func (loop *Loop) queueResumes(r *route) {
 	r.retransmissions = retransmissionBudget{}
 	for _, isUrgent := range []bool{true, false} {
 		for _, leg := range r.legs {
-			hasData := leg.isRelaying() && leg.session.stream.ToGuest.Queued() > 0
+			hasData := leg.isRelaying() && leg.session.hasQueuedData()
 			if !leg.isResumeQueued && hasData == isUrgent {
 				leg.isResumeQueued = true
 				loop.resumeQueue = append(loop.resumeQueue, leg)

@@ -50,8 +50,8 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 	loop.counters.packetsFromGuests++
 	switch {
 	case inner.TCP == nil:
-		if leg.isRelaying() && leg.session.state == stateConnecting && header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {
-			leg.session.handleRefusal()
+		if leg.isRelaying() && header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {
+			leg.session.handleGuestUnreachable()
 		}
 	case leg.conn != nil:
 		leg.unansweredSince, r.retransmissions.silentSince = 0, 0

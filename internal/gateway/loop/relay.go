@@ -10,8 +10,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
-	stream "github.com/ovgate/ovgate/internal/session"
 	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/wire"
 )
@@ -65,11 +65,11 @@ const (
 	stateEnded
 )
 
-// session joins a client leg and a guest leg. It belongs to its loop's goroutine.
-type session struct {
+// relay joins a client leg and a guest leg. It belongs to its loop's goroutine.
+type relay struct {
 	loop   *Loop
 	guest  *guestLeg // nil after the guest's connection has closed
-	stream stream.Stream
+	stream session.Stream
 	client clientLeg
 	state  sessionState
 	// isAbandoned is set when the client has ended its stream and reads no more.
@@ -101,7 +101,7 @@ func (loop *Loop) Start(request Request, conn *tls.Conn, transport *Transport) e
 	if err != nil {
 		return err
 	}
-	s := &session{loop: loop, request: request}
+	s := &relay{loop: loop, request: request}
 	s.client = clientLeg{session: s, descriptor: descriptor, tls: conn, transport: transport}
 	loop.sessionCount.Add(1)
 	if !loop.postTask(s.start) {
@@ -111,14 +111,14 @@ func (loop *Loop) Start(request Request, conn *tls.Conn, transport *Transport) e
 	return nil
 }
 
-func (s *session) start() {
+func (s *relay) start() {
 	loop, leg := s.loop, &s.client
 	s.startedAt, s.deadline, leg.lastSend = loop.now, loop.now+connectTimeout, loop.now
 	if !leg.isPlain {
 		leg.transport.output = &loop.output.ciphertext
 	}
 	if missing := leg.descriptor + 1 - len(loop.clients); missing > 0 {
-		loop.clients = append(loop.clients, make([]*session, missing)...)
+		loop.clients = append(loop.clients, make([]*relay, missing)...)
 	}
 	loop.clients[leg.descriptor] = s
 	loop.sessions[s] = struct{}{}
@@ -134,9 +134,9 @@ func (s *session) start() {
 	}
 }
 
-func (s *session) getTarget() *Target { return &s.request.Targets[0] }
+func (s *relay) getTarget() *Target { return &s.request.Targets[0] }
 
-func (s *session) connectToTarget() {
+func (s *relay) connectToTarget() {
 	s.attemptDeadline = s.loop.now + backendTimeout
 	var failure *ovgatev1.Failure
 	if s.guest, failure = s.loop.connectGuest(s); failure != nil {
@@ -147,7 +147,7 @@ func (s *session) connectToTarget() {
 }
 
 // failAttempt resets the session, unless it is connecting and has another backend to try.
-func (s *session) failAttempt(failure *ovgatev1.Failure) {
+func (s *relay) failAttempt(failure *ovgatev1.Failure) {
 	if s.state != stateConnecting || len(s.request.Targets) == 1 || s.loop.now >= s.deadline {
 		s.sendFailure(failure)
 		return
@@ -157,7 +157,7 @@ func (s *session) failAttempt(failure *ovgatev1.Failure) {
 	s.connectToTarget()
 }
 
-func (s *session) openStream() {
+func (s *relay) openStream() {
 	target := *s.getTarget()
 	s.request.Targets = []Target{target}
 	s.state, s.deadline = stateOpen, 0
@@ -165,7 +165,7 @@ func (s *session) openStream() {
 		s.openPlain()
 		return
 	}
-	s.stream.Open(&s.client, s.guest, s.loop.config.Budget, s.loop.now)
+	s.stream.Open(&s.client, s.guest, s.loop.config.Limits.Budget, s.loop.now)
 	s.sendWitnesses()
 	s.client.sendMessage(frame.TypeOpened, &ovgatev1.Opened{
 		SessionId:       s.request.ID,
@@ -176,7 +176,7 @@ func (s *session) openStream() {
 	})
 }
 
-func (s *session) sendWitnesses() {
+func (s *relay) sendWitnesses() {
 	if encoded, version := s.loop.config.Gateway.GetWitnesses(); version != s.witnessVersion {
 		s.witnessVersion = version
 		s.client.sendEncoded(encoded)
@@ -184,16 +184,16 @@ func (s *session) sendWitnesses() {
 }
 
 // discardGuestStream delivers the rest of the client's stream and discards the guest's.
-func (s *session) discardGuestStream() {
+func (s *relay) discardGuestStream() {
 	if s.state == stateOpen && !s.isAbandoned {
-		s.isAbandoned, s.deadline = true, s.loop.now+s.loop.config.ClientTimeout
+		s.isAbandoned, s.deadline = true, s.loop.now+s.loop.config.Limits.ClientTimeout
 		s.stream.OnClientCredit(1<<40, s.loop.now)
 	}
 	s.checkCompletion()
 }
 
 // checkCompletion ends an open session that has nothing left to relay.
-func (s *session) checkCompletion() {
+func (s *relay) checkCompletion() {
 	if s.state != stateOpen || s.guest != nil && !s.isAbandoned || !s.stream.IsFlushed() {
 		return
 	}
@@ -211,11 +211,11 @@ func (s *session) checkCompletion() {
 }
 
 // resetLegs ends the session with a Reset frame for the client and a RST for the guest.
-func (s *session) resetLegs(code ovgatev1.ErrorCode, message string) {
+func (s *relay) resetLegs(code ovgatev1.ErrorCode, message string) {
 	s.sendFailure(&ovgatev1.Failure{Code: code, Message: message})
 }
 
-func (s *session) sendFailure(failure *ovgatev1.Failure) {
+func (s *relay) sendFailure(failure *ovgatev1.Failure) {
 	if s.state != stateEnded {
 		// The bytes that only wait for a turn precede the failure.
 		s.flushBacklog(tcp.MaxWindow)
@@ -226,7 +226,7 @@ func (s *session) sendFailure(failure *ovgatev1.Failure) {
 }
 
 // endRelay stops the relay, and resets the guest's connection unless that has closed.
-func (s *session) endRelay(reason string) {
+func (s *relay) endRelay(reason string) {
 	if s.state == stateEnded {
 		return
 	}
@@ -234,7 +234,7 @@ func (s *session) endRelay(reason string) {
 	if s.state == stateOpen {
 		s.stream.Close()
 	}
-	s.state, s.deadline = stateEnded, s.loop.now+s.loop.config.ClientTimeout
+	s.state, s.deadline = stateEnded, s.loop.now+s.loop.config.Limits.ClientTimeout
 	s.abortGuest()
 	if !s.client.isPlain {
 		s.client.finishOutput()
@@ -245,23 +245,23 @@ func (s *session) endRelay(reason string) {
 	s.removeIfClosed()
 }
 
-func (s *session) abortGuest() {
+func (s *relay) abortGuest() {
 	if s.guest != nil {
 		s.guest.abort()
 		s.guest = nil
 	}
 }
 
-func (s *session) closeClient() {
+func (s *relay) closeClient() {
 	if s.client.descriptor >= 0 {
 		s.client.closeSocket()
 		s.removeIfClosed()
 	}
 }
 
-func (s *session) isRemoved() bool { return s.state == stateEnded && s.client.descriptor < 0 }
+func (s *relay) isRemoved() bool { return s.state == stateEnded && s.client.descriptor < 0 }
 
-func (s *session) removeIfClosed() {
+func (s *relay) removeIfClosed() {
 	if s.isRemoved() && s.client.isPlain {
 		s.request.Plain.Observer.OnEnd()
 	}
@@ -272,14 +272,14 @@ func (s *session) removeIfClosed() {
 	}
 }
 
-func (s *session) deferWork() {
+func (s *relay) deferWork() {
 	if !s.isDeferred {
 		s.isDeferred = true
 		s.loop.deferred = append(s.loop.deferred, s)
 	}
 }
 
-func (s *session) runDeferredWork() {
+func (s *relay) runDeferredWork() {
 	s.isDeferred = false
 	if s.state == stateOpen && s.stream.ToClient.Queued() > maxSmallSize {
 		s.queueBulkWork()
@@ -290,7 +290,7 @@ func (s *session) runDeferredWork() {
 }
 
 // relayPending reads up to readSize bytes from the client, and sends it up to writeSize bytes of the backlog.
-func (s *session) relayPending(readSize, writeSize int) {
+func (s *relay) relayPending(readSize, writeSize int) {
 	if s.client.isReadable || s.client.writeErr != nil {
 		// Input that preceded a failure still counts: it may end with the client's FIN.
 		s.readClient(readSize)
@@ -303,7 +303,7 @@ func (s *session) relayPending(readSize, writeSize int) {
 }
 
 // HandleTimer checks the deadlines, sends a heartbeat if one is due and schedules the next visit.
-func (s *session) HandleTimer() {
+func (s *relay) HandleTimer() {
 	now := s.loop.now
 	switch {
 	case s.state == stateConnecting:
@@ -332,7 +332,7 @@ func (s *session) HandleTimer() {
 	s.loop.timers.Schedule(s, next)
 }
 
-func (s *session) checkConnectDeadlines() {
+func (s *relay) checkConnectDeadlines() {
 	now, route := s.loop.now, s.guest.route
 	switch {
 	case route.isPaused():
