@@ -417,7 +417,9 @@ type Registration struct {
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Control nodes: the number of members of the embedded store, which may not all have registered.
-	MemberCount   uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Hosts: the agent answers the probes from a gateway's data ports with receipts.
+	SendsReceipts bool `protobuf:"varint,20,opt,name=sends_receipts,json=sendsReceipts,proto3" json:"sends_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Registration) GetMemberCount() uint32 {
 		return x.MemberCount
 	}
 	return 0
+}
+
+func (x *Registration) GetSendsReceipts() bool {
+	if x != nil {
+		return x.SendsReceipts
+	}
+	return false
 }
 
 // Verdict states that a gateway incarnation is dead. It is final. A gateway or control node signs it.
@@ -683,7 +692,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xf9\x02\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xa0\x03\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -698,7 +707,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
 	"\x0epublic_address\x18\n" +
 	" \x01(\tR\rpublicAddress\x12!\n" +
-	"\fmember_count\x18\v \x01(\rR\vmemberCount\"\x88\x01\n" +
+	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
+	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\"\x88\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

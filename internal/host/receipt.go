@@ -1,0 +1,44 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// receipt is the answer to a gateway's probe. It waits until its batch has been delivered.
+type receipt struct {
+	destination netip.AddrPort
+	tunnel.Probe
+}
+
+// handleProbe takes a datagram that is neither a data packet nor a control message.
+func (batch *inboundBatch) handleProbe(source netip.AddrPort, datagram []byte) (dropReason string) {
+	probe, isProbe := tunnel.ParseProbe(datagram)
+	if !isProbe || probe.IsReceipt {
+		return "malformed_tunnel"
+	}
+	gateway, dropReason := batch.findGateway(probe.Incarnation, source)
+	if gateway == nil {
+		return dropReason
+	}
+	if !slices.Contains(gateway.DataEndpoints, source) {
+		return "unregistered_endpoint" // Hosts forward data packets, but no probes.
+	}
+	probe.IsReceipt = true
+	batch.receipts = append(batch.receipts, receipt{source, probe})
+	return ""
+}
+
+func (batch *inboundBatch) sendReceipts() {
+	if len(batch.receipts) == 0 {
+		return
+	}
+	sender := batch.agent.acquireSender()
+	for _, pending := range batch.receipts {
+		pending.Encode(sender.Reserve(pending.destination, int(pending.Size)))
+	}
+	batch.agent.releaseSender(sender)
+	batch.receipts = batch.receipts[:0]
+}

@@ -1,0 +1,70 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// ProbeSize is the size of a Probe without padding.
+const ProbeSize = 40
+
+const (
+	protocolProbe = 0x88B6
+	probeHeader   = (flagControl<<16 | protocolProbe) << 32
+	kindRequest   = 1
+	kindReceipt   = 2
+)
+
+// Probe travels between a gateway's data port and a host, in the same queues as the data packets.
+// The agent returns it as a receipt after it has delivered the packets that preceded it.
+//
+//	 0  Geneve header: O bit set, protocol type 0x88B6, no option
+//	 8  gateway incarnation (8 bytes)
+//	16  position (8)
+//	24  send time (8)
+//	32  size (2)
+//	34  kind (1): 1 for a request, 2 for a receipt
+//	35  reserved (5)
+//	40  zeros up to size, then optional padding
+type Probe struct {
+	IsReceipt   bool
+	Incarnation model.IncarnationID
+	// Position and SentAt have a meaning only for the gateway.
+	Position uint64
+	SentAt   time.Duration
+	// Size is that of the datagram in both directions, and at least ProbeSize.
+	Size uint16
+}
+
+// Encode overwrites buffer[:probe.Size].
+func (probe *Probe) Encode(buffer []byte) {
+	clear(buffer[:probe.Size])
+	binary.BigEndian.PutUint64(buffer, probeHeader)
+	binary.BigEndian.PutUint64(buffer[8:], uint64(probe.Incarnation))
+	binary.BigEndian.PutUint64(buffer[16:], probe.Position)
+	binary.BigEndian.PutUint64(buffer[24:], uint64(probe.SentAt))
+	binary.BigEndian.PutUint16(buffer[32:], probe.Size)
+	buffer[34] = kindRequest
+	if probe.IsReceipt {
+		buffer[34] = kindReceipt
+	}
+}
+
+// ParseProbe decodes datagram if it is a complete Probe. Parse fails for every such datagram.
+func ParseProbe(datagram []byte) (probe Probe, isProbe bool) {
+	if len(datagram) < ProbeSize || binary.BigEndian.Uint64(datagram) != probeHeader {
+		return Probe{}, false
+	}
+	kind := datagram[34]
+	probe = Probe{
+		IsReceipt:   kind == kindReceipt,
+		Incarnation: model.IncarnationID(binary.BigEndian.Uint64(datagram[8:])),
+		Position:    binary.BigEndian.Uint64(datagram[16:]),
+		SentAt:      time.Duration(binary.BigEndian.Uint64(datagram[24:])),
+		Size:        binary.BigEndian.Uint16(datagram[32:]),
+	}
+	isKnownKind := kind == kindRequest || kind == kindReceipt
+	return probe, isKnownKind && probe.Size >= ProbeSize && int(probe.Size) <= len(datagram)
+}
