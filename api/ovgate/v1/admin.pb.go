@@ -1073,7 +1073,9 @@ type GetIdentityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The HOST:PORT of every broker.
-	Brokers       []string `protobuf:"bytes,2,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Brokers []string `protobuf:"bytes,2,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	// The removed gateways and control nodes.
+	Revocations   []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *GetIdentityResponse) GetToken() *Token {
 func (x *GetIdentityResponse) GetBrokers() []string {
 	if x != nil {
 		return x.Brokers
+	}
+	return nil
+}
+
+func (x *GetIdentityResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -2388,7 +2397,9 @@ func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
 type ListGatewaysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every incarnation that is not dead, and the last one of a node that has no other.
-	Gateways      []*Gateway `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []*Gateway `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Set while a control node that has just started may still discover running incarnations.
+	Incomplete    bool `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2428,6 +2439,13 @@ func (x *ListGatewaysResponse) GetGateways() []*Gateway {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *ListGatewaysResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type DrainGatewayRequest struct {
@@ -3022,8 +3040,10 @@ func (x *CheckHostRebootResponse) GetAwaitedGateways() []string {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Also removes a host with VMs, a gateway with sessions, and a node that has never registered.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3063,6 +3083,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RemoveNodeResponse struct {
@@ -3718,10 +3745,11 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x12DeleteTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
 	"\x13DeleteTokenResponse\"\x14\n" +
-	"\x12GetIdentityRequest\"W\n" +
+	"\x12GetIdentityRequest\"\x90\x01\n" +
 	"\x13GetIdentityResponse\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12\x18\n" +
-	"\abrokers\x18\x02 \x03(\tR\abrokers\"\x8d\x02\n" +
+	"\abrokers\x18\x02 \x03(\tR\abrokers\x127\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\x8d\x02\n" +
 	"\x02VM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3803,9 +3831,12 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x10heard_host_count\x18\v \x01(\rR\x0eheardHostCount\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12%\n" +
 	"\x0epublic_address\x18\r \x01(\tR\rpublicAddress\"\x15\n" +
-	"\x13ListGatewaysRequest\"F\n" +
+	"\x13ListGatewaysRequest\"f\n" +
 	"\x14ListGatewaysResponse\x12.\n" +
-	"\bgateways\x18\x01 \x03(\v2\x12.ovgate.v1.GatewayR\bgateways\"`\n" +
+	"\bgateways\x18\x01 \x03(\v2\x12.ovgate.v1.GatewayR\bgateways\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x02 \x01(\bR\n" +
+	"incomplete\"`\n" +
 	"\x13DrainGatewayRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\"\x16\n" +
@@ -3838,9 +3869,10 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"rebootSafe\x12%\n" +
 	"\x0eagent_answered\x18\x02 \x01(\bR\ragentAnswered\x12\x19\n" +
 	"\bvm_count\x18\x03 \x01(\rR\avmCount\x12)\n" +
-	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\"'\n" +
+	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\"=\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
 	"\x12RemoveNodeResponse\"\xfa\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -4004,8 +4036,9 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*BackupResponse)(nil),                // 67: ovgate.v1.BackupResponse
 	(*timestamppb.Timestamp)(nil),         // 68: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),           // 69: google.protobuf.Duration
-	(State)(0),                            // 70: ovgate.v1.State
-	(*Publication)(nil),                   // 71: ovgate.v1.Publication
+	(*Revocation)(nil),                    // 70: ovgate.v1.Revocation
+	(State)(0),                            // 71: ovgate.v1.State
+	(*Publication)(nil),                   // 72: ovgate.v1.Publication
 }
 var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.CreateTenantResponse.tenant:type_name -> ovgate.v1.Tenant
@@ -4018,88 +4051,89 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	14, // 7: ovgate.v1.CreateTokenResponse.token:type_name -> ovgate.v1.Token
 	14, // 8: ovgate.v1.ListTokensResponse.tokens:type_name -> ovgate.v1.Token
 	14, // 9: ovgate.v1.GetIdentityResponse.token:type_name -> ovgate.v1.Token
-	70, // 10: ovgate.v1.VM.state:type_name -> ovgate.v1.State
-	23, // 11: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
-	23, // 12: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
-	23, // 13: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
-	71, // 14: ovgate.v1.Service.publication:type_name -> ovgate.v1.Publication
-	30, // 15: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
-	30, // 16: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
-	30, // 17: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
-	30, // 18: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
-	71, // 19: ovgate.v1.PublishServiceRequest.publication:type_name -> ovgate.v1.Publication
-	30, // 20: ovgate.v1.PublishServiceResponse.service:type_name -> ovgate.v1.Service
-	43, // 21: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
-	69, // 22: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
-	68, // 23: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
-	50, // 24: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
-	53, // 25: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
-	61, // 26: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
-	61, // 27: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
-	60, // 28: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
-	1,  // 29: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
-	3,  // 30: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
-	5,  // 31: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
-	8,  // 32: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
-	10, // 33: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
-	12, // 34: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
-	15, // 35: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
-	17, // 36: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
-	19, // 37: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
-	21, // 38: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
-	24, // 39: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
-	26, // 40: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
-	28, // 41: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
-	31, // 42: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
-	33, // 43: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
-	35, // 44: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
-	37, // 45: ovgate.v1.AdminService.PublishService:input_type -> ovgate.v1.PublishServiceRequest
-	39, // 46: ovgate.v1.AdminService.UnpublishService:input_type -> ovgate.v1.UnpublishServiceRequest
-	41, // 47: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
-	44, // 48: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
-	46, // 49: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
-	48, // 50: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
-	51, // 51: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
-	54, // 52: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
-	56, // 53: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
-	58, // 54: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
-	62, // 55: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	64, // 56: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	66, // 57: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
-	2,  // 58: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
-	4,  // 59: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
-	6,  // 60: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
-	9,  // 61: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
-	11, // 62: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
-	13, // 63: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
-	16, // 64: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
-	18, // 65: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
-	20, // 66: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
-	22, // 67: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
-	25, // 68: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
-	27, // 69: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
-	29, // 70: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
-	32, // 71: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
-	34, // 72: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
-	36, // 73: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
-	38, // 74: ovgate.v1.AdminService.PublishService:output_type -> ovgate.v1.PublishServiceResponse
-	40, // 75: ovgate.v1.AdminService.UnpublishService:output_type -> ovgate.v1.UnpublishServiceResponse
-	42, // 76: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
-	45, // 77: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
-	47, // 78: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
-	49, // 79: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
-	52, // 80: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
-	55, // 81: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
-	57, // 82: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
-	59, // 83: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
-	63, // 84: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	65, // 85: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	67, // 86: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
-	58, // [58:87] is the sub-list for method output_type
-	29, // [29:58] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	70, // 10: ovgate.v1.GetIdentityResponse.revocations:type_name -> ovgate.v1.Revocation
+	71, // 11: ovgate.v1.VM.state:type_name -> ovgate.v1.State
+	23, // 12: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
+	23, // 13: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
+	23, // 14: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
+	72, // 15: ovgate.v1.Service.publication:type_name -> ovgate.v1.Publication
+	30, // 16: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
+	30, // 17: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
+	30, // 18: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
+	30, // 19: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
+	72, // 20: ovgate.v1.PublishServiceRequest.publication:type_name -> ovgate.v1.Publication
+	30, // 21: ovgate.v1.PublishServiceResponse.service:type_name -> ovgate.v1.Service
+	43, // 22: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
+	69, // 23: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
+	68, // 24: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
+	50, // 25: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
+	53, // 26: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
+	61, // 27: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
+	61, // 28: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
+	60, // 29: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
+	1,  // 30: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
+	3,  // 31: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
+	5,  // 32: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
+	8,  // 33: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
+	10, // 34: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
+	12, // 35: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
+	15, // 36: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
+	17, // 37: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
+	19, // 38: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
+	21, // 39: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
+	24, // 40: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
+	26, // 41: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
+	28, // 42: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
+	31, // 43: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
+	33, // 44: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
+	35, // 45: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
+	37, // 46: ovgate.v1.AdminService.PublishService:input_type -> ovgate.v1.PublishServiceRequest
+	39, // 47: ovgate.v1.AdminService.UnpublishService:input_type -> ovgate.v1.UnpublishServiceRequest
+	41, // 48: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
+	44, // 49: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
+	46, // 50: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
+	48, // 51: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
+	51, // 52: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
+	54, // 53: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
+	56, // 54: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
+	58, // 55: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
+	62, // 56: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	64, // 57: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	66, // 58: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
+	2,  // 59: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
+	4,  // 60: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
+	6,  // 61: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
+	9,  // 62: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
+	11, // 63: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
+	13, // 64: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
+	16, // 65: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
+	18, // 66: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
+	20, // 67: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
+	22, // 68: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
+	25, // 69: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
+	27, // 70: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
+	29, // 71: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
+	32, // 72: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
+	34, // 73: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
+	36, // 74: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
+	38, // 75: ovgate.v1.AdminService.PublishService:output_type -> ovgate.v1.PublishServiceResponse
+	40, // 76: ovgate.v1.AdminService.UnpublishService:output_type -> ovgate.v1.UnpublishServiceResponse
+	42, // 77: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
+	45, // 78: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
+	47, // 79: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
+	49, // 80: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
+	52, // 81: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
+	55, // 82: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
+	57, // 83: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
+	59, // 84: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
+	63, // 85: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	65, // 86: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	67, // 87: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
+	59, // [59:88] is the sub-list for method output_type
+	30, // [30:59] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_admin_proto_init() }

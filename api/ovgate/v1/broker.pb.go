@@ -90,6 +90,8 @@ type IssueTicketsResponse struct {
 	Witnesses []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// Identifies the tenant to the gateway's admission control before the TLS handshake.
 	AdmissionHint string `protobuf:"bytes,3,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
+	// The removed gateways and control nodes.
+	Revocations   []*Revocation `protobuf:"bytes,15,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *IssueTicketsResponse) GetAdmissionHint() string {
 		return x.AdmissionHint
 	}
 	return ""
+}
+
+func (x *IssueTicketsResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Offer is one gateway incarnation with a ticket for it.
@@ -353,7 +362,9 @@ type GetAuthorityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	CaPem []byte                 `protobuf:"bytes,1,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
 	// A message authentication code of ca_pem, keyed with the token's hash.
-	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The signed Authorities of each replacement of the CA. They lead from the CA that a token pins to ca_pem.
+	Rotations     []*Signed `protobuf:"bytes,3,rep,name=rotations,proto3" json:"rotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +413,58 @@ func (x *GetAuthorityResponse) GetProof() []byte {
 	return nil
 }
 
+func (x *GetAuthorityResponse) GetRotations() []*Signed {
+	if x != nil {
+		return x.Rotations
+	}
+	return nil
+}
+
+// Authorities states that the control node that signs it trusts every CA in ca_pem, which includes its own.
+type Authorities struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CaPem         []byte                 `protobuf:"bytes,1,opt,name=ca_pem,json=caPem,proto3" json:"ca_pem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Authorities) Reset() {
+	*x = Authorities{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authorities) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authorities) ProtoMessage() {}
+
+func (x *Authorities) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authorities.ProtoReflect.Descriptor instead.
+func (*Authorities) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Authorities) GetCaPem() []byte {
+	if x != nil {
+		return x.CaPem
+	}
+	return nil
+}
+
 var File_ovgate_v1_broker_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_broker_proto_rawDesc = "" +
@@ -410,11 +473,12 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x13IssueTicketsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\x85\x01\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\xbe\x01\n" +
 	"\x14IssueTicketsResponse\x12(\n" +
 	"\x06offers\x18\x01 \x03(\v2\x10.ovgate.v1.OfferR\x06offers\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12%\n" +
-	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\"\x8a\x01\n" +
+	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\x127\n" +
+	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\x8a\x01\n" +
 	"\x05Offer\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -426,10 +490,13 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"4\n" +
 	"\x13GetAuthorityRequest\x12\x1d\n" +
 	"\n" +
-	"token_hint\x18\x01 \x01(\tR\ttokenHint\"C\n" +
+	"token_hint\x18\x01 \x01(\tR\ttokenHint\"t\n" +
 	"\x14GetAuthorityResponse\x12\x15\n" +
 	"\x06ca_pem\x18\x01 \x01(\fR\x05caPem\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof2\xfc\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12/\n" +
+	"\trotations\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\trotations\"$\n" +
+	"\vAuthorities\x12\x15\n" +
+	"\x06ca_pem\x18\x01 \x01(\fR\x05caPem2\xfc\x01\n" +
 	"\rBrokerService\x12O\n" +
 	"\fIssueTickets\x12\x1e.ovgate.v1.IssueTicketsRequest\x1a\x1f.ovgate.v1.IssueTicketsResponse\x12I\n" +
 	"\n" +
@@ -448,7 +515,7 @@ func file_ovgate_v1_broker_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_broker_proto_rawDescData
 }
 
-var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ovgate_v1_broker_proto_goTypes = []any{
 	(*IssueTicketsRequest)(nil),  // 0: ovgate.v1.IssueTicketsRequest
 	(*IssueTicketsResponse)(nil), // 1: ovgate.v1.IssueTicketsResponse
@@ -457,23 +524,27 @@ var file_ovgate_v1_broker_proto_goTypes = []any{
 	(*GetVerdictResponse)(nil),   // 4: ovgate.v1.GetVerdictResponse
 	(*GetAuthorityRequest)(nil),  // 5: ovgate.v1.GetAuthorityRequest
 	(*GetAuthorityResponse)(nil), // 6: ovgate.v1.GetAuthorityResponse
-	(*Signed)(nil),               // 7: ovgate.v1.Signed
+	(*Authorities)(nil),          // 7: ovgate.v1.Authorities
+	(*Revocation)(nil),           // 8: ovgate.v1.Revocation
+	(*Signed)(nil),               // 9: ovgate.v1.Signed
 }
 var file_ovgate_v1_broker_proto_depIdxs = []int32{
 	2, // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
-	7, // 1: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
-	7, // 2: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
-	0, // 3: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
-	3, // 4: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
-	5, // 5: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
-	1, // 6: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
-	4, // 7: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
-	6, // 8: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: ovgate.v1.IssueTicketsResponse.revocations:type_name -> ovgate.v1.Revocation
+	9, // 2: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
+	9, // 3: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
+	9, // 4: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
+	0, // 5: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
+	3, // 6: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
+	5, // 7: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
+	1, // 8: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
+	4, // 9: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
+	6, // 10: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_broker_proto_init() }
@@ -488,7 +559,7 @@ func file_ovgate_v1_broker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_broker_proto_rawDesc), len(file_ovgate_v1_broker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -608,6 +608,69 @@ func (x *Verdict) GetRetired() bool {
 	return false
 }
 
+// Revocation invalidates the certificates of a node that an operator has removed.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Certificates that were issued at this time or later are valid, so the node can be enrolled again.
+	IssuedBeforeUnix int64 `protobuf:"varint,2,opt,name=issued_before_unix,json=issuedBeforeUnix,proto3" json:"issued_before_unix,omitempty"`
+	// Set if the name has belonged only to a host. Clients accept no host's certificate, and get no such revocation.
+	HostOnly      bool `protobuf:"varint,3,opt,name=host_only,json=hostOnly,proto3" json:"host_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetIssuedBeforeUnix() int64 {
+	if x != nil {
+		return x.IssuedBeforeUnix
+	}
+	return 0
+}
+
+func (x *Revocation) GetHostOnly() bool {
+	if x != nil {
+		return x.HostOnly
+	}
+	return false
+}
+
 // Failure is the payload of a reset frame and the error detail of a BrokerService refusal.
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -622,7 +685,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	mi := &file_ovgate_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +697,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	mi := &file_ovgate_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +710,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetCode() ErrorCode {
@@ -713,7 +776,12 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
 	"\x0fingress_address\x18\x03 \x01(\tR\x0eingressAddress\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\bR\aretired\"\xa2\x01\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\"k\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\x12\x1b\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xa2\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -760,7 +828,7 @@ func file_ovgate_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ovgate_v1_common_proto_goTypes = []any{
 	(State)(0),           // 0: ovgate.v1.State
 	(Role)(0),            // 1: ovgate.v1.Role
@@ -770,7 +838,8 @@ var file_ovgate_v1_common_proto_goTypes = []any{
 	(*Signed)(nil),       // 5: ovgate.v1.Signed
 	(*Registration)(nil), // 6: ovgate.v1.Registration
 	(*Verdict)(nil),      // 7: ovgate.v1.Verdict
-	(*Failure)(nil),      // 8: ovgate.v1.Failure
+	(*Revocation)(nil),   // 8: ovgate.v1.Revocation
+	(*Failure)(nil),      // 9: ovgate.v1.Failure
 }
 var file_ovgate_v1_common_proto_depIdxs = []int32{
 	0, // 0: ovgate.v1.Location.state:type_name -> ovgate.v1.State
@@ -795,7 +864,7 @@ func file_ovgate_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_common_proto_rawDesc), len(file_ovgate_v1_common_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

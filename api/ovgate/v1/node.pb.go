@@ -190,76 +190,25 @@ func (*RegisterHostResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
-// Revocation invalidates the certificates of a node that an operator has removed.
-type Revocation struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Certificates that were issued at this time or later are valid, so the node can be enrolled again.
-	IssuedBeforeUnix int64 `protobuf:"varint,2,opt,name=issued_before_unix,json=issuedBeforeUnix,proto3" json:"issued_before_unix,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Revocation) Reset() {
-	*x = Revocation{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Revocation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Revocation) ProtoMessage() {}
-
-func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
-func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Revocation) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Revocation) GetIssuedBeforeUnix() int64 {
-	if x != nil {
-		return x.IssuedBeforeUnix
-	}
-	return 0
-}
-
 // Drain is an operator's drain state of a gateway node.
 type Drain struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Gateway  string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The store revision of this state. The greater one wins.
+	// The store revision of this state, for gateways that do not know decided_unix_us.
 	Revision int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If nonzero, the gateway resets its remaining sessions, spread over a period that ends at this time.
 	DeadlineUnixMs int64 `protobuf:"varint,4,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Orders the decisions on one gateway node, also across a rollback of the store: the control node's
+	// clock, raised above every earlier value that it knows. Zero from a control node that predates it.
+	DecidedUnixUs int64 `protobuf:"varint,5,opt,name=decided_unix_us,json=decidedUnixUs,proto3" json:"decided_unix_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[5]
+	mi := &file_ovgate_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +220,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[5]
+	mi := &file_ovgate_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +233,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Drain) GetGateway() string {
@@ -311,6 +260,13 @@ func (x *Drain) GetRevision() int64 {
 func (x *Drain) GetDeadlineUnixMs() int64 {
 	if x != nil {
 		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+func (x *Drain) GetDecidedUnixUs() int64 {
+	if x != nil {
+		return x.DecidedUnixUs
 	}
 	return 0
 }
@@ -343,14 +299,18 @@ type ReportGatewayRequest struct {
 	// The incarnations of control nodes whose tickets may carry a message authentication code.
 	TicketIssuers []uint64 `protobuf:"fixed64,14,rep,packed,name=ticket_issuers,json=ticketIssuers,proto3" json:"ticket_issuers,omitempty"`
 	// Set while the gateway refuses sessions because input waits too long for its event loops.
-	Overloaded    bool `protobuf:"varint,15,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,15,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The operator's newest decision that the gateway knows.
+	Drain *Drain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The public ports whose publication a recent snapshot lacked.
+	LostPorts     []*ReleasedPort `protobuf:"bytes,31,rep,name=lost_ports,json=lostPorts,proto3" json:"lost_ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
 	*x = ReportGatewayRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	mi := &file_ovgate_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +322,7 @@ func (x *ReportGatewayRequest) String() string {
 func (*ReportGatewayRequest) ProtoMessage() {}
 
 func (x *ReportGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	mi := &file_ovgate_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +335,7 @@ func (x *ReportGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayRequest.ProtoReflect.Descriptor instead.
 func (*ReportGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportGatewayRequest) GetIncarnation() uint64 {
@@ -479,6 +439,91 @@ func (x *ReportGatewayRequest) GetTicketIssuers() []uint64 {
 func (x *ReportGatewayRequest) GetOverloaded() bool {
 	if x != nil {
 		return x.Overloaded
+	}
+	return false
+}
+
+func (x *ReportGatewayRequest) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetLostPorts() []*ReleasedPort {
+	if x != nil {
+		return x.LostPorts
+	}
+	return nil
+}
+
+// ReleasedPort is a public port in quarantine.
+type ReleasedPort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Port  uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	// The service that had the port.
+	Tenant  string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Service string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	// Set if a rollback of the store has lost the publication. That service may take the port again.
+	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasedPort) Reset() {
+	*x = ReleasedPort{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedPort) ProtoMessage() {}
+
+func (x *ReleasedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedPort.ProtoReflect.Descriptor instead.
+func (*ReleasedPort) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleasedPort) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *ReleasedPort) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ReleasedPort) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ReleasedPort) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -939,16 +984,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"L\n" +
 	"\x13RegisterHostRequest\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x16\n" +
-	"\x14RegisterHostResponse\"N\n" +
-	"\n" +
-	"Revocation\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\"\x83\x01\n" +
+	"\x14RegisterHostResponse\"\xab\x01\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
-	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\"\xcf\x04\n" +
+	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xaf\x05\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -968,7 +1010,15 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x0f \x01(\bR\n" +
-	"overloaded\"\"\n" +
+	"overloaded\x12&\n" +
+	"\x05drain\x18\x1e \x01(\v2\x10.ovgate.v1.DrainR\x05drain\x126\n" +
+	"\n" +
+	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\"h\n" +
+	"\fReleasedPort\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
+	"\aservice\x18\x03 \x01(\tR\aservice\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
@@ -1020,9 +1070,9 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
 	(*RegisterHostRequest)(nil),     // 2: ovgate.v1.RegisterHostRequest
 	(*RegisterHostResponse)(nil),    // 3: ovgate.v1.RegisterHostResponse
-	(*Revocation)(nil),              // 4: ovgate.v1.Revocation
-	(*Drain)(nil),                   // 5: ovgate.v1.Drain
-	(*ReportGatewayRequest)(nil),    // 6: ovgate.v1.ReportGatewayRequest
+	(*Drain)(nil),                   // 4: ovgate.v1.Drain
+	(*ReportGatewayRequest)(nil),    // 5: ovgate.v1.ReportGatewayRequest
+	(*ReleasedPort)(nil),            // 6: ovgate.v1.ReleasedPort
 	(*HeardHosts)(nil),              // 7: ovgate.v1.HeardHosts
 	(*ReportGatewayResponse)(nil),   // 8: ovgate.v1.ReportGatewayResponse
 	(*ReportLocationsRequest)(nil),  // 9: ovgate.v1.ReportLocationsRequest
@@ -1046,33 +1096,35 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	18, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
 	18, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	7,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	19, // 4: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	19, // 5: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	19, // 6: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	18, // 7: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	0,  // 8: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 9: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	6,  // 10: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 11: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 12: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	13, // 13: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	20, // 14: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	21, // 15: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	15, // 16: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 17: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 18: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 19: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 20: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 21: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	14, // 22: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	22, // 23: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	23, // 24: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	16, // 25: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
+	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
+	19, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	19, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	19, // 8: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	18, // 9: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	0,  // 10: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 11: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 12: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 13: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 14: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	13, // 15: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	20, // 16: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	21, // 17: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	15, // 18: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 19: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 20: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	8,  // 21: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 22: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 23: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	14, // 24: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	22, // 25: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	23, // 26: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	16, // 27: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }

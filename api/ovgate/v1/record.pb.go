@@ -37,6 +37,8 @@ type Record struct {
 	//	*Record_Drain
 	//	*Record_Revocation
 	//	*Record_ReleasedPort
+	//	*Record_RestoredUnixUs
+	//	*Record_Authorities
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -180,6 +182,24 @@ func (x *Record) GetReleasedPort() *ReleasedPort {
 	return nil
 }
 
+func (x *Record) GetRestoredUnixUs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Record_RestoredUnixUs); ok {
+			return x.RestoredUnixUs
+		}
+	}
+	return 0
+}
+
+func (x *Record) GetAuthorities() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*Record_Authorities); ok {
+			return x.Authorities
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -237,6 +257,16 @@ type Record_ReleasedPort struct {
 	ReleasedPort *ReleasedPort `protobuf:"bytes,11,opt,name=released_port,json=releasedPort,proto3,oneof"`
 }
 
+type Record_RestoredUnixUs struct {
+	// The time of the restore from which this store descends.
+	RestoredUnixUs int64 `protobuf:"varint,30,opt,name=restored_unix_us,json=restoredUnixUs,proto3,oneof"`
+}
+
+type Record_Authorities struct {
+	// A signed Authorities.
+	Authorities *Signed `protobuf:"bytes,31,opt,name=authorities,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -258,6 +288,10 @@ func (*Record_Drain) isRecord_Body() {}
 func (*Record_Revocation) isRecord_Body() {}
 
 func (*Record_ReleasedPort) isRecord_Body() {}
+
+func (*Record_RestoredUnixUs) isRecord_Body() {}
+
+func (*Record_Authorities) isRecord_Body() {}
 
 type StoredToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -529,73 +563,11 @@ func (x *StoredGateway) GetGeneration() uint64 {
 	return 0
 }
 
-// ReleasedPort is a public port in quarantine.
-type ReleasedPort struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Port  uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
-	// The service that had the port.
-	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Service       string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleasedPort) Reset() {
-	*x = ReleasedPort{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleasedPort) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleasedPort) ProtoMessage() {}
-
-func (x *ReleasedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleasedPort.ProtoReflect.Descriptor instead.
-func (*ReleasedPort) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ReleasedPort) GetPort() uint32 {
-	if x != nil {
-		return x.Port
-	}
-	return 0
-}
-
-func (x *ReleasedPort) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *ReleasedPort) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
 var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xd6\x04\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb9\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -609,7 +581,9 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
 	"revocation\x12>\n" +
-	"\rreleased_port\x18\v \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12%\n" +
+	"\rreleased_port\x18\v \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12*\n" +
+	"\x10restored_unix_us\x18\x1e \x01(\x03H\x00R\x0erestoredUnixUs\x125\n" +
+	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"Z\n" +
@@ -635,11 +609,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"T\n" +
-	"\fReleasedPort\x12\x12\n" +
-	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
-	"\aservice\x18\x03 \x01(\tR\aserviceB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"generationB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_record_proto_rawDescOnce sync.Once
@@ -653,48 +623,49 @@ func file_ovgate_v1_record_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_record_proto_rawDescData
 }
 
-var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ovgate_v1_record_proto_goTypes = []any{
 	(*Record)(nil),        // 0: ovgate.v1.Record
 	(*StoredToken)(nil),   // 1: ovgate.v1.StoredToken
 	(*StoredVM)(nil),      // 2: ovgate.v1.StoredVM
 	(*StoredNode)(nil),    // 3: ovgate.v1.StoredNode
 	(*StoredGateway)(nil), // 4: ovgate.v1.StoredGateway
-	(*ReleasedPort)(nil),  // 5: ovgate.v1.ReleasedPort
-	(*Tenant)(nil),        // 6: ovgate.v1.Tenant
-	(*Overlay)(nil),       // 7: ovgate.v1.Overlay
-	(*Location)(nil),      // 8: ovgate.v1.Location
-	(*Service)(nil),       // 9: ovgate.v1.Service
-	(*Drain)(nil),         // 10: ovgate.v1.Drain
-	(*Revocation)(nil),    // 11: ovgate.v1.Revocation
-	(*Token)(nil),         // 12: ovgate.v1.Token
-	(*Registration)(nil),  // 13: ovgate.v1.Registration
-	(*Signed)(nil),        // 14: ovgate.v1.Signed
+	(*Tenant)(nil),        // 5: ovgate.v1.Tenant
+	(*Overlay)(nil),       // 6: ovgate.v1.Overlay
+	(*Location)(nil),      // 7: ovgate.v1.Location
+	(*Service)(nil),       // 8: ovgate.v1.Service
+	(*Drain)(nil),         // 9: ovgate.v1.Drain
+	(*Revocation)(nil),    // 10: ovgate.v1.Revocation
+	(*ReleasedPort)(nil),  // 11: ovgate.v1.ReleasedPort
+	(*Signed)(nil),        // 12: ovgate.v1.Signed
+	(*Token)(nil),         // 13: ovgate.v1.Token
+	(*Registration)(nil),  // 14: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
-	6,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
-	7,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
+	5,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
+	6,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
 	1,  // 2: ovgate.v1.Record.token:type_name -> ovgate.v1.StoredToken
 	2,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
-	8,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
-	9,  // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
+	7,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
+	8,  // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
 	3,  // 6: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
 	4,  // 7: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
-	10, // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	11, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
-	5,  // 10: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
-	12, // 11: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	8,  // 12: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	13, // 13: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	14, // 14: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	13, // 15: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	14, // 16: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	14, // 17: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
+	10, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	11, // 10: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
+	12, // 11: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
+	13, // 12: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	7,  // 13: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	14, // 14: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	12, // 15: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	14, // 16: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	12, // 17: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	12, // 18: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -717,6 +688,8 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_Drain)(nil),
 		(*Record_Revocation)(nil),
 		(*Record_ReleasedPort)(nil),
+		(*Record_RestoredUnixUs)(nil),
+		(*Record_Authorities)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -724,7 +697,7 @@ func file_ovgate_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_record_proto_rawDesc), len(file_ovgate_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
