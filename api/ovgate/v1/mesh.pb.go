@@ -98,6 +98,10 @@ type MeshMessage struct {
 	//	*MeshMessage_ConnectionUpdate
 	//	*MeshMessage_ConnectionAck
 	//	*MeshMessage_SilenceObjection
+	//	*MeshMessage_AddressQuery
+	//	*MeshMessage_AddressReply
+	//	*MeshMessage_GatewayQuery
+	//	*MeshMessage_HeardGateway
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -284,6 +288,42 @@ func (x *MeshMessage) GetSilenceObjection() *SilenceObjection {
 	return nil
 }
 
+func (x *MeshMessage) GetAddressQuery() *AddressQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_AddressQuery); ok {
+			return x.AddressQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetAddressReply() *AddressReply {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_AddressReply); ok {
+			return x.AddressReply
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetGatewayQuery() *GatewayQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_GatewayQuery); ok {
+			return x.GatewayQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetHeardGateway() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_HeardGateway); ok {
+			return x.HeardGateway
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -353,6 +393,23 @@ type MeshMessage_SilenceObjection struct {
 	SilenceObjection *SilenceObjection `protobuf:"bytes,16,opt,name=silence_objection,json=silenceObjection,proto3,oneof"`
 }
 
+type MeshMessage_AddressQuery struct {
+	AddressQuery *AddressQuery `protobuf:"bytes,24,opt,name=address_query,json=addressQuery,proto3,oneof"`
+}
+
+type MeshMessage_AddressReply struct {
+	AddressReply *AddressReply `protobuf:"bytes,25,opt,name=address_reply,json=addressReply,proto3,oneof"`
+}
+
+type MeshMessage_GatewayQuery struct {
+	GatewayQuery *GatewayQuery `protobuf:"bytes,30,opt,name=gateway_query,json=gatewayQuery,proto3,oneof"`
+}
+
+type MeshMessage_HeardGateway struct {
+	// A signed Registration in answer to a GatewayQuery.
+	HeardGateway *Signed `protobuf:"bytes,31,opt,name=heard_gateway,json=heardGateway,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -384,6 +441,14 @@ func (*MeshMessage_ConnectionUpdate) isMeshMessage_Body() {}
 func (*MeshMessage_ConnectionAck) isMeshMessage_Body() {}
 
 func (*MeshMessage_SilenceObjection) isMeshMessage_Body() {}
+
+func (*MeshMessage_AddressQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_AddressReply) isMeshMessage_Body() {}
+
+func (*MeshMessage_GatewayQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_HeardGateway) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -583,6 +648,150 @@ func (*AddressConflict) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
 }
 
+// AddressQuery goes from a host to a gateway, which answers with an AddressReply once it has had the directory's snapshot.
+type AddressQuery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IngressAddress []byte                 `protobuf:"bytes,1,opt,name=ingress_address,json=ingressAddress,proto3" json:"ingress_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AddressQuery) Reset() {
+	*x = AddressQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressQuery) ProtoMessage() {}
+
+func (x *AddressQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressQuery.ProtoReflect.Descriptor instead.
+func (*AddressQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AddressQuery) GetIngressAddress() []byte {
+	if x != nil {
+		return x.IngressAddress
+	}
+	return nil
+}
+
+// AddressReply says which gateway incarnation without a verdict has an ingress address.
+type AddressReply struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IngressAddress []byte                 `protobuf:"bytes,1,opt,name=ingress_address,json=ingressAddress,proto3" json:"ingress_address,omitempty"`
+	// That incarnation's signed Registration. Absent if the sender knows none.
+	Holder        *Signed `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressReply) Reset() {
+	*x = AddressReply{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressReply) ProtoMessage() {}
+
+func (x *AddressReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressReply.ProtoReflect.Descriptor instead.
+func (*AddressReply) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AddressReply) GetIngressAddress() []byte {
+	if x != nil {
+		return x.IngressAddress
+	}
+	return nil
+}
+
+func (x *AddressReply) GetHolder() *Signed {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+// GatewayQuery asks for the registration of each gateway that the receiver hears and the sender does not know.
+type GatewayQuery struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	KnownIncarnations []uint64               `protobuf:"fixed64,1,rep,packed,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GatewayQuery) Reset() {
+	*x = GatewayQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayQuery) ProtoMessage() {}
+
+func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayQuery.ProtoReflect.Descriptor instead.
+func (*GatewayQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
+	if x != nil {
+		return x.KnownIncarnations
+	}
+	return nil
+}
+
 // LocationUpdate goes from a host to a gateway, which answers with a LocationAck.
 type LocationUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +803,7 @@ type LocationUpdate struct {
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +815,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +828,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -646,7 +855,7 @@ type LocationAck struct {
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +867,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +880,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -691,7 +900,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +912,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +925,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -736,7 +945,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +957,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +970,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -783,7 +992,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1004,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1017,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -836,7 +1045,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1057,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1070,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -891,7 +1100,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1112,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1125,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -950,7 +1159,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1171,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1184,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -995,7 +1204,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1216,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1229,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1045,7 +1254,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1266,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1279,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1098,7 +1307,8 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa0\b\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\x9a\n" +
+	"\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1117,7 +1327,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x10address_conflict\x18\r \x01(\v2\x1a.ovgate.v1.AddressConflictH\x00R\x0faddressConflict\x12J\n" +
 	"\x11connection_update\x18\x0e \x01(\v2\x1b.ovgate.v1.ConnectionUpdateH\x00R\x10connectionUpdate\x12A\n" +
 	"\x0econnection_ack\x18\x0f \x01(\v2\x18.ovgate.v1.ConnectionAckH\x00R\rconnectionAck\x12J\n" +
-	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjectionB\x06\n" +
+	"\x11silence_objection\x18\x10 \x01(\v2\x1b.ovgate.v1.SilenceObjectionH\x00R\x10silenceObjection\x12>\n" +
+	"\raddress_query\x18\x18 \x01(\v2\x17.ovgate.v1.AddressQueryH\x00R\faddressQuery\x12>\n" +
+	"\raddress_reply\x18\x19 \x01(\v2\x17.ovgate.v1.AddressReplyH\x00R\faddressReply\x12>\n" +
+	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
+	"\rheard_gateway\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\fheardGatewayB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1128,7 +1342,14 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +
-	"\x0fAddressConflict\"q\n" +
+	"\x0fAddressConflict\"7\n" +
+	"\fAddressQuery\x12'\n" +
+	"\x0fingress_address\x18\x01 \x01(\fR\x0eingressAddress\"b\n" +
+	"\fAddressReply\x12'\n" +
+	"\x0fingress_address\x18\x01 \x01(\fR\x0eingressAddress\x12)\n" +
+	"\x06holder\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06holder\"=\n" +
+	"\fGatewayQuery\x12-\n" +
+	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\"q\n" +
 	"\x0eLocationUpdate\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\">\n" +
@@ -1176,7 +1397,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1184,47 +1405,55 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*Heartbeat)(nil),           // 3: ovgate.v1.Heartbeat
 	(*Challenge)(nil),           // 4: ovgate.v1.Challenge
 	(*AddressConflict)(nil),     // 5: ovgate.v1.AddressConflict
-	(*LocationUpdate)(nil),      // 6: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 7: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 8: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 9: ovgate.v1.UnknownVM
-	(*SilenceQuery)(nil),        // 10: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 11: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 12: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 13: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 14: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 15: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 16: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 17: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 18: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 19: ovgate.v1.Location
+	(*AddressQuery)(nil),        // 6: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 7: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 8: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 9: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 10: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 11: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 12: ovgate.v1.UnknownVM
+	(*SilenceQuery)(nil),        // 13: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 14: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 15: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 16: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 17: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 18: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 19: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 20: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 21: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 22: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	6,  // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	7,  // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	8,  // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	9,  // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	10, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	11, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	13, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	16, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	14, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	15, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	9,  // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	13, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	14, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	16, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	19, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	17, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	18, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	17, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	18, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	12, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	16, // 16: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	19, // 17: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 18: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	19, // 19: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	21, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	15, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	19, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	19, // 20: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	19, // 21: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	22, // 22: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 23: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	22, // 24: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1251,6 +1480,10 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_ConnectionUpdate)(nil),
 		(*MeshMessage_ConnectionAck)(nil),
 		(*MeshMessage_SilenceObjection)(nil),
+		(*MeshMessage_AddressQuery)(nil),
+		(*MeshMessage_AddressReply)(nil),
+		(*MeshMessage_GatewayQuery)(nil),
+		(*MeshMessage_HeardGateway)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1258,7 +1491,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
