@@ -27,7 +27,7 @@ const (
 
 // The messages that the mesh sends in addition to the Monitor's actions.
 const (
-	sendConfirmation = SendVerdictQuery + 1 + iota
+	sendAnswer = IssueVerdict + 1 + iota
 	sendVerdict
 )
 
@@ -37,6 +37,7 @@ type fleetMessage struct {
 	subject         model.IncarnationID
 	askedAt, sentAt time.Duration
 	lacksMajority   bool
+	answer          Answer
 }
 
 type fleetNode struct {
@@ -84,15 +85,15 @@ func newFleet(t *testing.T, testCase fleetCase, seed uint64) *fleet {
 		slices.Repeat([]ovgatev1.Role{ovgatev1.Role_ROLE_HOST}, fleetHostCount),
 	) {
 		node := &fleetNode{id: model.IncarnationID(f.random.Uint64()), role: role}
-		node.monitor = NewMonitor(node.id, role, f.random, 0)
+		node.monitor = NewMonitor(Node{ID: node.id, Role: role, Name: node.id.String()}, f.random, 0)
 		node.monitor.SetKnowsAllHosts()
 		f.nodes, f.nodesByID[node.id] = append(f.nodes, node), node
 	}
 	for _, observer := range f.nodes[:fleetGatewayCount+fleetControlCount] {
 		for _, other := range f.nodes {
 			if other != observer {
-				observer.monitor.Add(other.id, other.role, 0)
-				other.monitor.Add(observer.id, observer.role, 0)
+				observer.monitor.Add(other.monitor.self, 0)
+				other.monitor.Add(observer.monitor.self, 0)
 			}
 		}
 	}
@@ -113,6 +114,10 @@ func (f *fleet) sendMessage(to *fleetNode, message fleetMessage) {
 
 func (f *fleet) performActions(node *fleetNode, actions []Action) {
 	for _, action := range actions {
+		if action.Kind == IssueVerdict {
+			f.issueVerdict(node, f.nodesByID[action.Subject])
+			continue
+		}
 		f.sendMessage(f.nodesByID[action.To], fleetMessage{kind: action.Kind, sender: node, subject: action.Subject, askedAt: f.now, lacksMajority: action.LacksMajority})
 	}
 }
@@ -128,24 +133,24 @@ func (f *fleet) handleMessage(node *fleetNode, message fleetMessage) {
 		reply.kind = SendHeartbeat
 	case isQuery && node.hasVerdict && message.subject == f.victim.id:
 		reply.kind = sendVerdict
-	case message.kind == SendSilenceQuery && node.monitor.ConfirmsSilence(message.subject, f.now):
-		reply.kind = sendConfirmation
+	case message.kind == SendSilenceQuery:
+		if answer, isDue := node.monitor.AnswerQuery(message.subject, message.askedAt, f.now); isDue {
+			reply.kind, reply.answer = sendAnswer, answer
+		}
 	case message.kind == sendVerdict:
 		f.applyVerdict(node)
-	case message.kind == sendConfirmation:
-		f.recordConfirmation(node, message)
+	case message.kind == sendAnswer:
+		f.performActions(node, node.monitor.RecordAnswer(message.sender.id, message.answer, f.now))
 	}
 	if reply.kind != 0 {
 		f.sendMessage(message.sender, reply)
 	}
 }
 
-func (f *fleet) recordConfirmation(node *fleetNode, message fleetMessage) {
-	actions, isDead := node.monitor.Confirm(message.sender.id, message.subject, message.askedAt, f.now)
-	f.performActions(node, actions)
-	if subject := f.nodesByID[message.subject]; isDead && !subject.isDead {
+func (f *fleet) issueVerdict(node, subject *fleetNode) {
+	if !subject.isDead {
 		f.t.Fatalf("at %v: verdict on the live gateway %s", f.now, subject.id)
-	} else if isDead && subject == f.victim {
+	} else if subject == f.victim {
 		f.applyVerdict(node)
 		node.broadcastTimes = []time.Duration{f.now, f.now + PeerInterval, f.now + 2*PeerInterval}
 		if f.firstVerdictTime == 0 {

@@ -1,7 +1,7 @@
 // Package liveness decides, without I/O, when to send heartbeats and when a gateway incarnation is dead.
 //
 // A gateway or control node issues a verdict when it has not heard an incarnation for
-// SilenceThreshold and a majority of all known hosts confirms the same silence.
+// SilenceThreshold and a quorum of hosts, control nodes and gateway nodes confirms the same silence.
 package liveness
 
 import (
@@ -19,10 +19,12 @@ const (
 	PeerInterval = 250 * time.Millisecond
 	// HostInterval is the heartbeat period between a gateway and a host.
 	HostInterval = time.Second
-	// SilenceThreshold is the silence after which an observer suspects, and a host confirms.
+	// SilenceThreshold is the silence after which an observer suspects, and a witness confirms.
 	SilenceThreshold = 3 * time.Second
 	// ConfirmationLifetime counts from the query that a confirmation answers.
 	ConfirmationLifetime = time.Second
+	// ObjectionTimeout is the time that the hosts get to object to a verdict without their majority.
+	ObjectionTimeout = 500 * time.Millisecond
 	// HeardThreshold is the silence after which a peer no longer counts as heard.
 	HeardThreshold = 2500 * time.Millisecond
 	// IsolationThreshold is the silence of all peers after which a gateway ends its incarnation.
@@ -31,9 +33,6 @@ const (
 
 const (
 	observerTick = 50 * time.Millisecond
-	// querySampleSize is the number of hosts that every observer asks about a suspect. Only a confirmation
-	// starts a poll, which keeps a partition among gateways from multiplying the load on all hosts.
-	querySampleSize = 8
 	// repeatThreshold is the silence of a host after which a gateway repeats its heartbeat. It counts from
 	// the last answer, not from the request, so that a host that answers late gets no additional load.
 	repeatThreshold = HostInterval + 2*PeerInterval
@@ -41,7 +40,7 @@ const (
 	verdictSourceCount = 3
 )
 
-// ActionKind names a message that the owner of a Monitor must send.
+// ActionKind names what the owner of a Monitor must do.
 type ActionKind uint8
 
 // The kinds of Action.
@@ -51,6 +50,8 @@ const (
 	SendHeartbeatRequest
 	SendSilenceQuery
 	SendVerdictQuery
+	// IssueVerdict declares Subject dead.
+	IssueVerdict
 )
 
 // Action is a message for the peer To. Queries ask about Subject.
@@ -62,9 +63,17 @@ type Action struct {
 	LacksMajority bool
 }
 
+// Node describes one incarnation of a node.
+type Node struct {
+	ID   model.IncarnationID
+	Role ovgatev1.Role
+	Name string
+	// MemberCount is the number of control nodes in a control node's configuration, or 0 if it lists none.
+	MemberCount int
+}
+
 type peer struct {
-	id            model.IncarnationID
-	role          ovgatev1.Role
+	Node
 	hasSpoken     bool
 	silentSince   time.Duration // running time
 	lastSent      time.Duration // running time
@@ -72,10 +81,13 @@ type peer struct {
 	lacksMajority bool
 }
 
+func (sender *peer) isHeardWithin(threshold, running time.Duration) bool {
+	return sender.hasSpoken && running-sender.silentSince < threshold
+}
+
 // Monitor tracks the peers of one node. Every method takes the monotonic time. It is not safe for concurrent use.
 type Monitor struct {
-	self   model.IncarnationID
-	role   ovgatev1.Role
+	self   Node
 	random *rand.Rand
 	clock  Clock
 
@@ -84,20 +96,21 @@ type Monitor struct {
 	hosts, observers []*peer
 	knowsAllHosts    bool
 	// lacksMajority is set while a gateway does not hear a majority of the hosts.
-	lacksMajority bool
-	lastContact   time.Duration // running time
+	lacksMajority  bool
+	mayBeSuspected bool
+	lastContact    time.Duration // running time
 }
 
-// NewMonitor returns the Monitor of the incarnation self, which has the given role.
-func NewMonitor(self model.IncarnationID, role ovgatev1.Role, random *rand.Rand, now time.Duration) *Monitor {
-	monitor := &Monitor{self: self, role: role, random: random, peers: map[model.IncarnationID]*peer{}}
+// NewMonitor returns the Monitor of the incarnation self.
+func NewMonitor(self Node, random *rand.Rand, now time.Duration) *Monitor {
+	monitor := &Monitor{self: self, random: random, peers: map[model.IncarnationID]*peer{}}
 	monitor.clock = NewClock(now, monitor.TickInterval()+PeerInterval)
 	return monitor
 }
 
 // TickInterval returns the longest time that may separate two calls of Tick.
 func (monitor *Monitor) TickInterval() time.Duration {
-	if monitor.role == ovgatev1.Role_ROLE_HOST {
+	if monitor.self.Role == ovgatev1.Role_ROLE_HOST {
 		return HostInterval
 	}
 	return observerTick
@@ -111,14 +124,14 @@ func (monitor *Monitor) getList(role ovgatev1.Role) *[]*peer {
 }
 
 // Add starts tracking a peer. Its silence counts from now.
-func (monitor *Monitor) Add(id model.IncarnationID, role ovgatev1.Role, now time.Duration) {
-	if monitor.peers[id] != nil {
+func (monitor *Monitor) Add(node Node, now time.Duration) {
+	if monitor.peers[node.ID] != nil {
 		return
 	}
 	running := monitor.clock.Read(now)
-	added := &peer{id: id, role: role, silentSince: running, lastSent: running - HostInterval}
-	monitor.peers[id] = added
-	list := monitor.getList(role)
+	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval}
+	monitor.peers[node.ID] = added
+	list := monitor.getList(node.Role)
 	*list = append(*list, added)
 }
 
@@ -126,7 +139,7 @@ func (monitor *Monitor) Add(id model.IncarnationID, role ovgatev1.Role, now time
 func (monitor *Monitor) Remove(id model.IncarnationID) {
 	if removed := monitor.peers[id]; removed != nil {
 		delete(monitor.peers, id)
-		list := monitor.getList(removed.role)
+		list := monitor.getList(removed.Role)
 		*list = slices.DeleteFunc(*list, func(other *peer) bool { return other == removed })
 	}
 }
@@ -151,7 +164,7 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 // IsHeard reports whether a message from the peer arrived within HeardThreshold.
 func (monitor *Monitor) IsHeard(id model.IncarnationID, now time.Duration) bool {
 	found := monitor.peers[id]
-	return found != nil && found.hasSpoken && monitor.clock.Read(now)-found.silentSince < HeardThreshold
+	return found != nil && found.isHeardWithin(HeardThreshold, monitor.clock.Read(now))
 }
 
 // IsIsolated reports whether no peer at all was heard within IsolationThreshold.
@@ -159,97 +172,51 @@ func (monitor *Monitor) IsIsolated(now time.Duration) bool {
 	return monitor.clock.Read(now)-monitor.lastContact >= IsolationThreshold
 }
 
-// ConfirmsSilence is a host's answer to a silence query. A host that has never learned of the
-// subject has not heard it since the host started.
-func (monitor *Monitor) ConfirmsSilence(subject model.IncarnationID, now time.Duration) bool {
-	silence := monitor.clock.Read(now)
-	if found := monitor.peers[subject]; found != nil {
-		silence -= found.silentSince
-	}
-	return silence >= SilenceThreshold
-}
-
-// Confirm records a host's confirmation of the query about subject that was sent at askedAt.
-// It returns further queries, and whether the subject is now dead.
-func (monitor *Monitor) Confirm(host, subject model.IncarnationID, askedAt, now time.Duration) (actions []Action, isDead bool) {
-	witness, suspect := monitor.peers[host], monitor.peers[subject]
-	if witness == nil || witness.role != ovgatev1.Role_ROLE_HOST || suspect == nil || suspect.suspicion == nil || askedAt > now {
-		return nil, false
-	}
-	state := suspect.suspicion
-	state.addConfirmation(host, askedAt, now)
-	if len(state.confirmations) > len(monitor.hosts)/2 {
-		for id, confirmedAt := range state.confirmations {
-			if now-confirmedAt > ConfirmationLifetime || monitor.peers[id] == nil {
-				delete(state.confirmations, id)
-			}
-		}
-		if len(state.confirmations) > len(monitor.hosts)/2 {
-			return nil, true
-		}
-	}
-	return monitor.appendPoll(nil, suspect, now), false
-}
-
 // Tick appends the messages that are due to actions. wallTime, since the Unix epoch, selects the slot.
 func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Action {
 	monitor.clock.Advance(now)
 	running := monitor.clock.Read(now)
-	if monitor.role == ovgatev1.Role_ROLE_HOST {
+	if monitor.self.Role == ovgatev1.Role_ROLE_HOST {
 		return monitor.tickHost(actions, running)
 	}
 	for _, other := range monitor.observers {
-		isGateway := other.role == ovgatev1.Role_ROLE_GATEWAY
-		if (isGateway || monitor.role == ovgatev1.Role_ROLE_GATEWAY) && other.isHeartbeatDue(running, wallTime, PeerInterval) {
-			actions = append(actions, Action{Kind: SendHeartbeat, To: other.id, LacksMajority: monitor.lacksMajority})
+		isGateway := other.Role == ovgatev1.Role_ROLE_GATEWAY
+		if (isGateway || monitor.self.Role == ovgatev1.Role_ROLE_GATEWAY) && other.isHeartbeatDue(running, wallTime, PeerInterval) {
+			actions = append(actions, Action{Kind: SendHeartbeat, To: other.ID, LacksMajority: monitor.lacksMajority})
 		}
 		if isGateway && monitor.knowsAllHosts && running-other.silentSince >= SilenceThreshold {
-			if other.suspicion == nil {
-				other.suspicion = &suspicion{startTime: running, confirmations: map[model.IncarnationID]time.Duration{}}
-			}
-			if isDue(&other.suspicion.lastQuery, running, PeerInterval) {
-				actions = monitor.appendQueries(actions, SendSilenceQuery, other.id, monitor.hosts, querySampleSize)
-				actions = monitor.appendQueries(actions, SendVerdictQuery, other.id, monitor.observers, 1)
-			}
-			actions = monitor.appendPoll(actions, other, now)
+			actions = monitor.tickSuspicion(actions, other, now)
 		}
 	}
-	if monitor.role == ovgatev1.Role_ROLE_GATEWAY {
+	if monitor.self.Role == ovgatev1.Role_ROLE_GATEWAY {
 		actions = monitor.appendHostHeartbeats(actions, running, wallTime)
+		monitor.reviewContacts(running)
 	}
 	return actions
 }
 
-// appendHostHeartbeats also updates lacksMajority.
 func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime time.Duration) []Action {
-	answeringCount := 0
 	for _, host := range monitor.hosts {
-		silence := running - host.silentSince
-		isAnswering := host.hasSpoken && silence < repeatThreshold
-		if isAnswering {
-			answeringCount++
-		}
 		// Repeating an unanswered heartbeat keeps random loss from looking like silence.
-		needsRepeat := !isAnswering && silence < SilenceThreshold
+		needsRepeat := !host.isHeardWithin(repeatThreshold, running) && running-host.silentSince < SilenceThreshold
 		if (needsRepeat && isDue(&host.lastSent, running, PeerInterval)) || host.isHeartbeatDue(running, wallTime, HostInterval) {
-			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.id})
+			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.ID})
 		}
 	}
-	monitor.lacksMajority = 2*answeringCount <= len(monitor.hosts)
 	return actions
 }
 
 func (monitor *Monitor) tickHost(actions []Action, running time.Duration) []Action {
 	for _, other := range monitor.observers {
-		if other.role != ovgatev1.Role_ROLE_GATEWAY {
+		if other.Role != ovgatev1.Role_ROLE_GATEWAY {
 			continue
 		}
 		silence := running - other.silentSince
 		if !other.hasSpoken || silence >= HostInterval+PeerInterval {
-			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: other.id})
+			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: other.ID})
 		}
 		if silence >= SilenceThreshold {
-			actions = monitor.appendQueries(actions, SendVerdictQuery, other.id, monitor.observers, verdictSourceCount)
+			actions = monitor.appendQueries(actions, SendVerdictQuery, other.ID, monitor.observers, verdictSourceCount)
 		}
 	}
 	return actions
@@ -262,16 +229,19 @@ func (monitor *Monitor) appendQueries(actions []Action, kind ActionKind, subject
 	}
 	start := monitor.random.IntN(len(candidates))
 	for offset := range min(count, len(candidates)) {
-		if to := candidates[(start+offset)%len(candidates)].id; to != subject {
+		if to := candidates[(start+offset)%len(candidates)].ID; to != subject {
 			actions = append(actions, Action{Kind: kind, To: to, Subject: subject})
 		}
 	}
 	return actions
 }
 
-// isDue reports whether interval has passed since *last, to the nearest tick, and then restarts it.
+// hasReached compares now with dueTime, to the nearest tick.
+func hasReached(now, dueTime time.Duration) bool { return now >= dueTime-observerTick/2 }
+
+// isDue reports whether interval has passed since *last, and then restarts it.
 func isDue(last *time.Duration, now, interval time.Duration) bool {
-	if now-*last < interval-observerTick/2 {
+	if !hasReached(now, *last+interval) {
 		return false
 	}
 	*last = now

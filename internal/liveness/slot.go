@@ -26,7 +26,7 @@ func (monitor *Monitor) GetTickDelay(self model.IncarnationID, wallTime time.Dur
 // isHeartbeatDue reports whether the receiver's slot has come or interval has passed, and then
 // records a heartbeat.
 func (receiver *peer) isHeartbeatDue(running, wallTime, interval time.Duration) bool {
-	if getSlotOffset(receiver.id, wallTime, interval) < observerTick {
+	if getSlotOffset(receiver.ID, wallTime, interval) < observerTick {
 		interval = observerTick
 	}
 	return isDue(&receiver.lastSent, running, interval)

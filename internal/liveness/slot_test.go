@@ -13,9 +13,9 @@ import (
 // recordHeartbeats runs a gateway from start to end with hosts 1 to hostCount, which all answer.
 // It returns the monotonic times of the heartbeats for each host.
 func recordHeartbeats(hostCount int, start, end time.Duration, getWallTime func(now time.Duration) time.Duration) map[model.IncarnationID][]time.Duration {
-	monitor := NewMonitor(0, ovgatev1.Role_ROLE_GATEWAY, rand.New(rand.NewPCG(1, 1)), start)
+	monitor := NewMonitor(Node{Role: ovgatev1.Role_ROLE_GATEWAY}, rand.New(rand.NewPCG(1, 1)), start)
 	for index := range hostCount {
-		monitor.Add(model.IncarnationID(index+1), ovgatev1.Role_ROLE_HOST, start)
+		monitor.Add(Node{ID: model.IncarnationID(index + 1), Role: ovgatev1.Role_ROLE_HOST}, start)
 	}
 	times := map[model.IncarnationID][]time.Duration{}
 	for now := start; now < end; now += monitor.GetTickDelay(0, getWallTime(now)) {

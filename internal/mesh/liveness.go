@@ -17,6 +17,9 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 	for _, action := range actions {
 		message := &ovgatev1.MeshMessage{}
 		switch action.Kind {
+		case liveness.IssueVerdict:
+			mesh.issueQuorumVerdict(action.Subject)
+			continue
 		case liveness.SendHeartbeat, liveness.SendHeartbeatRequest:
 			message = newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
 			message.GetHeartbeat().LacksMajority = action.LacksMajority
@@ -48,7 +51,14 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 	case *ovgatev1.MeshMessage_SilenceQuery:
 		mesh.answerSilenceQuery(sender, body.SilenceQuery)
 	case *ovgatev1.MeshMessage_SilenceConfirmation:
-		mesh.recordConfirmation(sender, body.SilenceConfirmation)
+		confirmation := body.SilenceConfirmation
+		mesh.recordAnswer(sender, liveness.Answer{Subject: model.IncarnationID(confirmation.Incarnation), AskedAt: time.Duration(confirmation.AskedAtNs)})
+	case *ovgatev1.MeshMessage_SilenceObjection:
+		objection := body.SilenceObjection
+		mesh.recordAnswer(sender, liveness.Answer{
+			Subject: model.IncarnationID(objection.Incarnation), AskedAt: time.Duration(objection.AskedAtNs),
+			IsObjection: true, Silence: time.Duration(objection.SilenceNs),
+		})
 	case *ovgatev1.MeshMessage_VerdictQuery:
 		mesh.sendVerdict(sender, model.IncarnationID(body.VerdictQuery.Incarnation))
 	case *ovgatev1.MeshMessage_Verdict:
@@ -67,25 +77,42 @@ func (mesh *Mesh) answerSilenceQuery(sender *Peer, query *ovgatev1.SilenceQuery)
 		return
 	}
 	mesh.mutex.RLock()
-	confirms := mesh.monitor.ConfirmsSilence(subject, mesh.getTime())
+	answer, _ := mesh.monitor.AnswerQuery(subject, time.Duration(query.AskedAtNs), mesh.getTime())
 	mesh.mutex.RUnlock()
-	if confirms {
+	if answer.IsObjection {
+		objection := &ovgatev1.SilenceObjection{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs, SilenceNs: int64(answer.Silence)}
+		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceObjection{SilenceObjection: objection}})
+	}
+	if answer.IsConfirmation {
 		confirmation := &ovgatev1.SilenceConfirmation{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs}
 		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceConfirmation{SilenceConfirmation: confirmation}})
 	}
 }
 
-func (mesh *Mesh) recordConfirmation(sender *Peer, confirmation *ovgatev1.SilenceConfirmation) {
-	subject := model.IncarnationID(confirmation.Incarnation)
+func (mesh *Mesh) recordAnswer(sender *Peer, answer liveness.Answer) {
 	mesh.mutex.Lock()
-	actions, isDead := mesh.monitor.Confirm(sender.Incarnation, subject, time.Duration(confirmation.AskedAtNs), mesh.getTime())
-	suspect := mesh.peers.byIncarnation[subject]
+	actions := mesh.monitor.RecordAnswer(sender.Incarnation, answer, mesh.getTime())
 	mesh.mutex.Unlock()
 	mesh.performActions(actions)
-	if isDead {
-		slog.Warn("issuing a verdict: a majority of the hosts confirms the silence", "gateway", suspect.Name, "incarnation", subject)
-		if err := mesh.IssueVerdict(suspect.Registration, false); err != nil {
-			slog.Error("verdict not issued", "error", err)
-		}
+}
+
+func (mesh *Mesh) issueQuorumVerdict(subject model.IncarnationID) {
+	suspect := mesh.GetPeer(subject)
+	if suspect == nil {
+		return // Another node's verdict has just arrived.
+	}
+	slog.Warn("issuing a verdict: a quorum confirms the silence", "gateway", suspect.Name, "incarnation", subject)
+	if err := mesh.IssueVerdict(suspect.Registration, false); err != nil {
+		slog.Error("verdict not issued", "error", err)
+	}
+}
+
+// MayBeSuspected reports whether the nodes that this gateway does not hear could issue a verdict on it.
+func (mesh *Mesh) MayBeSuspected() bool { return mesh.mayBeSuspected.Load() }
+
+func describeNode(registration *ovgatev1.Registration) liveness.Node {
+	return liveness.Node{
+		ID: model.IncarnationID(registration.Incarnation), Role: registration.Role, Name: registration.Name,
+		MemberCount: int(registration.MemberCount),
 	}
 }

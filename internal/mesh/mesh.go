@@ -72,6 +72,8 @@ type Mesh struct {
 	registration atomic.Pointer[ovgatev1.Signed]
 	helloInput   *rate.Limiter
 	helloOutput  *rate.Limiter
+	// mayBeSuspected copies the monitor's, for readers that must not wait for the mutex.
+	mayBeSuspected atomic.Bool
 
 	mutex    sync.RWMutex
 	peers    peerTable
@@ -83,6 +85,10 @@ type Mesh struct {
 
 // New returns a Mesh without peers. The caller must call Run, and either Serve or Handle.
 func New(config Config) (*Mesh, error) {
+	self, err := config.Credentials.VerifyRegistration(config.Registration)
+	if err != nil {
+		return nil, fmt.Errorf("join the mesh: %w", err)
+	}
 	mesh := &Mesh{
 		identity:    config.Identity,
 		credentials: config.Credentials,
@@ -92,12 +98,9 @@ func New(config Config) (*Mesh, error) {
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
 		helloOutput: rate.NewLimiter(helloRate, helloRate),
 		peers:       newPeerTable(),
-		monitor:     liveness.NewMonitor(config.Identity.Incarnation, config.Credentials.Role, rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
+		monitor:     liveness.NewMonitor(describeNode(self), rand.New(rand.NewPCG(uint64(config.Identity.Incarnation), 0)), 0),
 		verdicts:    map[model.IncarnationID]*storedVerdict{},
 		candidates:  map[netip.AddrPort]*candidate{},
-	}
-	if _, err := config.Credentials.VerifyRegistration(config.Registration); err != nil {
-		return nil, fmt.Errorf("join the mesh: %w", err)
 	}
 	mesh.registration.Store(config.Registration)
 	return mesh, nil
@@ -113,6 +116,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 	for {
 		mesh.mutex.Lock()
 		actions = mesh.monitor.Tick(actions[:0], mesh.getTime(), getWallTime())
+		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		repeated := mesh.tickVerdictsLocked()
 		mesh.mutex.Unlock()
 		mesh.performActions(actions)

@@ -58,7 +58,7 @@ func (mesh *Mesh) insertLocked(peer *Peer) {
 		mesh.peers.byName[peer.getNodeIdentity()] = peer
 	}
 	mesh.claimAddressesLocked(peer)
-	mesh.monitor.Add(peer.Incarnation, peer.Role, mesh.getTime())
+	mesh.monitor.Add(describeNode(peer.Registration), mesh.getTime())
 }
 
 func (table *peerTable) remove(peer *Peer) {

@@ -94,7 +94,7 @@ func (s *simulation) sendUnknownVM(host, gateway *process, id model.VMID) {
 // startHost starts an agent without any location, and attaches the VMs that run on its machine.
 func (s *simulation) startHost(m *machine) {
 	p := s.startProcess(m)
-	p.placement, p.silences = placement.NewTable(m.getHost()), map[model.IncarnationID]*silence{0: {}}
+	p.placement = placement.NewTable(m.getHost())
 	for _, vm := range s.vms {
 		if vm.owner == m && !vm.isPaused && !vm.isDeleted {
 			s.requireSuccess(p.placement.Attach(s.getTime(), vm.id, vm.epoch))

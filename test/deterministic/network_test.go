@@ -47,9 +47,11 @@ type process struct {
 	peers       map[model.IncarnationID]bool
 	verdicts    map[model.IncarnationID]bool
 
-	// A host's state. silences is the true record of when it could not have heard each gateway.
+	// silences is the true record of when it could not have heard each gateway.
+	silences map[model.IncarnationID]*silence
+
+	// A host's state.
 	placement *placement.Table
-	silences  map[model.IncarnationID]*silence
 
 	// A gateway's state.
 	locator *locator.Table
@@ -164,7 +166,7 @@ func (s *simulation) sendControlMessage(from, to *process, receive func()) {
 		}
 		s.addPeer(to, from)
 		to.monitor.Hear(from.id, s.now)
-		if to.role == roleHost && from.role == roleGateway {
+		if from.role == roleGateway {
 			to.getSilence(from.id).duration = 0
 		}
 		receive()
@@ -188,7 +190,7 @@ func (s *simulation) addPeer(p, peer *process) {
 		}
 	}
 	p.peers[peer.id] = true
-	p.monitor.Add(peer.id, peer.role, s.now)
+	p.monitor.Add(s.describeNode(peer), s.now)
 	if p.role == roleHost && peer.role == roleGateway {
 		p.placement.AddGateway(s.getTime(), peer.id)
 	}
@@ -201,8 +203,9 @@ func (s *simulation) listPeers(p *process) []*process {
 func (s *simulation) startProcess(m *machine) *process {
 	p := &process{
 		machine: m, id: model.IncarnationID(len(s.processes) + 1), peers: map[model.IncarnationID]bool{}, verdicts: map[model.IncarnationID]bool{},
+		silences: map[model.IncarnationID]*silence{0: {}},
 	}
-	p.monitor = liveness.NewMonitor(p.id, m.role, s.random, s.now)
+	p.monitor = liveness.NewMonitor(s.describeNode(p), s.random, s.now)
 	m.process, s.processes = p, append(s.processes, p)
 	return p
 }

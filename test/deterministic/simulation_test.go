@@ -55,7 +55,7 @@ func newSimulation(seed uint64) *simulation {
 
 func (s *simulation) runStep() {
 	s.now += step
-	for _, m := range s.hosts {
+	for _, m := range s.machines {
 		if s.isRunning(m.process) {
 			s.addSilence(m.process, step)
 		}
@@ -143,7 +143,7 @@ func (s *simulation) drawPartition(isEligible func(from, to *machine) bool) func
 // runHarmlessFault applies faults under which every gateway reaches the hosts, and so must get no verdict.
 func (s *simulation) runHarmlessFault() {
 	s.network = network{lossFraction: 0.05, duplicateFraction: 0.05, lateFraction: 0.1, lateDelay: 100 * time.Millisecond}
-	switch s.random.IntN(4) {
+	switch s.random.IntN(5) {
 	case 0:
 		s.network.isBlocked = s.drawPartition(func(from, to *machine) bool {
 			return from.role == roleControl || to.role == roleControl || from.role == to.role
@@ -162,6 +162,10 @@ func (s *simulation) runHarmlessFault() {
 		s.network.lossFraction, s.network.isBlocked = 0, func(_, to *machine) bool { return !s.isRunning(to.process) }
 	case 3:
 		s.killProcess(drawElement(s, s.controls), s.drawDuration(maxFaultDuration))
+	case 4:
+		// Only the hosts' objections prevent a verdict.
+		gateway := drawElement(s, s.gateways)
+		s.network.isBlocked = func(from, to *machine) bool { return from == gateway && to.role != roleHost }
 	}
 	s.runFor(maxFaultDuration)
 }
@@ -169,7 +173,7 @@ func (s *simulation) runHarmlessFault() {
 func (s *simulation) runSevereFault() {
 	s.network = network{lossFraction: drawElement(s, []float64{0, 0.05, 0.3}), duplicateFraction: 0.2, lateFraction: drawElement(s, []float64{0.1, 0.9}), lateDelay: 2500 * time.Millisecond}
 	gateway := drawElement(s, s.gateways)
-	switch s.random.IntN(6) {
+	switch s.random.IntN(7) {
 	case 0:
 		s.network.isBlocked = s.drawPartition(func(*machine, *machine) bool { return true })
 	case 1:
@@ -186,6 +190,15 @@ func (s *simulation) runSevereFault() {
 		s.killProcess(gateway, s.drawDuration(time.Second))
 	case 5:
 		s.killProcess(drawElement(s, s.machines), s.drawDuration(maxFaultDuration))
+	case 6:
+		// The hosts' confirmations to one observer expire before the other observers confirm.
+		hostsHearAt, observersHearUntil := s.now+requiredSilence+confirmationAge/2, s.now+requiredSilence-confirmationAge/2
+		s.network = network{isBlocked: func(from, to *machine) bool {
+			if to.role == roleHost {
+				return from == gateway && s.now < hostsHearAt
+			}
+			return from == gateway && (to == s.controls[0] || s.now >= observersHearUntil)
+		}}
 	}
 	s.runFor(maxFaultDuration)
 	s.network.isBlocked = nil

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -13,16 +14,18 @@ const (
 	confirmationAge = time.Second
 	// maxCountedFreeze is the part of a freeze that a host cannot tell from the wait for its next tick.
 	maxCountedFreeze = 1250 * time.Millisecond
+	// maxCountedObserverFreeze is the same for a gateway or control node.
+	maxCountedObserverFreeze = 300 * time.Millisecond
 )
 
-// silence is the true silence of one gateway incarnation at one host process.
+// silence is the true silence of one gateway incarnation at one process.
 type silence struct {
 	duration time.Duration
 	// confirmableAt is the last time at which duration was at least requiredSilence.
 	confirmableAt time.Duration
 }
 
-// getSilence counts from the host's start for an incarnation that it has never heard.
+// getSilence counts from the process's start for an incarnation that it has never heard.
 func (p *process) getSilence(id model.IncarnationID) *silence {
 	if p.silences[id] == nil {
 		copied := *p.silences[0]
@@ -31,12 +34,16 @@ func (p *process) getSilence(id model.IncarnationID) *silence {
 	return p.silences[id]
 }
 
-func (s *simulation) addSilence(host *process, elapsed time.Duration) {
-	for _, record := range host.silences {
+func (s *simulation) addSilence(p *process, elapsed time.Duration) {
+	for _, record := range p.silences {
 		if record.duration += elapsed; record.duration >= requiredSilence {
-			record.confirmableAt = max(s.now, host.frozenUntil)
+			record.confirmableAt = max(s.now, p.frozenUntil)
 		}
 	}
+}
+
+func (s *simulation) describeNode(p *process) liveness.Node {
+	return liveness.Node{ID: p.id, Role: p.role, Name: p.name, MemberCount: len(s.controls)}
 }
 
 func (s *simulation) tickMonitor(p *process) {
@@ -51,6 +58,10 @@ func (s *simulation) tickMonitor(p *process) {
 
 func (s *simulation) performActions(p *process, actions []liveness.Action) {
 	for _, action := range actions {
+		if action.Kind == liveness.IssueVerdict {
+			s.issueQuorumVerdict(p, s.getProcess(action.Subject))
+			continue
+		}
 		to, askedAt := s.getProcess(action.To), s.now
 		s.sendControlMessage(p, to, func() {
 			switch {
@@ -60,28 +71,33 @@ func (s *simulation) performActions(p *process, actions []liveness.Action) {
 				s.sendControlMessage(to, p, func() {})
 			case to.verdicts[action.Subject]:
 				s.sendVerdict(to, p, s.getProcess(action.Subject))
-			case action.Kind == liveness.SendSilenceQuery && to.monitor.ConfirmsSilence(action.Subject, s.now):
-				s.sendControlMessage(to, p, func() { s.recordConfirmation(p, to, s.getProcess(action.Subject), askedAt) })
+			case action.Kind == liveness.SendSilenceQuery:
+				if answer, isDue := to.monitor.AnswerQuery(action.Subject, askedAt, s.now); isDue {
+					s.sendControlMessage(to, p, func() { s.performActions(p, p.monitor.RecordAnswer(to.id, answer, s.now)) })
+				}
 			}
 		})
 	}
 }
 
-func (s *simulation) recordConfirmation(observer, witness, subject *process, askedAt time.Duration) {
-	actions, isDead := observer.monitor.Confirm(witness.id, subject.id, askedAt, s.now)
-	s.performActions(observer, actions)
-	if !isDead {
-		return
-	}
-	silentHosts := map[*machine]bool{}
+func (s *simulation) issueQuorumVerdict(observer, subject *process) {
+	silentAt := map[ovgatev1.Role]map[*machine]bool{roleHost: {}, roleControl: {}, roleGateway: {}}
+	gatewayNodes := map[*machine]bool{}
 	for _, p := range s.processes {
-		if p.role == roleHost {
-			if confirmableAt := p.getSilence(subject.id).confirmableAt; confirmableAt != 0 && s.now-confirmableAt <= confirmationAge+step {
-				silentHosts[p.machine] = true
-			}
+		confirmableAt := p.getSilence(subject.id).confirmableAt
+		if p != subject && confirmableAt != 0 && s.now-confirmableAt <= confirmationAge+step {
+			silentAt[p.role][p.machine] = true
+		}
+		if p.role == roleGateway && (p == observer || observer.peers[p.id]) {
+			gatewayNodes[p.machine] = true
 		}
 	}
-	s.require(2*len(silentHosts) > len(s.hosts), "%s declares %s dead, which was silent at only %d of %d hosts", observer.name, subject.name, len(silentHosts), len(s.hosts))
+	hostCount, controlCount, gatewayCount := len(silentAt[roleHost]), len(silentAt[roleControl]), len(silentAt[roleGateway])
+	hasControls := 2*controlCount > len(s.controls)
+	hasHostQuorum := 2*hostCount > len(s.hosts) && (hasControls || 2*gatewayCount >= len(gatewayNodes))
+	s.require(hasHostQuorum || (hasControls && 2*gatewayCount > len(gatewayNodes)),
+		"%s declares %s dead, which was silent at only %d of %d hosts, %d of %d control nodes and %d of %d gateway nodes",
+		observer.name, subject.name, hostCount, len(s.hosts), controlCount, len(s.controls), gatewayCount, len(gatewayNodes))
 	s.counts.verdicts++
 	s.issueVerdict(observer, subject)
 }
@@ -131,6 +147,8 @@ func (s *simulation) freezeProcess(p *process, duration time.Duration) {
 	p.frozenUntil = (s.now + duration).Truncate(step)
 	if p.role == roleHost {
 		s.addSilence(p, min(duration, maxCountedFreeze))
+	} else {
+		s.addSilence(p, min(duration, maxCountedObserverFreeze))
 	}
 	if p.role == roleGateway && duration >= liveness.IsolationThreshold {
 		s.schedule(p.frozenUntil-s.now-step, func() {

@@ -54,7 +54,7 @@ var safeguards = map[string]safeguard{
 		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
 		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
 	}},
-	"verdict":     {ruleClientReset, []edit{{"liveness/monitor.go", "return nil, true", "return nil, false"}}},
+	"verdict":     {ruleClientReset, []edit{{"liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},
 	// The closing of the listeners would hide the missing check.
 	publishedPrefix + "drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},

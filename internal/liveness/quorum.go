@@ -1,0 +1,96 @@
+package liveness
+
+import (
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// share is the part of a group of witnesses that agrees.
+type share struct{ count, groupSize int }
+
+func (part share) isMajority() bool { return 2*part.count > part.groupSize }
+
+func (part share) isAtLeastHalf() bool { return 2*part.count >= part.groupSize }
+
+// tally has one share for each group of witnesses. There are two kinds of quorum:
+//
+//   - a majority of the hosts, if supportsHostMajority;
+//   - hasObserverMajorities, if no host objects.
+//
+// Any two quorums have a witness in common, so only one side of a partition can have one.
+type tally struct{ hosts, controls, gateways share }
+
+func (votes tally) supportsHostMajority() bool {
+	return votes.controls.isMajority() || votes.gateways.isAtLeastHalf()
+}
+
+func (votes tally) hasHostQuorum() bool {
+	return votes.hosts.isMajority() && votes.supportsHostMajority()
+}
+
+func (votes tally) hasObserverMajorities() bool {
+	return votes.controls.isMajority() && votes.gateways.isMajority()
+}
+
+// vote is the position of one incarnation.
+type vote uint8
+
+// A gateway node's vote is the greatest among its incarnations.
+const (
+	abstains vote = iota
+	agrees
+	disagrees
+)
+
+// countVotes tallies the local incarnation's ownVote, and getVote of each peer.
+func (monitor *Monitor) countVotes(ownVote vote, getVote func(*peer) vote) tally {
+	var votes tally
+	memberCount, gatewayVotes := 0, map[string]vote{}
+	addVote := func(node *Node, cast vote) {
+		group := &votes.hosts
+		switch node.Role {
+		case ovgatev1.Role_ROLE_GATEWAY:
+			gatewayVotes[node.Name] = max(gatewayVotes[node.Name], cast)
+			return
+		case ovgatev1.Role_ROLE_CONTROL:
+			group = &votes.controls
+			memberCount = max(memberCount, node.MemberCount)
+		}
+		group.add(cast)
+	}
+	addVote(&monitor.self, ownVote)
+	for _, list := range [][]*peer{monitor.hosts, monitor.observers} {
+		for _, witness := range list {
+			addVote(&witness.Node, getVote(witness))
+		}
+	}
+	for _, cast := range gatewayVotes {
+		votes.gateways.add(cast)
+	}
+	votes.controls.groupSize = max(votes.controls.groupSize, memberCount)
+	return votes
+}
+
+func (part *share) add(cast vote) {
+	part.groupSize++
+	if cast == agrees {
+		part.count++
+	}
+}
+
+// MayBeSuspected reports whether the nodes that a gateway did not hear at its last Tick make a
+// quorum. They may then issue a verdict on it that it cannot learn. They may also just be down.
+func (monitor *Monitor) MayBeSuspected() bool { return monitor.mayBeSuspected }
+
+// reviewContacts updates what a gateway concludes from the nodes that it does not hear.
+func (monitor *Monitor) reviewContacts(running time.Duration) {
+	silent := monitor.countVotes(disagrees, func(witness *peer) vote {
+		if witness.isHeardWithin(repeatThreshold, running) {
+			return disagrees
+		}
+		return agrees
+	})
+	monitor.lacksMajority = silent.hosts.isAtLeastHalf()
+	monitor.mayBeSuspected = silent.hasHostQuorum() || silent.hasObserverMajorities()
+}
