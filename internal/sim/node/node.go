@@ -23,17 +23,31 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/guest"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
+	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // RunIfRequested returns at once, unless package cluster started this process. It must be the
 // first call of every main function and TestMain that starts a cluster.
-func RunIfRequested() {
+func RunIfRequested() { RunWithHooksIfRequested(Hooks{}) }
+
+// Hooks let a test give the nodes a defect that no workload schedules. A nil field has no effect.
+type Hooks struct {
+	// DelayStart runs before the daemon starts.
+	DelayStart func(node cluster.Node)
+	// WrapInterceptor returns the interceptor of the node's tunnel datagrams.
+	WrapInterceptor func(node cluster.Node, injector tunnel.Interceptor) tunnel.Interceptor
+	// WrapAgent returns the agent that a host's hypervisor calls.
+	WrapAgent func(agent host.API) host.API
+}
+
+// RunWithHooksIfRequested is RunIfRequested with hooks.
+func RunWithHooksIfRequested(hooks Hooks) {
 	var err error
 	switch arguments := os.Args[1:]; {
 	case len(arguments) == 2 && arguments[0] == cluster.KeeperCommand:
 		err = runKeeper(arguments[1])
 	case len(arguments) >= 4 && arguments[0] == cluster.NodeCommand:
-		err = runNode(arguments[1], arguments[2], arguments[3], arguments[4:])
+		err = runNode(arguments[1], arguments[2], arguments[3], arguments[4:], hooks)
 	default:
 		return
 	}
@@ -58,12 +72,13 @@ type process struct {
 	node     cluster.Node
 	index    int
 	injector *fault.Injector
+	hooks    Hooks
 	// extraFlags follow the flags that the cluster gives the daemon.
 	extraFlags []string
 }
 
-func runNode(directory, name, indexText string, extraFlags []string) (err error) {
-	p := process{extraFlags: extraFlags}
+func runNode(directory, name, indexText string, extraFlags []string, hooks Hooks) (err error) {
+	p := process{extraFlags: extraFlags, hooks: hooks}
 	if p.index, err = strconv.Atoi(indexText); err != nil {
 		return fmt.Errorf("parse the process index: %w", err)
 	}
@@ -80,6 +95,9 @@ func runNode(directory, name, indexText string, extraFlags []string) (err error)
 		return err
 	}
 	defer p.injector.Close()
+	if hooks.DelayStart != nil {
+		hooks.DelayStart(p.node)
+	}
 	// As in ovgated, the first signal ends the context and the second one the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
@@ -106,6 +124,13 @@ func (p *process) configureDaemon(common *daemon.Config, addFlags func(*pflag.Fl
 	return common.ConfigureLogging()
 }
 
+func (p *process) getInterceptor() tunnel.Interceptor {
+	if p.hooks.WrapInterceptor != nil {
+		return p.hooks.WrapInterceptor(p.node, p.injector)
+	}
+	return p.injector
+}
+
 // dialFromNode connects from the node's own address, by which partitions recognize it.
 func (p *process) dialFromNode(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.node.Address.AsSlice()}}
@@ -117,7 +142,7 @@ func (p *process) runControl(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode})
+	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode})
 }
 
 func (p *process) runGateway(ctx context.Context) error {
@@ -125,7 +150,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	return gateway.Run(ctx, config, gateway.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode, FeedInterceptor: p.injector.InterceptRecord})
+	return gateway.Run(ctx, config, gateway.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode, FeedInterceptor: p.injector.InterceptRecord})
 }
 
 func (p *process) runHost(ctx context.Context) error {
@@ -136,7 +161,7 @@ func (p *process) runHost(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
-	agent, err := host.Start(ctx, config, host.Options{TunnelInterceptor: p.injector, DialContext: p.dialFromNode})
+	agent, err := host.Start(ctx, config, host.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode})
 	if err != nil {
 		return err
 	}
@@ -145,6 +170,9 @@ func (p *process) runHost(ctx context.Context) error {
 }
 
 func (p *process) runHypervisor(ctx context.Context, agent host.API) error {
+	if p.hooks.WrapAgent != nil {
+		agent = p.hooks.WrapAgent(agent)
+	}
 	var applications []guest.ApplicationFactory
 	if setup := p.cluster.Config().Traffic; len(setup) > 0 {
 		factory, err := traffic.NewGuestFactory(setup, p.node.Name)
