@@ -9,6 +9,7 @@ func TestSupersedesIsAStrictOrder(t *testing.T) {
 		{Epoch: 2, State: StatePaused},
 		{Epoch: 2, State: StateRunning},
 		{Epoch: 1 << 63, State: StatePaused},
+		{Generation: 1, Epoch: 1, State: StateRunning},
 		{Epoch: 1, State: StateDeleted},
 	}
 	for i, a := range ascending {

@@ -13,10 +13,12 @@ import (
 // EncodeLocation returns the protobuf form of location.
 func EncodeLocation(location model.Location) *ovgatev1.Location {
 	message := &ovgatev1.Location{
-		VmId:  location.VM[:],
-		Epoch: uint64(location.Epoch),
-		State: ovgatev1.State(location.State),
-		Host:  location.Host.Name,
+		VmId:       location.VM[:],
+		Generation: uint64(location.Generation),
+		Epoch:      uint64(location.Epoch),
+		State:      ovgatev1.State(location.State),
+		Host:       location.Host.Name,
+		Source:     location.Source,
 	}
 	if location.Host.Endpoint.IsValid() {
 		message.Endpoint = location.Host.Endpoint.String()
@@ -38,10 +40,12 @@ func DecodeLocation(message *ovgatev1.Location) (model.Location, error) {
 		return model.Location{}, fmt.Errorf("decode location of VM %s: endpoint %q: %w", id, message.Endpoint, err)
 	}
 	return model.Location{
-		VM:    id,
-		Epoch: model.Epoch(message.Epoch),
-		State: model.State(message.State),
-		Host:  model.Host{Name: message.Host, Endpoint: endpoint},
+		VM:         id,
+		Generation: model.Generation(message.Generation),
+		Epoch:      model.Epoch(message.Epoch),
+		State:      model.State(message.State),
+		Host:       model.Host{Name: message.Host, Endpoint: endpoint},
+		Source:     message.Source,
 	}, nil
 }
 

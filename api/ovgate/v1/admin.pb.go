@@ -1149,7 +1149,11 @@ type VM struct {
 	// The provider's own identifier.
 	ProviderId string `protobuf:"bytes,10,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
 	// The overlay's prefix.
-	Cidr          string `protobuf:"bytes,11,opt,name=cidr,proto3" json:"cidr,omitempty"`
+	Cidr string `protobuf:"bytes,11,opt,name=cidr,proto3" json:"cidr,omitempty"`
+	// In a listing: the agent of host denies that it has the VM.
+	Disowned bool `protobuf:"varint,12,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	// In a listing: another host on which the VM is attached without a grant.
+	UnplacedHost  string `protobuf:"bytes,13,opt,name=unplaced_host,json=unplacedHost,proto3" json:"unplaced_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1265,20 @@ func (x *VM) GetCidr() string {
 	return ""
 }
 
+func (x *VM) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
+	}
+	return false
+}
+
+func (x *VM) GetUnplacedHost() string {
+	if x != nil {
+		return x.UnplacedHost
+	}
+	return ""
+}
+
 type CreateVMsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -1368,10 +1386,12 @@ func (x *CreateVMsResponse) GetCreatedCount() uint32 {
 }
 
 type ListVMsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Host   string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// Selects the VMs that are disowned or have an unplaced_host.
+	Misplaced     bool `protobuf:"varint,4,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1447,13 @@ func (x *ListVMsRequest) GetHost() string {
 	return ""
 }
 
+func (x *ListVMsRequest) GetMisplaced() bool {
+	if x != nil {
+		return x.Misplaced
+	}
+	return false
+}
+
 type ListVMsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -1471,6 +1498,111 @@ func (x *ListVMsResponse) GetVms() []*VM {
 	return nil
 }
 
+type PlaceVMRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The VM's name or ID.
+	Vm            string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlaceVMRequest) Reset() {
+	*x = PlaceVMRequest{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlaceVMRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlaceVMRequest) ProtoMessage() {}
+
+func (x *PlaceVMRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlaceVMRequest.ProtoReflect.Descriptor instead.
+func (*PlaceVMRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PlaceVMRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *PlaceVMRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PlaceVMRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type PlaceVMResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlaceVMResponse) Reset() {
+	*x = PlaceVMResponse{}
+	mi := &file_ovgate_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlaceVMResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlaceVMResponse) ProtoMessage() {}
+
+func (x *PlaceVMResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlaceVMResponse.ProtoReflect.Descriptor instead.
+func (*PlaceVMResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PlaceVMResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
 type DeleteVMsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// IDs that are already deleted are ignored.
@@ -1481,7 +1613,7 @@ type DeleteVMsRequest struct {
 
 func (x *DeleteVMsRequest) Reset() {
 	*x = DeleteVMsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[28]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1625,7 @@ func (x *DeleteVMsRequest) String() string {
 func (*DeleteVMsRequest) ProtoMessage() {}
 
 func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[28]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1638,7 @@ func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteVMsRequest) GetIds() []string {
@@ -1525,7 +1657,7 @@ type DeleteVMsResponse struct {
 
 func (x *DeleteVMsResponse) Reset() {
 	*x = DeleteVMsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[29]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1669,7 @@ func (x *DeleteVMsResponse) String() string {
 func (*DeleteVMsResponse) ProtoMessage() {}
 
 func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[29]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1682,7 @@ func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteVMsResponse) GetDeletedCount() uint32 {
@@ -1577,7 +1709,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[30]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1721,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[30]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1734,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Service) GetName() string {
@@ -1656,7 +1788,7 @@ type CreateServiceRequest struct {
 
 func (x *CreateServiceRequest) Reset() {
 	*x = CreateServiceRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[31]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1800,7 @@ func (x *CreateServiceRequest) String() string {
 func (*CreateServiceRequest) ProtoMessage() {}
 
 func (x *CreateServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[31]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1813,7 @@ func (x *CreateServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateServiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateServiceRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateServiceRequest) GetService() *Service {
@@ -1700,7 +1832,7 @@ type CreateServiceResponse struct {
 
 func (x *CreateServiceResponse) Reset() {
 	*x = CreateServiceResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[32]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1844,7 @@ func (x *CreateServiceResponse) String() string {
 func (*CreateServiceResponse) ProtoMessage() {}
 
 func (x *CreateServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[32]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1857,7 @@ func (x *CreateServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateServiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateServiceResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateServiceResponse) GetService() *Service {
@@ -1744,7 +1876,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[33]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1888,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[33]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1901,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListServicesRequest) GetTenant() string {
@@ -1788,7 +1920,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[34]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1932,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[34]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1945,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1835,7 +1967,7 @@ type UpdateServiceBackendsRequest struct {
 
 func (x *UpdateServiceBackendsRequest) Reset() {
 	*x = UpdateServiceBackendsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[35]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1979,7 @@ func (x *UpdateServiceBackendsRequest) String() string {
 func (*UpdateServiceBackendsRequest) ProtoMessage() {}
 
 func (x *UpdateServiceBackendsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[35]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1992,7 @@ func (x *UpdateServiceBackendsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateServiceBackendsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateServiceBackendsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateServiceBackendsRequest) GetName() string {
@@ -1900,7 +2032,7 @@ type UpdateServiceBackendsResponse struct {
 
 func (x *UpdateServiceBackendsResponse) Reset() {
 	*x = UpdateServiceBackendsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[36]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2044,7 @@ func (x *UpdateServiceBackendsResponse) String() string {
 func (*UpdateServiceBackendsResponse) ProtoMessage() {}
 
 func (x *UpdateServiceBackendsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[36]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2057,7 @@ func (x *UpdateServiceBackendsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateServiceBackendsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateServiceBackendsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateServiceBackendsResponse) GetService() *Service {
@@ -1946,7 +2078,7 @@ type PublishServiceRequest struct {
 
 func (x *PublishServiceRequest) Reset() {
 	*x = PublishServiceRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2090,7 @@ func (x *PublishServiceRequest) String() string {
 func (*PublishServiceRequest) ProtoMessage() {}
 
 func (x *PublishServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[37]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2103,7 @@ func (x *PublishServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishServiceRequest.ProtoReflect.Descriptor instead.
 func (*PublishServiceRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PublishServiceRequest) GetName() string {
@@ -2004,7 +2136,7 @@ type PublishServiceResponse struct {
 
 func (x *PublishServiceResponse) Reset() {
 	*x = PublishServiceResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2148,7 @@ func (x *PublishServiceResponse) String() string {
 func (*PublishServiceResponse) ProtoMessage() {}
 
 func (x *PublishServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[38]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2161,7 @@ func (x *PublishServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishServiceResponse.ProtoReflect.Descriptor instead.
 func (*PublishServiceResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PublishServiceResponse) GetService() *Service {
@@ -2049,7 +2181,7 @@ type UnpublishServiceRequest struct {
 
 func (x *UnpublishServiceRequest) Reset() {
 	*x = UnpublishServiceRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2193,7 @@ func (x *UnpublishServiceRequest) String() string {
 func (*UnpublishServiceRequest) ProtoMessage() {}
 
 func (x *UnpublishServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[39]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2206,7 @@ func (x *UnpublishServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpublishServiceRequest.ProtoReflect.Descriptor instead.
 func (*UnpublishServiceRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UnpublishServiceRequest) GetName() string {
@@ -2099,7 +2231,7 @@ type UnpublishServiceResponse struct {
 
 func (x *UnpublishServiceResponse) Reset() {
 	*x = UnpublishServiceResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2243,7 @@ func (x *UnpublishServiceResponse) String() string {
 func (*UnpublishServiceResponse) ProtoMessage() {}
 
 func (x *UnpublishServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[40]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2256,7 @@ func (x *UnpublishServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpublishServiceResponse.ProtoReflect.Descriptor instead.
 func (*UnpublishServiceResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type DeleteServiceRequest struct {
@@ -2137,7 +2269,7 @@ type DeleteServiceRequest struct {
 
 func (x *DeleteServiceRequest) Reset() {
 	*x = DeleteServiceRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2281,7 @@ func (x *DeleteServiceRequest) String() string {
 func (*DeleteServiceRequest) ProtoMessage() {}
 
 func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[41]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2294,7 @@ func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteServiceRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeleteServiceRequest) GetName() string {
@@ -2187,7 +2319,7 @@ type DeleteServiceResponse struct {
 
 func (x *DeleteServiceResponse) Reset() {
 	*x = DeleteServiceResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2331,7 @@ func (x *DeleteServiceResponse) String() string {
 func (*DeleteServiceResponse) ProtoMessage() {}
 
 func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[42]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2344,7 @@ func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteServiceResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 // Gateway is one incarnation of a gateway node.
@@ -2239,7 +2371,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2383,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[43]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2396,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Gateway) GetName() string {
@@ -2366,7 +2498,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2510,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[44]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2523,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ListGatewaysResponse struct {
@@ -2406,7 +2538,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2550,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[45]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2563,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -2459,7 +2591,7 @@ type DrainGatewayRequest struct {
 
 func (x *DrainGatewayRequest) Reset() {
 	*x = DrainGatewayRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2603,7 @@ func (x *DrainGatewayRequest) String() string {
 func (*DrainGatewayRequest) ProtoMessage() {}
 
 func (x *DrainGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[46]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2616,7 @@ func (x *DrainGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGatewayRequest.ProtoReflect.Descriptor instead.
 func (*DrainGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainGatewayRequest) GetName() string {
@@ -2509,7 +2641,7 @@ type DrainGatewayResponse struct {
 
 func (x *DrainGatewayResponse) Reset() {
 	*x = DrainGatewayResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2653,7 @@ func (x *DrainGatewayResponse) String() string {
 func (*DrainGatewayResponse) ProtoMessage() {}
 
 func (x *DrainGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[47]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2666,7 @@ func (x *DrainGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGatewayResponse.ProtoReflect.Descriptor instead.
 func (*DrainGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type UndrainGatewayRequest struct {
@@ -2546,7 +2678,7 @@ type UndrainGatewayRequest struct {
 
 func (x *UndrainGatewayRequest) Reset() {
 	*x = UndrainGatewayRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2690,7 @@ func (x *UndrainGatewayRequest) String() string {
 func (*UndrainGatewayRequest) ProtoMessage() {}
 
 func (x *UndrainGatewayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[48]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2703,7 @@ func (x *UndrainGatewayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainGatewayRequest.ProtoReflect.Descriptor instead.
 func (*UndrainGatewayRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UndrainGatewayRequest) GetName() string {
@@ -2589,7 +2721,7 @@ type UndrainGatewayResponse struct {
 
 func (x *UndrainGatewayResponse) Reset() {
 	*x = UndrainGatewayResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2733,7 @@ func (x *UndrainGatewayResponse) String() string {
 func (*UndrainGatewayResponse) ProtoMessage() {}
 
 func (x *UndrainGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[49]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2746,7 @@ func (x *UndrainGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainGatewayResponse.ProtoReflect.Descriptor instead.
 func (*UndrainGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 // Lease is an ingress address that is held or in quarantine.
@@ -2631,7 +2763,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2775,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[50]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2788,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Lease) GetAddress() string {
@@ -2695,7 +2827,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2839,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[51]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2852,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type ListLeasesResponse struct {
@@ -2732,7 +2864,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2876,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[52]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2889,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -2781,7 +2913,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2925,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[53]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2938,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Host) GetName() string {
@@ -2852,7 +2984,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2996,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[54]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3009,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type ListHostsResponse struct {
@@ -2889,7 +3021,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3033,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[55]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3046,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -2933,7 +3065,7 @@ type CheckHostRebootRequest struct {
 
 func (x *CheckHostRebootRequest) Reset() {
 	*x = CheckHostRebootRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3077,7 @@ func (x *CheckHostRebootRequest) String() string {
 func (*CheckHostRebootRequest) ProtoMessage() {}
 
 func (x *CheckHostRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[56]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3090,7 @@ func (x *CheckHostRebootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHostRebootRequest.ProtoReflect.Descriptor instead.
 func (*CheckHostRebootRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CheckHostRebootRequest) GetName() string {
@@ -2983,7 +3115,7 @@ type CheckHostRebootResponse struct {
 
 func (x *CheckHostRebootResponse) Reset() {
 	*x = CheckHostRebootResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3127,7 @@ func (x *CheckHostRebootResponse) String() string {
 func (*CheckHostRebootResponse) ProtoMessage() {}
 
 func (x *CheckHostRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[57]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3140,7 @@ func (x *CheckHostRebootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHostRebootResponse.ProtoReflect.Descriptor instead.
 func (*CheckHostRebootResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CheckHostRebootResponse) GetRebootSafe() bool {
@@ -3050,7 +3182,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3194,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[58]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3207,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3100,7 +3232,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3244,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[59]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3257,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type Session struct {
@@ -3156,7 +3288,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3300,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[60]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3313,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Session) GetId() string {
@@ -3317,7 +3449,7 @@ type SessionLeg struct {
 
 func (x *SessionLeg) Reset() {
 	*x = SessionLeg{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3461,7 @@ func (x *SessionLeg) String() string {
 func (*SessionLeg) ProtoMessage() {}
 
 func (x *SessionLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[61]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3474,7 @@ func (x *SessionLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLeg.ProtoReflect.Descriptor instead.
 func (*SessionLeg) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SessionLeg) GetByteCount() uint64 {
@@ -3395,7 +3527,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3539,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[62]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3552,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSessionsRequest) GetTenant() string {
@@ -3476,7 +3608,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3620,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[63]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3633,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*Session {
@@ -3529,7 +3661,7 @@ type DeleteSessionRequest struct {
 
 func (x *DeleteSessionRequest) Reset() {
 	*x = DeleteSessionRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3673,7 @@ func (x *DeleteSessionRequest) String() string {
 func (*DeleteSessionRequest) ProtoMessage() {}
 
 func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[64]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3686,7 @@ func (x *DeleteSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSessionRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DeleteSessionRequest) GetId() string {
@@ -3579,7 +3711,7 @@ type DeleteSessionResponse struct {
 
 func (x *DeleteSessionResponse) Reset() {
 	*x = DeleteSessionResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3723,7 @@ func (x *DeleteSessionResponse) String() string {
 func (*DeleteSessionResponse) ProtoMessage() {}
 
 func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[65]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3736,7 @@ func (x *DeleteSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSessionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSessionResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type BackupRequest struct {
@@ -3615,7 +3747,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3759,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[66]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3772,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 type BackupResponse struct {
@@ -3652,7 +3784,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3796,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_admin_proto_msgTypes[67]
+	mi := &file_ovgate_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3809,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_ovgate_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -3749,7 +3881,7 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x13GetIdentityResponse\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12\x18\n" +
 	"\abrokers\x18\x02 \x03(\tR\abrokers\x127\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\x8d\x02\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xce\x02\n" +
 	"\x02VM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3763,19 +3895,28 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\vprovider_id\x18\n" +
 	" \x01(\tR\n" +
 	"providerId\x12\x12\n" +
-	"\x04cidr\x18\v \x01(\tR\x04cidr\"L\n" +
+	"\x04cidr\x18\v \x01(\tR\x04cidr\x12\x1a\n" +
+	"\bdisowned\x18\f \x01(\bR\bdisowned\x12#\n" +
+	"\runplaced_host\x18\r \x01(\tR\funplacedHost\"L\n" +
 	"\x10CreateVMsRequest\x12\x1f\n" +
 	"\x03vms\x18\x01 \x03(\v2\r.ovgate.v1.VMR\x03vms\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"Y\n" +
 	"\x11CreateVMsResponse\x12\x1f\n" +
 	"\x03vms\x18\x01 \x03(\v2\r.ovgate.v1.VMR\x03vms\x12#\n" +
-	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\"P\n" +
+	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\"n\n" +
 	"\x0eListVMsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"2\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1c\n" +
+	"\tmisplaced\x18\x04 \x01(\bR\tmisplaced\"2\n" +
 	"\x0fListVMsResponse\x12\x1f\n" +
-	"\x03vms\x18\x01 \x03(\v2\r.ovgate.v1.VMR\x03vms\"$\n" +
+	"\x03vms\x18\x01 \x03(\v2\r.ovgate.v1.VMR\x03vms\"L\n" +
+	"\x0ePlaceVMRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"0\n" +
+	"\x0fPlaceVMResponse\x12\x1d\n" +
+	"\x02vm\x18\x01 \x01(\v2\r.ovgate.v1.VMR\x02vm\"$\n" +
 	"\x10DeleteVMsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"8\n" +
 	"\x11DeleteVMsResponse\x12#\n" +
@@ -3917,7 +4058,7 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x15DeleteSessionResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xae\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xf0\x12\n" +
 	"\fAdminService\x12O\n" +
 	"\fCreateTenant\x12\x1e.ovgate.v1.CreateTenantRequest\x1a\x1f.ovgate.v1.CreateTenantResponse\x12L\n" +
 	"\vListTenants\x12\x1d.ovgate.v1.ListTenantsRequest\x1a\x1e.ovgate.v1.ListTenantsResponse\x12O\n" +
@@ -3931,7 +4072,8 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\vDeleteToken\x12\x1d.ovgate.v1.DeleteTokenRequest\x1a\x1e.ovgate.v1.DeleteTokenResponse\x12L\n" +
 	"\vGetIdentity\x12\x1d.ovgate.v1.GetIdentityRequest\x1a\x1e.ovgate.v1.GetIdentityResponse\x12F\n" +
 	"\tCreateVMs\x12\x1b.ovgate.v1.CreateVMsRequest\x1a\x1c.ovgate.v1.CreateVMsResponse\x12@\n" +
-	"\aListVMs\x12\x19.ovgate.v1.ListVMsRequest\x1a\x1a.ovgate.v1.ListVMsResponse\x12F\n" +
+	"\aListVMs\x12\x19.ovgate.v1.ListVMsRequest\x1a\x1a.ovgate.v1.ListVMsResponse\x12@\n" +
+	"\aPlaceVM\x12\x19.ovgate.v1.PlaceVMRequest\x1a\x1a.ovgate.v1.PlaceVMResponse\x12F\n" +
 	"\tDeleteVMs\x12\x1b.ovgate.v1.DeleteVMsRequest\x1a\x1c.ovgate.v1.DeleteVMsResponse\x12R\n" +
 	"\rCreateService\x12\x1f.ovgate.v1.CreateServiceRequest\x1a .ovgate.v1.CreateServiceResponse\x12O\n" +
 	"\fListServices\x12\x1e.ovgate.v1.ListServicesRequest\x1a\x1f.ovgate.v1.ListServicesResponse\x12j\n" +
@@ -3964,7 +4106,7 @@ func file_ovgate_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_admin_proto_rawDescData
 }
 
-var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_ovgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*Tenant)(nil),                        // 0: ovgate.v1.Tenant
 	(*CreateTenantRequest)(nil),           // 1: ovgate.v1.CreateTenantRequest
@@ -3994,51 +4136,53 @@ var file_ovgate_v1_admin_proto_goTypes = []any{
 	(*CreateVMsResponse)(nil),             // 25: ovgate.v1.CreateVMsResponse
 	(*ListVMsRequest)(nil),                // 26: ovgate.v1.ListVMsRequest
 	(*ListVMsResponse)(nil),               // 27: ovgate.v1.ListVMsResponse
-	(*DeleteVMsRequest)(nil),              // 28: ovgate.v1.DeleteVMsRequest
-	(*DeleteVMsResponse)(nil),             // 29: ovgate.v1.DeleteVMsResponse
-	(*Service)(nil),                       // 30: ovgate.v1.Service
-	(*CreateServiceRequest)(nil),          // 31: ovgate.v1.CreateServiceRequest
-	(*CreateServiceResponse)(nil),         // 32: ovgate.v1.CreateServiceResponse
-	(*ListServicesRequest)(nil),           // 33: ovgate.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),          // 34: ovgate.v1.ListServicesResponse
-	(*UpdateServiceBackendsRequest)(nil),  // 35: ovgate.v1.UpdateServiceBackendsRequest
-	(*UpdateServiceBackendsResponse)(nil), // 36: ovgate.v1.UpdateServiceBackendsResponse
-	(*PublishServiceRequest)(nil),         // 37: ovgate.v1.PublishServiceRequest
-	(*PublishServiceResponse)(nil),        // 38: ovgate.v1.PublishServiceResponse
-	(*UnpublishServiceRequest)(nil),       // 39: ovgate.v1.UnpublishServiceRequest
-	(*UnpublishServiceResponse)(nil),      // 40: ovgate.v1.UnpublishServiceResponse
-	(*DeleteServiceRequest)(nil),          // 41: ovgate.v1.DeleteServiceRequest
-	(*DeleteServiceResponse)(nil),         // 42: ovgate.v1.DeleteServiceResponse
-	(*Gateway)(nil),                       // 43: ovgate.v1.Gateway
-	(*ListGatewaysRequest)(nil),           // 44: ovgate.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),          // 45: ovgate.v1.ListGatewaysResponse
-	(*DrainGatewayRequest)(nil),           // 46: ovgate.v1.DrainGatewayRequest
-	(*DrainGatewayResponse)(nil),          // 47: ovgate.v1.DrainGatewayResponse
-	(*UndrainGatewayRequest)(nil),         // 48: ovgate.v1.UndrainGatewayRequest
-	(*UndrainGatewayResponse)(nil),        // 49: ovgate.v1.UndrainGatewayResponse
-	(*Lease)(nil),                         // 50: ovgate.v1.Lease
-	(*ListLeasesRequest)(nil),             // 51: ovgate.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),            // 52: ovgate.v1.ListLeasesResponse
-	(*Host)(nil),                          // 53: ovgate.v1.Host
-	(*ListHostsRequest)(nil),              // 54: ovgate.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 55: ovgate.v1.ListHostsResponse
-	(*CheckHostRebootRequest)(nil),        // 56: ovgate.v1.CheckHostRebootRequest
-	(*CheckHostRebootResponse)(nil),       // 57: ovgate.v1.CheckHostRebootResponse
-	(*RemoveNodeRequest)(nil),             // 58: ovgate.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),            // 59: ovgate.v1.RemoveNodeResponse
-	(*Session)(nil),                       // 60: ovgate.v1.Session
-	(*SessionLeg)(nil),                    // 61: ovgate.v1.SessionLeg
-	(*ListSessionsRequest)(nil),           // 62: ovgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),          // 63: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionRequest)(nil),          // 64: ovgate.v1.DeleteSessionRequest
-	(*DeleteSessionResponse)(nil),         // 65: ovgate.v1.DeleteSessionResponse
-	(*BackupRequest)(nil),                 // 66: ovgate.v1.BackupRequest
-	(*BackupResponse)(nil),                // 67: ovgate.v1.BackupResponse
-	(*timestamppb.Timestamp)(nil),         // 68: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 69: google.protobuf.Duration
-	(*Revocation)(nil),                    // 70: ovgate.v1.Revocation
-	(State)(0),                            // 71: ovgate.v1.State
-	(*Publication)(nil),                   // 72: ovgate.v1.Publication
+	(*PlaceVMRequest)(nil),                // 28: ovgate.v1.PlaceVMRequest
+	(*PlaceVMResponse)(nil),               // 29: ovgate.v1.PlaceVMResponse
+	(*DeleteVMsRequest)(nil),              // 30: ovgate.v1.DeleteVMsRequest
+	(*DeleteVMsResponse)(nil),             // 31: ovgate.v1.DeleteVMsResponse
+	(*Service)(nil),                       // 32: ovgate.v1.Service
+	(*CreateServiceRequest)(nil),          // 33: ovgate.v1.CreateServiceRequest
+	(*CreateServiceResponse)(nil),         // 34: ovgate.v1.CreateServiceResponse
+	(*ListServicesRequest)(nil),           // 35: ovgate.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),          // 36: ovgate.v1.ListServicesResponse
+	(*UpdateServiceBackendsRequest)(nil),  // 37: ovgate.v1.UpdateServiceBackendsRequest
+	(*UpdateServiceBackendsResponse)(nil), // 38: ovgate.v1.UpdateServiceBackendsResponse
+	(*PublishServiceRequest)(nil),         // 39: ovgate.v1.PublishServiceRequest
+	(*PublishServiceResponse)(nil),        // 40: ovgate.v1.PublishServiceResponse
+	(*UnpublishServiceRequest)(nil),       // 41: ovgate.v1.UnpublishServiceRequest
+	(*UnpublishServiceResponse)(nil),      // 42: ovgate.v1.UnpublishServiceResponse
+	(*DeleteServiceRequest)(nil),          // 43: ovgate.v1.DeleteServiceRequest
+	(*DeleteServiceResponse)(nil),         // 44: ovgate.v1.DeleteServiceResponse
+	(*Gateway)(nil),                       // 45: ovgate.v1.Gateway
+	(*ListGatewaysRequest)(nil),           // 46: ovgate.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),          // 47: ovgate.v1.ListGatewaysResponse
+	(*DrainGatewayRequest)(nil),           // 48: ovgate.v1.DrainGatewayRequest
+	(*DrainGatewayResponse)(nil),          // 49: ovgate.v1.DrainGatewayResponse
+	(*UndrainGatewayRequest)(nil),         // 50: ovgate.v1.UndrainGatewayRequest
+	(*UndrainGatewayResponse)(nil),        // 51: ovgate.v1.UndrainGatewayResponse
+	(*Lease)(nil),                         // 52: ovgate.v1.Lease
+	(*ListLeasesRequest)(nil),             // 53: ovgate.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),            // 54: ovgate.v1.ListLeasesResponse
+	(*Host)(nil),                          // 55: ovgate.v1.Host
+	(*ListHostsRequest)(nil),              // 56: ovgate.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 57: ovgate.v1.ListHostsResponse
+	(*CheckHostRebootRequest)(nil),        // 58: ovgate.v1.CheckHostRebootRequest
+	(*CheckHostRebootResponse)(nil),       // 59: ovgate.v1.CheckHostRebootResponse
+	(*RemoveNodeRequest)(nil),             // 60: ovgate.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),            // 61: ovgate.v1.RemoveNodeResponse
+	(*Session)(nil),                       // 62: ovgate.v1.Session
+	(*SessionLeg)(nil),                    // 63: ovgate.v1.SessionLeg
+	(*ListSessionsRequest)(nil),           // 64: ovgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),          // 65: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionRequest)(nil),          // 66: ovgate.v1.DeleteSessionRequest
+	(*DeleteSessionResponse)(nil),         // 67: ovgate.v1.DeleteSessionResponse
+	(*BackupRequest)(nil),                 // 68: ovgate.v1.BackupRequest
+	(*BackupResponse)(nil),                // 69: ovgate.v1.BackupResponse
+	(*timestamppb.Timestamp)(nil),         // 70: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 71: google.protobuf.Duration
+	(*Revocation)(nil),                    // 72: ovgate.v1.Revocation
+	(State)(0),                            // 73: ovgate.v1.State
+	(*Publication)(nil),                   // 74: ovgate.v1.Publication
 }
 var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: ovgate.v1.CreateTenantResponse.tenant:type_name -> ovgate.v1.Tenant
@@ -4046,94 +4190,97 @@ var file_ovgate_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: ovgate.v1.CreateOverlayRequest.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 3: ovgate.v1.CreateOverlayResponse.overlay:type_name -> ovgate.v1.Overlay
 	7,  // 4: ovgate.v1.ListOverlaysResponse.overlays:type_name -> ovgate.v1.Overlay
-	68, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	69, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	70, // 5: ovgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	71, // 6: ovgate.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	14, // 7: ovgate.v1.CreateTokenResponse.token:type_name -> ovgate.v1.Token
 	14, // 8: ovgate.v1.ListTokensResponse.tokens:type_name -> ovgate.v1.Token
 	14, // 9: ovgate.v1.GetIdentityResponse.token:type_name -> ovgate.v1.Token
-	70, // 10: ovgate.v1.GetIdentityResponse.revocations:type_name -> ovgate.v1.Revocation
-	71, // 11: ovgate.v1.VM.state:type_name -> ovgate.v1.State
+	72, // 10: ovgate.v1.GetIdentityResponse.revocations:type_name -> ovgate.v1.Revocation
+	73, // 11: ovgate.v1.VM.state:type_name -> ovgate.v1.State
 	23, // 12: ovgate.v1.CreateVMsRequest.vms:type_name -> ovgate.v1.VM
 	23, // 13: ovgate.v1.CreateVMsResponse.vms:type_name -> ovgate.v1.VM
 	23, // 14: ovgate.v1.ListVMsResponse.vms:type_name -> ovgate.v1.VM
-	72, // 15: ovgate.v1.Service.publication:type_name -> ovgate.v1.Publication
-	30, // 16: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
-	30, // 17: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
-	30, // 18: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
-	30, // 19: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
-	72, // 20: ovgate.v1.PublishServiceRequest.publication:type_name -> ovgate.v1.Publication
-	30, // 21: ovgate.v1.PublishServiceResponse.service:type_name -> ovgate.v1.Service
-	43, // 22: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
-	69, // 23: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
-	68, // 24: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
-	50, // 25: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
-	53, // 26: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
-	61, // 27: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
-	61, // 28: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
-	60, // 29: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
-	1,  // 30: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
-	3,  // 31: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
-	5,  // 32: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
-	8,  // 33: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
-	10, // 34: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
-	12, // 35: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
-	15, // 36: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
-	17, // 37: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
-	19, // 38: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
-	21, // 39: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
-	24, // 40: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
-	26, // 41: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
-	28, // 42: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
-	31, // 43: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
-	33, // 44: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
-	35, // 45: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
-	37, // 46: ovgate.v1.AdminService.PublishService:input_type -> ovgate.v1.PublishServiceRequest
-	39, // 47: ovgate.v1.AdminService.UnpublishService:input_type -> ovgate.v1.UnpublishServiceRequest
-	41, // 48: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
-	44, // 49: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
-	46, // 50: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
-	48, // 51: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
-	51, // 52: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
-	54, // 53: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
-	56, // 54: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
-	58, // 55: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
-	62, // 56: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	64, // 57: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	66, // 58: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
-	2,  // 59: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
-	4,  // 60: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
-	6,  // 61: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
-	9,  // 62: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
-	11, // 63: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
-	13, // 64: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
-	16, // 65: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
-	18, // 66: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
-	20, // 67: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
-	22, // 68: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
-	25, // 69: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
-	27, // 70: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
-	29, // 71: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
-	32, // 72: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
-	34, // 73: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
-	36, // 74: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
-	38, // 75: ovgate.v1.AdminService.PublishService:output_type -> ovgate.v1.PublishServiceResponse
-	40, // 76: ovgate.v1.AdminService.UnpublishService:output_type -> ovgate.v1.UnpublishServiceResponse
-	42, // 77: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
-	45, // 78: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
-	47, // 79: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
-	49, // 80: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
-	52, // 81: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
-	55, // 82: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
-	57, // 83: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
-	59, // 84: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
-	63, // 85: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	65, // 86: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	67, // 87: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
-	59, // [59:88] is the sub-list for method output_type
-	30, // [30:59] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 15: ovgate.v1.PlaceVMResponse.vm:type_name -> ovgate.v1.VM
+	74, // 16: ovgate.v1.Service.publication:type_name -> ovgate.v1.Publication
+	32, // 17: ovgate.v1.CreateServiceRequest.service:type_name -> ovgate.v1.Service
+	32, // 18: ovgate.v1.CreateServiceResponse.service:type_name -> ovgate.v1.Service
+	32, // 19: ovgate.v1.ListServicesResponse.services:type_name -> ovgate.v1.Service
+	32, // 20: ovgate.v1.UpdateServiceBackendsResponse.service:type_name -> ovgate.v1.Service
+	74, // 21: ovgate.v1.PublishServiceRequest.publication:type_name -> ovgate.v1.Publication
+	32, // 22: ovgate.v1.PublishServiceResponse.service:type_name -> ovgate.v1.Service
+	45, // 23: ovgate.v1.ListGatewaysResponse.gateways:type_name -> ovgate.v1.Gateway
+	71, // 24: ovgate.v1.DrainGatewayRequest.deadline:type_name -> google.protobuf.Duration
+	70, // 25: ovgate.v1.Lease.reusable_at:type_name -> google.protobuf.Timestamp
+	52, // 26: ovgate.v1.ListLeasesResponse.leases:type_name -> ovgate.v1.Lease
+	55, // 27: ovgate.v1.ListHostsResponse.hosts:type_name -> ovgate.v1.Host
+	63, // 28: ovgate.v1.Session.to_guest:type_name -> ovgate.v1.SessionLeg
+	63, // 29: ovgate.v1.Session.to_client:type_name -> ovgate.v1.SessionLeg
+	62, // 30: ovgate.v1.ListSessionsResponse.sessions:type_name -> ovgate.v1.Session
+	1,  // 31: ovgate.v1.AdminService.CreateTenant:input_type -> ovgate.v1.CreateTenantRequest
+	3,  // 32: ovgate.v1.AdminService.ListTenants:input_type -> ovgate.v1.ListTenantsRequest
+	5,  // 33: ovgate.v1.AdminService.DeleteTenant:input_type -> ovgate.v1.DeleteTenantRequest
+	8,  // 34: ovgate.v1.AdminService.CreateOverlay:input_type -> ovgate.v1.CreateOverlayRequest
+	10, // 35: ovgate.v1.AdminService.ListOverlays:input_type -> ovgate.v1.ListOverlaysRequest
+	12, // 36: ovgate.v1.AdminService.DeleteOverlay:input_type -> ovgate.v1.DeleteOverlayRequest
+	15, // 37: ovgate.v1.AdminService.CreateToken:input_type -> ovgate.v1.CreateTokenRequest
+	17, // 38: ovgate.v1.AdminService.ListTokens:input_type -> ovgate.v1.ListTokensRequest
+	19, // 39: ovgate.v1.AdminService.DeleteToken:input_type -> ovgate.v1.DeleteTokenRequest
+	21, // 40: ovgate.v1.AdminService.GetIdentity:input_type -> ovgate.v1.GetIdentityRequest
+	24, // 41: ovgate.v1.AdminService.CreateVMs:input_type -> ovgate.v1.CreateVMsRequest
+	26, // 42: ovgate.v1.AdminService.ListVMs:input_type -> ovgate.v1.ListVMsRequest
+	28, // 43: ovgate.v1.AdminService.PlaceVM:input_type -> ovgate.v1.PlaceVMRequest
+	30, // 44: ovgate.v1.AdminService.DeleteVMs:input_type -> ovgate.v1.DeleteVMsRequest
+	33, // 45: ovgate.v1.AdminService.CreateService:input_type -> ovgate.v1.CreateServiceRequest
+	35, // 46: ovgate.v1.AdminService.ListServices:input_type -> ovgate.v1.ListServicesRequest
+	37, // 47: ovgate.v1.AdminService.UpdateServiceBackends:input_type -> ovgate.v1.UpdateServiceBackendsRequest
+	39, // 48: ovgate.v1.AdminService.PublishService:input_type -> ovgate.v1.PublishServiceRequest
+	41, // 49: ovgate.v1.AdminService.UnpublishService:input_type -> ovgate.v1.UnpublishServiceRequest
+	43, // 50: ovgate.v1.AdminService.DeleteService:input_type -> ovgate.v1.DeleteServiceRequest
+	46, // 51: ovgate.v1.AdminService.ListGateways:input_type -> ovgate.v1.ListGatewaysRequest
+	48, // 52: ovgate.v1.AdminService.DrainGateway:input_type -> ovgate.v1.DrainGatewayRequest
+	50, // 53: ovgate.v1.AdminService.UndrainGateway:input_type -> ovgate.v1.UndrainGatewayRequest
+	53, // 54: ovgate.v1.AdminService.ListLeases:input_type -> ovgate.v1.ListLeasesRequest
+	56, // 55: ovgate.v1.AdminService.ListHosts:input_type -> ovgate.v1.ListHostsRequest
+	58, // 56: ovgate.v1.AdminService.CheckHostReboot:input_type -> ovgate.v1.CheckHostRebootRequest
+	60, // 57: ovgate.v1.AdminService.RemoveNode:input_type -> ovgate.v1.RemoveNodeRequest
+	64, // 58: ovgate.v1.AdminService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	66, // 59: ovgate.v1.AdminService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	68, // 60: ovgate.v1.AdminService.Backup:input_type -> ovgate.v1.BackupRequest
+	2,  // 61: ovgate.v1.AdminService.CreateTenant:output_type -> ovgate.v1.CreateTenantResponse
+	4,  // 62: ovgate.v1.AdminService.ListTenants:output_type -> ovgate.v1.ListTenantsResponse
+	6,  // 63: ovgate.v1.AdminService.DeleteTenant:output_type -> ovgate.v1.DeleteTenantResponse
+	9,  // 64: ovgate.v1.AdminService.CreateOverlay:output_type -> ovgate.v1.CreateOverlayResponse
+	11, // 65: ovgate.v1.AdminService.ListOverlays:output_type -> ovgate.v1.ListOverlaysResponse
+	13, // 66: ovgate.v1.AdminService.DeleteOverlay:output_type -> ovgate.v1.DeleteOverlayResponse
+	16, // 67: ovgate.v1.AdminService.CreateToken:output_type -> ovgate.v1.CreateTokenResponse
+	18, // 68: ovgate.v1.AdminService.ListTokens:output_type -> ovgate.v1.ListTokensResponse
+	20, // 69: ovgate.v1.AdminService.DeleteToken:output_type -> ovgate.v1.DeleteTokenResponse
+	22, // 70: ovgate.v1.AdminService.GetIdentity:output_type -> ovgate.v1.GetIdentityResponse
+	25, // 71: ovgate.v1.AdminService.CreateVMs:output_type -> ovgate.v1.CreateVMsResponse
+	27, // 72: ovgate.v1.AdminService.ListVMs:output_type -> ovgate.v1.ListVMsResponse
+	29, // 73: ovgate.v1.AdminService.PlaceVM:output_type -> ovgate.v1.PlaceVMResponse
+	31, // 74: ovgate.v1.AdminService.DeleteVMs:output_type -> ovgate.v1.DeleteVMsResponse
+	34, // 75: ovgate.v1.AdminService.CreateService:output_type -> ovgate.v1.CreateServiceResponse
+	36, // 76: ovgate.v1.AdminService.ListServices:output_type -> ovgate.v1.ListServicesResponse
+	38, // 77: ovgate.v1.AdminService.UpdateServiceBackends:output_type -> ovgate.v1.UpdateServiceBackendsResponse
+	40, // 78: ovgate.v1.AdminService.PublishService:output_type -> ovgate.v1.PublishServiceResponse
+	42, // 79: ovgate.v1.AdminService.UnpublishService:output_type -> ovgate.v1.UnpublishServiceResponse
+	44, // 80: ovgate.v1.AdminService.DeleteService:output_type -> ovgate.v1.DeleteServiceResponse
+	47, // 81: ovgate.v1.AdminService.ListGateways:output_type -> ovgate.v1.ListGatewaysResponse
+	49, // 82: ovgate.v1.AdminService.DrainGateway:output_type -> ovgate.v1.DrainGatewayResponse
+	51, // 83: ovgate.v1.AdminService.UndrainGateway:output_type -> ovgate.v1.UndrainGatewayResponse
+	54, // 84: ovgate.v1.AdminService.ListLeases:output_type -> ovgate.v1.ListLeasesResponse
+	57, // 85: ovgate.v1.AdminService.ListHosts:output_type -> ovgate.v1.ListHostsResponse
+	59, // 86: ovgate.v1.AdminService.CheckHostReboot:output_type -> ovgate.v1.CheckHostRebootResponse
+	61, // 87: ovgate.v1.AdminService.RemoveNode:output_type -> ovgate.v1.RemoveNodeResponse
+	65, // 88: ovgate.v1.AdminService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	67, // 89: ovgate.v1.AdminService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	69, // 90: ovgate.v1.AdminService.Backup:output_type -> ovgate.v1.BackupResponse
+	61, // [61:91] is the sub-list for method output_type
+	31, // [31:61] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_admin_proto_init() }
@@ -4149,7 +4296,7 @@ func file_ovgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_admin_proto_rawDesc), len(file_ovgate_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -261,7 +261,15 @@ type Location struct {
 	State State                  `protobuf:"varint,3,opt,name=state,proto3,enum=ovgate.v1.State" json:"state,omitempty"`
 	Host  string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// The host's tunnel endpoint, as IP:PORT.
-	Endpoint      string `protobuf:"bytes,5,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Endpoint string `protobuf:"bytes,5,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// Zero until an operator places the VM. It outranks every epoch.
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The host from which the VM came. The directory and the gateways derive it, and ignore a host's value.
+	Source string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
+	// From a host: the location rests on a hypervisor's Attach alone.
+	Unconfirmed bool `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// From or to a host: signed Grants of the VM's chain, oldest first.
+	Grants        []*Signed `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +339,113 @@ func (x *Location) GetEndpoint() string {
 	return ""
 }
 
+func (x *Location) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Location) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Location) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Location) GetGrants() []*Signed {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// Grant lets a host run a VM from an epoch on. The VM's owner signs it. A grant that a control node
+// signs is a placement: it states the directory's location.
+type Grant struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	VmId       []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The name of the signing host. Empty in a placement.
+	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_ovgate_v1_common_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_common_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Grant) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *Grant) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Grant) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Grant) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Grant) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // Signed is a document with the signature and certificate of the node that issued it.
 type Signed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +458,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[1]
+	mi := &file_ovgate_v1_common_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +470,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[1]
+	mi := &file_ovgate_v1_common_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +483,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Signed) GetPayload() []byte {
@@ -420,13 +535,15 @@ type Registration struct {
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Hosts: the agent answers the probes from a gateway's data ports with receipts.
 	SendsReceipts bool `protobuf:"varint,20,opt,name=sends_receipts,json=sendsReceipts,proto3" json:"sends_receipts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node knows generations and grants. A host signs a Grant for each VM that leaves it.
+	SupportsGrants bool `protobuf:"varint,21,opt,name=supports_grants,json=supportsGrants,proto3" json:"supports_grants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[2]
+	mi := &file_ovgate_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +555,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[2]
+	mi := &file_ovgate_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +568,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Registration) GetRole() Role {
@@ -538,6 +655,13 @@ func (x *Registration) GetSendsReceipts() bool {
 	return false
 }
 
+func (x *Registration) GetSupportsGrants() bool {
+	if x != nil {
+		return x.SupportsGrants
+	}
+	return false
+}
+
 // Verdict states that a gateway incarnation is dead. It is final. A gateway or control node signs it.
 type Verdict struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -552,7 +676,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[3]
+	mi := &file_ovgate_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +688,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[3]
+	mi := &file_ovgate_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +701,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -622,7 +746,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	mi := &file_ovgate_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +758,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[4]
+	mi := &file_ovgate_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +771,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revocation) GetName() string {
@@ -685,7 +809,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[5]
+	mi := &file_ovgate_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +821,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[5]
+	mi := &file_ovgate_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +834,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetCode() ErrorCode {
@@ -745,17 +869,31 @@ var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\x8d\x01\n" +
+	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\x92\x02\n" +
 	"\bLocation\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x10.ovgate.v1.StateR\x05state\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1a\n" +
-	"\bendpoint\x18\x05 \x01(\tR\bendpoint\"b\n" +
+	"\bendpoint\x18\x05 \x01(\tR\bendpoint\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
+	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"v\n" +
+	"\x05Grant\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"b\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xa0\x03\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xc9\x03\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -771,7 +909,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0epublic_address\x18\n" +
 	" \x01(\tR\rpublicAddress\x12!\n" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
-	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\"\x88\x01\n" +
+	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
+	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\"\x88\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
@@ -828,29 +967,31 @@ func file_ovgate_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ovgate_v1_common_proto_goTypes = []any{
 	(State)(0),           // 0: ovgate.v1.State
 	(Role)(0),            // 1: ovgate.v1.Role
 	(ErrorCode)(0),       // 2: ovgate.v1.ErrorCode
 	(FailureCause)(0),    // 3: ovgate.v1.FailureCause
 	(*Location)(nil),     // 4: ovgate.v1.Location
-	(*Signed)(nil),       // 5: ovgate.v1.Signed
-	(*Registration)(nil), // 6: ovgate.v1.Registration
-	(*Verdict)(nil),      // 7: ovgate.v1.Verdict
-	(*Revocation)(nil),   // 8: ovgate.v1.Revocation
-	(*Failure)(nil),      // 9: ovgate.v1.Failure
+	(*Grant)(nil),        // 5: ovgate.v1.Grant
+	(*Signed)(nil),       // 6: ovgate.v1.Signed
+	(*Registration)(nil), // 7: ovgate.v1.Registration
+	(*Verdict)(nil),      // 8: ovgate.v1.Verdict
+	(*Revocation)(nil),   // 9: ovgate.v1.Revocation
+	(*Failure)(nil),      // 10: ovgate.v1.Failure
 }
 var file_ovgate_v1_common_proto_depIdxs = []int32{
 	0, // 0: ovgate.v1.Location.state:type_name -> ovgate.v1.State
-	1, // 1: ovgate.v1.Registration.role:type_name -> ovgate.v1.Role
-	2, // 2: ovgate.v1.Failure.code:type_name -> ovgate.v1.ErrorCode
-	3, // 3: ovgate.v1.Failure.cause:type_name -> ovgate.v1.FailureCause
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 1: ovgate.v1.Location.grants:type_name -> ovgate.v1.Signed
+	1, // 2: ovgate.v1.Registration.role:type_name -> ovgate.v1.Role
+	2, // 3: ovgate.v1.Failure.code:type_name -> ovgate.v1.ErrorCode
+	3, // 4: ovgate.v1.Failure.cause:type_name -> ovgate.v1.FailureCause
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_common_proto_init() }
@@ -864,7 +1005,7 @@ func file_ovgate_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_common_proto_rawDesc), len(file_ovgate_v1_common_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

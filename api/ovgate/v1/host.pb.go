@@ -308,8 +308,10 @@ func (x *AttachResponse) GetEpoch() uint64 {
 }
 
 type OfferRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// If nonzero, the call fails unless the VM runs here at this epoch.
+	ExpectedEpoch uint64 `protobuf:"varint,2,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,9 +353,18 @@ func (x *OfferRequest) GetVmId() string {
 	return ""
 }
 
+func (x *OfferRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
+}
+
 type OfferResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offer         []byte                 `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Offer []byte                 `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	// The epoch at which the VM runs on the source.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,13 @@ func (x *OfferResponse) GetOffer() []byte {
 		return x.Offer
 	}
 	return nil
+}
+
+func (x *OfferResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type PrepareRequest struct {
@@ -484,9 +502,11 @@ func (x *PrepareResponse) GetDestination() *HostIdentity {
 }
 
 type PauseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Destination   *HostIdentity          `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VmId        string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Destination *HostIdentity          `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The call fails unless the VM runs here at this epoch. Zero stands for the epoch of the last Offer.
+	ExpectedEpoch uint64 `protobuf:"varint,3,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +553,13 @@ func (x *PauseRequest) GetDestination() *HostIdentity {
 		return x.Destination
 	}
 	return nil
+}
+
+func (x *PauseRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
 }
 
 type PauseResponse struct {
@@ -640,8 +667,10 @@ func (x *ResumeRequest) GetDevice() *TAPDevice {
 }
 
 type CancelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// If nonzero, the call fails if the prepared offer has another epoch.
+	ExpectedEpoch uint64 `protobuf:"varint,2,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +710,13 @@ func (x *CancelRequest) GetVmId() string {
 		return x.VmId
 	}
 	return ""
+}
+
+func (x *CancelRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
 }
 
 type CancelResponse struct {
@@ -809,8 +845,10 @@ func (*DetachResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// If nonzero, the call fails unless this is the last epoch that an agent returned for the VM.
+	ExpectedEpoch uint64 `protobuf:"varint,2,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +888,13 @@ func (x *DeleteRequest) GetVmId() string {
 		return x.VmId
 	}
 	return ""
+}
+
+func (x *DeleteRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
 }
 
 type DeleteResponse struct {
@@ -1182,6 +1227,9 @@ type Transfer struct {
 	// Set in the offer of a QEMU process, which has no handoff. The offer then also has the destination
 	// and the connections, and the VM will run on the destination at this epoch.
 	ReservedEpoch uint64 `protobuf:"varint,9,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	Generation    uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
+	Grants        []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1325,20 @@ func (x *Transfer) GetReservedEpoch() uint64 {
 		return x.ReservedEpoch
 	}
 	return 0
+}
+
+func (x *Transfer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Transfer) GetGrants() []*Signed {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
 }
 
 // GatewayDocuments holds what a host knows about gateway incarnations.
@@ -1460,33 +1522,38 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
 	"\x06device\x18\x03 \x01(\v2\x14.ovgate.v1.TAPDeviceR\x06device\"&\n" +
 	"\x0eAttachResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"#\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"J\n" +
 	"\fOfferRequest\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"%\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12%\n" +
+	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\";\n" +
 	"\rOfferResponse\x12\x14\n" +
-	"\x05offer\x18\x01 \x01(\fR\x05offer\"&\n" +
+	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"&\n" +
 	"\x0ePrepareRequest\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\"L\n" +
 	"\x0fPrepareResponse\x129\n" +
-	"\vdestination\x18\x01 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\"^\n" +
+	"\vdestination\x18\x01 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\"\x85\x01\n" +
 	"\fPauseRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x129\n" +
-	"\vdestination\x18\x02 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\"?\n" +
+	"\vdestination\x18\x02 \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
+	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\"?\n" +
 	"\rPauseResponse\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\fR\ahandoff\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"W\n" +
 	"\rResumeRequest\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\fR\ahandoff\x12,\n" +
-	"\x06device\x18\x02 \x01(\v2\x14.ovgate.v1.TAPDeviceR\x06device\"$\n" +
+	"\x06device\x18\x02 \x01(\v2\x14.ovgate.v1.TAPDeviceR\x06device\"K\n" +
 	"\rCancelRequest\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x10\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12%\n" +
+	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\"\x10\n" +
 	"\x0eCancelResponse\":\n" +
 	"\rDetachRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x10\n" +
-	"\x0eDetachResponse\"$\n" +
+	"\x0eDetachResponse\"K\n" +
 	"\rDeleteRequest\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x10\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12%\n" +
+	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\"\x10\n" +
 	"\x0eDeleteResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\xb0\x01\n" +
 	"\n" +
@@ -1507,7 +1574,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\x93\x03\n" +
+	"\rWatchResponse\"\xde\x03\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1517,7 +1584,11 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\bgateways\x18\x06 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12 \n" +
 	"\vconnections\x18\a \x01(\fR\vconnections\x12B\n" +
 	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\x12%\n" +
-	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\"z\n" +
+	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\x04R\n" +
+	"generation\x12)\n" +
+	"\x06grants\x18\x15 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"z\n" +
 	"\x10GatewayDocuments\x127\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x11.ovgate.v1.SignedR\rregistrations\x12-\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +
@@ -1599,37 +1670,38 @@ var file_ovgate_v1_host_proto_depIdxs = []int32{
 	1,  // 11: ovgate.v1.Transfer.destination:type_name -> ovgate.v1.HostIdentity
 	24, // 12: ovgate.v1.Transfer.gateways:type_name -> ovgate.v1.GatewayDocuments
 	28, // 13: ovgate.v1.Transfer.source_registration:type_name -> ovgate.v1.Signed
-	28, // 14: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
-	28, // 15: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
-	24, // 16: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
-	26, // 17: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
-	3,  // 18: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
-	5,  // 19: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
-	7,  // 20: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
-	9,  // 21: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
-	11, // 22: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
-	11, // 23: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
-	12, // 24: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
-	14, // 25: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
-	16, // 26: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
-	18, // 27: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
-	21, // 28: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
-	4,  // 29: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
-	6,  // 30: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
-	8,  // 31: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
-	10, // 32: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
-	4,  // 33: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
-	4,  // 34: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
-	13, // 35: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
-	15, // 36: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
-	17, // 37: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
-	19, // 38: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
-	22, // 39: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	28, // 14: ovgate.v1.Transfer.grants:type_name -> ovgate.v1.Signed
+	28, // 15: ovgate.v1.GatewayDocuments.registrations:type_name -> ovgate.v1.Signed
+	28, // 16: ovgate.v1.GatewayDocuments.verdicts:type_name -> ovgate.v1.Signed
+	24, // 17: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
+	26, // 18: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
+	3,  // 19: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
+	5,  // 20: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
+	7,  // 21: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
+	9,  // 22: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
+	11, // 23: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
+	11, // 24: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
+	12, // 25: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
+	14, // 26: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
+	16, // 27: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
+	18, // 28: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
+	21, // 29: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
+	4,  // 30: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
+	6,  // 31: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
+	8,  // 32: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
+	10, // 33: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
+	4,  // 34: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
+	4,  // 35: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
+	13, // 36: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
+	15, // 37: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
+	17, // 38: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
+	19, // 39: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
+	22, // 40: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_host_proto_init() }

@@ -102,6 +102,8 @@ type MeshMessage struct {
 	//	*MeshMessage_AddressReply
 	//	*MeshMessage_GatewayQuery
 	//	*MeshMessage_HeardGateway
+	//	*MeshMessage_InventoryQuery
+	//	*MeshMessage_InventoryReply
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -324,6 +326,24 @@ func (x *MeshMessage) GetHeardGateway() *Signed {
 	return nil
 }
 
+func (x *MeshMessage) GetInventoryQuery() *InventoryQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_InventoryQuery); ok {
+			return x.InventoryQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetInventoryReply() *InventoryReply {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_InventoryReply); ok {
+			return x.InventoryReply
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -410,6 +430,14 @@ type MeshMessage_HeardGateway struct {
 	HeardGateway *Signed `protobuf:"bytes,31,opt,name=heard_gateway,json=heardGateway,proto3,oneof"`
 }
 
+type MeshMessage_InventoryQuery struct {
+	InventoryQuery *InventoryQuery `protobuf:"bytes,40,opt,name=inventory_query,json=inventoryQuery,proto3,oneof"`
+}
+
+type MeshMessage_InventoryReply struct {
+	InventoryReply *InventoryReply `protobuf:"bytes,41,opt,name=inventory_reply,json=inventoryReply,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -449,6 +477,10 @@ func (*MeshMessage_AddressReply) isMeshMessage_Body() {}
 func (*MeshMessage_GatewayQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_HeardGateway) isMeshMessage_Body() {}
+
+func (*MeshMessage_InventoryQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_InventoryReply) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -794,11 +826,13 @@ func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
 
 // LocationUpdate goes from a host to a gateway, which answers with a LocationAck.
 type LocationUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	Cause         LocationCause          `protobuf:"varint,2,opt,name=cause,proto3,enum=ovgate.v1.LocationCause" json:"cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Cause    LocationCause          `protobuf:"varint,2,opt,name=cause,proto3,enum=ovgate.v1.LocationCause" json:"cause,omitempty"`
+	// Asks for one more LocationAck with each grant that the gateway holds for the VM.
+	RequestsGrants bool `protobuf:"varint,3,opt,name=requests_grants,json=requestsGrants,proto3" json:"requests_grants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocationUpdate) Reset() {
@@ -845,10 +879,19 @@ func (x *LocationUpdate) GetCause() LocationCause {
 	return LocationCause_LOCATION_CAUSE_UNSPECIFIED
 }
 
+func (x *LocationUpdate) GetRequestsGrants() bool {
+	if x != nil {
+		return x.RequestsGrants
+	}
+	return false
+}
+
 // LocationAck carries the newest location that the gateway knows after it applied an update.
 type LocationAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The gateway does not know the VM. location then only repeats the update's, or the probe's VM ID.
+	Unknown       bool `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,7 +933,15 @@ func (x *LocationAck) GetLocation() *Location {
 	return nil
 }
 
+func (x *LocationAck) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
+}
+
 // LocationProbe asks a host about a VM. The answer is a LocationUpdate or UnknownVM.
+// A host may also ask a gateway, which answers with a LocationAck.
 type LocationProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VmId          []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
@@ -980,6 +1031,123 @@ func (x *UnknownVM) GetVmId() []byte {
 	return nil
 }
 
+// InventoryQuery goes from a control node to a host, with some of the locations that the directory has there.
+type InventoryQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	// They omit host and endpoint.
+	Locations     []*Location `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryQuery) Reset() {
+	*x = InventoryQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryQuery) ProtoMessage() {}
+
+func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
+func (*InventoryQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *InventoryQuery) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *InventoryQuery) GetLocations() []*Location {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
+// InventoryReply answers an InventoryQuery, unless both lists would be empty.
+type InventoryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The VMs of the query that the host does not have.
+	DisownedVmIds [][]byte `protobuf:"bytes,2,rep,name=disowned_vm_ids,json=disownedVmIds,proto3" json:"disowned_vm_ids,omitempty"`
+	// VMs that are attached on the host and belong to another.
+	UnplacedVmIds [][]byte `protobuf:"bytes,3,rep,name=unplaced_vm_ids,json=unplacedVmIds,proto3" json:"unplaced_vm_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryReply) Reset() {
+	*x = InventoryReply{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryReply) ProtoMessage() {}
+
+func (x *InventoryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
+func (*InventoryReply) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *InventoryReply) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *InventoryReply) GetDisownedVmIds() [][]byte {
+	if x != nil {
+		return x.DisownedVmIds
+	}
+	return nil
+}
+
+func (x *InventoryReply) GetUnplacedVmIds() [][]byte {
+	if x != nil {
+		return x.UnplacedVmIds
+	}
+	return nil
+}
+
 // SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1160,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1172,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1185,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1045,7 +1213,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1225,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1238,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1100,7 +1268,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1280,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1293,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1159,7 +1327,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1339,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1352,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1204,7 +1372,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1384,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1397,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1254,7 +1422,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1434,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1447,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1307,8 +1475,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\x9a\n" +
-	"\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa6\v\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1331,7 +1498,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\raddress_query\x18\x18 \x01(\v2\x17.ovgate.v1.AddressQueryH\x00R\faddressQuery\x12>\n" +
 	"\raddress_reply\x18\x19 \x01(\v2\x17.ovgate.v1.AddressReplyH\x00R\faddressReply\x12>\n" +
 	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
-	"\rheard_gateway\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\fheardGatewayB\x06\n" +
+	"\rheard_gateway\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\fheardGateway\x12D\n" +
+	"\x0finventory_query\x18( \x01(\v2\x19.ovgate.v1.InventoryQueryH\x00R\x0einventoryQuery\x12D\n" +
+	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReplyB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1349,16 +1518,25 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0fingress_address\x18\x01 \x01(\fR\x0eingressAddress\x12)\n" +
 	"\x06holder\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06holder\"=\n" +
 	"\fGatewayQuery\x12-\n" +
-	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\"q\n" +
+	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\"\x9a\x01\n" +
 	"\x0eLocationUpdate\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12.\n" +
-	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\">\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\x12'\n" +
+	"\x0frequests_grants\x18\x03 \x01(\bR\x0erequestsGrants\"X\n" +
 	"\vLocationAck\x12/\n" +
-	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"$\n" +
+	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12\x18\n" +
+	"\aunknown\x18\x02 \x01(\bR\aunknown\"$\n" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"P\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"Y\n" +
+	"\x0eInventoryQuery\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x121\n" +
+	"\tlocations\x18\x02 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"v\n" +
+	"\x0eInventoryReply\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x12&\n" +
+	"\x0fdisowned_vm_ids\x18\x02 \x03(\fR\rdisownedVmIds\x12&\n" +
+	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"W\n" +
@@ -1397,7 +1575,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1412,16 +1590,18 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*LocationAck)(nil),         // 10: ovgate.v1.LocationAck
 	(*LocationProbe)(nil),       // 11: ovgate.v1.LocationProbe
 	(*UnknownVM)(nil),           // 12: ovgate.v1.UnknownVM
-	(*SilenceQuery)(nil),        // 13: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 14: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 15: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 16: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 17: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 18: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 19: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 20: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 21: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 22: ovgate.v1.Location
+	(*InventoryQuery)(nil),      // 13: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 14: ovgate.v1.InventoryReply
+	(*SilenceQuery)(nil),        // 15: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 16: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 17: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 18: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 19: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 20: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 21: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 22: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 23: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 24: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1429,31 +1609,34 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	13, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	14, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	16, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	19, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	17, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	18, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	15, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	16, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	18, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	21, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	19, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	20, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	20, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	21, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	15, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	22, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	23, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	17, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	19, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	19, // 20: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	19, // 21: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	22, // 22: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 23: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	22, // 24: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	21, // 22: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	21, // 23: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	24, // 24: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 25: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	24, // 26: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	24, // 27: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1484,6 +1667,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_AddressReply)(nil),
 		(*MeshMessage_GatewayQuery)(nil),
 		(*MeshMessage_HeardGateway)(nil),
+		(*MeshMessage_InventoryQuery)(nil),
+		(*MeshMessage_InventoryReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1491,7 +1676,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

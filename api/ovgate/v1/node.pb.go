@@ -664,10 +664,12 @@ func (x *ReportLocationsRequest) GetLocations() []*Location {
 
 type ReportLocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The directory's location of each VM for which the report was outdated, such as a deleted one.
+	// The directory's location of each VM for which the report was outdated or refused.
 	Newer []*Location `protobuf:"bytes,1,rep,name=newer,proto3" json:"newer,omitempty"`
-	// VMs that are not registered. The host reports them again, since a running VM can be imported later.
-	UnknownVmIds  [][]byte `protobuf:"bytes,2,rep,name=unknown_vm_ids,json=unknownVmIds,proto3" json:"unknown_vm_ids,omitempty"`
+	// The VMs to report again: a running VM can be imported later, and the grant for a refused report may be on its way.
+	UnknownVmIds [][]byte `protobuf:"bytes,2,rep,name=unknown_vm_ids,json=unknownVmIds,proto3" json:"unknown_vm_ids,omitempty"`
+	// For each VM that runs on the reporting host: a placement, and the Grant of an outstanding offer.
+	Grants        []*Signed `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *ReportLocationsResponse) GetNewer() []*Location {
 func (x *ReportLocationsResponse) GetUnknownVmIds() [][]byte {
 	if x != nil {
 		return x.UnknownVmIds
+	}
+	return nil
+}
+
+func (x *ReportLocationsResponse) GetGrants() []*Signed {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -1025,10 +1034,11 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\"K\n" +
 	"\x16ReportLocationsRequest\x121\n" +
-	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"j\n" +
+	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"\x95\x01\n" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
-	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\"/\n" +
+	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"/\n" +
 	"\x16LookupLocationsRequest\x12\x15\n" +
 	"\x06vm_ids\x18\x01 \x03(\fR\x05vmIds\"L\n" +
 	"\x17LookupLocationsResponse\x121\n" +
@@ -1100,31 +1110,32 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
 	19, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
 	19, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	19, // 8: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	18, // 9: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	0,  // 10: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 11: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 12: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 13: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 14: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	13, // 15: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	20, // 16: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	21, // 17: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	15, // 18: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 19: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 20: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 21: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 22: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 23: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	14, // 24: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	22, // 25: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	23, // 26: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	16, // 27: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	19, // 9: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	18, // 10: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	0,  // 11: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 12: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 13: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 14: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 15: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	13, // 16: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	20, // 17: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	21, // 18: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	15, // 19: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 20: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 21: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	8,  // 22: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 23: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 24: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	14, // 25: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	22, // 26: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	23, // 27: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	16, // 28: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }

@@ -353,7 +353,9 @@ type StoredVM struct {
 	Address    string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	ProviderId string                 `protobuf:"bytes,5,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
 	// Until a host is known, only vm_id is set.
-	Location      *Location `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
+	Location *Location `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
+	// The verified Grants for later epochs than that of location.
+	Grants        []*Signed `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *StoredVM) GetProviderId() string {
 func (x *StoredVM) GetLocation() *Location {
 	if x != nil {
 		return x.Location
+	}
+	return nil
+}
+
+func (x *StoredVM) GetGrants() []*Signed {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -589,7 +598,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xb4\x01\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xdf\x01\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -597,7 +606,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vprovider_id\x18\x05 \x01(\tR\n" +
 	"providerId\x12/\n" +
-	"\blocation\x18\x06 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"t\n" +
+	"\blocation\x18\x06 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12)\n" +
+	"\x06grants\x18\a \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"t\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
@@ -656,16 +666,17 @@ var file_ovgate_v1_record_proto_depIdxs = []int32{
 	12, // 11: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
 	13, // 12: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
 	7,  // 13: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	14, // 14: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	12, // 15: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	14, // 16: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	12, // 17: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	12, // 18: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 14: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	14, // 15: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	12, // 16: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	14, // 17: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	12, // 18: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	12, // 19: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }

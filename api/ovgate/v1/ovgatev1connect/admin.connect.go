@@ -66,6 +66,8 @@ const (
 	AdminServiceCreateVMsProcedure = "/ovgate.v1.AdminService/CreateVMs"
 	// AdminServiceListVMsProcedure is the fully-qualified name of the AdminService's ListVMs RPC.
 	AdminServiceListVMsProcedure = "/ovgate.v1.AdminService/ListVMs"
+	// AdminServicePlaceVMProcedure is the fully-qualified name of the AdminService's PlaceVM RPC.
+	AdminServicePlaceVMProcedure = "/ovgate.v1.AdminService/PlaceVM"
 	// AdminServiceDeleteVMsProcedure is the fully-qualified name of the AdminService's DeleteVMs RPC.
 	AdminServiceDeleteVMsProcedure = "/ovgate.v1.AdminService/DeleteVMs"
 	// AdminServiceCreateServiceProcedure is the fully-qualified name of the AdminService's
@@ -130,6 +132,8 @@ type AdminServiceClient interface {
 	// CreateVMs registers VMs. It is idempotent by provider_id, and by id.
 	CreateVMs(context.Context, *v1.CreateVMsRequest) (*v1.CreateVMsResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
+	// PlaceVM states that a VM runs on a host, whatever any host has stated so far.
+	PlaceVM(context.Context, *v1.PlaceVMRequest) (*v1.PlaceVMResponse, error)
 	// DeleteVMs removes VMs that were deleted or lost, and resets their sessions with vm_gone.
 	DeleteVMs(context.Context, *v1.DeleteVMsRequest) (*v1.DeleteVMsResponse, error)
 	CreateService(context.Context, *v1.CreateServiceRequest) (*v1.CreateServiceResponse, error)
@@ -238,6 +242,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceListVMsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("ListVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		placeVM: connect.NewClient[v1.PlaceVMRequest, v1.PlaceVMResponse](
+			httpClient,
+			baseURL+AdminServicePlaceVMProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PlaceVM")),
 			connect.WithClientOptions(opts...),
 		),
 		deleteVMs: connect.NewClient[v1.DeleteVMsRequest, v1.DeleteVMsResponse](
@@ -359,6 +369,7 @@ type adminServiceClient struct {
 	getIdentity           *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
 	createVMs             *connect.Client[v1.CreateVMsRequest, v1.CreateVMsResponse]
 	listVMs               *connect.Client[v1.ListVMsRequest, v1.ListVMsResponse]
+	placeVM               *connect.Client[v1.PlaceVMRequest, v1.PlaceVMResponse]
 	deleteVMs             *connect.Client[v1.DeleteVMsRequest, v1.DeleteVMsResponse]
 	createService         *connect.Client[v1.CreateServiceRequest, v1.CreateServiceResponse]
 	listServices          *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
@@ -480,6 +491,15 @@ func (c *adminServiceClient) CreateVMs(ctx context.Context, req *v1.CreateVMsReq
 // ListVMs calls ovgate.v1.AdminService.ListVMs.
 func (c *adminServiceClient) ListVMs(ctx context.Context, req *v1.ListVMsRequest) (*v1.ListVMsResponse, error) {
 	response, err := c.listVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlaceVM calls ovgate.v1.AdminService.PlaceVM.
+func (c *adminServiceClient) PlaceVM(ctx context.Context, req *v1.PlaceVMRequest) (*v1.PlaceVMResponse, error) {
+	response, err := c.placeVM.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -651,6 +671,8 @@ type AdminServiceHandler interface {
 	// CreateVMs registers VMs. It is idempotent by provider_id, and by id.
 	CreateVMs(context.Context, *v1.CreateVMsRequest) (*v1.CreateVMsResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
+	// PlaceVM states that a VM runs on a host, whatever any host has stated so far.
+	PlaceVM(context.Context, *v1.PlaceVMRequest) (*v1.PlaceVMResponse, error)
 	// DeleteVMs removes VMs that were deleted or lost, and resets their sessions with vm_gone.
 	DeleteVMs(context.Context, *v1.DeleteVMsRequest) (*v1.DeleteVMsResponse, error)
 	CreateService(context.Context, *v1.CreateServiceRequest) (*v1.CreateServiceResponse, error)
@@ -755,6 +777,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceListVMsProcedure,
 		svc.ListVMs,
 		connect.WithSchema(adminServiceMethods.ByName("ListVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServicePlaceVMHandler := connect.NewUnaryHandlerSimple(
+		AdminServicePlaceVMProcedure,
+		svc.PlaceVM,
+		connect.WithSchema(adminServiceMethods.ByName("PlaceVM")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceDeleteVMsHandler := connect.NewUnaryHandlerSimple(
@@ -885,6 +913,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCreateVMsHandler.ServeHTTP(w, r)
 		case AdminServiceListVMsProcedure:
 			adminServiceListVMsHandler.ServeHTTP(w, r)
+		case AdminServicePlaceVMProcedure:
+			adminServicePlaceVMHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteVMsProcedure:
 			adminServiceDeleteVMsHandler.ServeHTTP(w, r)
 		case AdminServiceCreateServiceProcedure:
@@ -974,6 +1004,10 @@ func (UnimplementedAdminServiceHandler) CreateVMs(context.Context, *v1.CreateVMs
 
 func (UnimplementedAdminServiceHandler) ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.ListVMs is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PlaceVM(context.Context, *v1.PlaceVMRequest) (*v1.PlaceVMResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.AdminService.PlaceVM is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DeleteVMs(context.Context, *v1.DeleteVMsRequest) (*v1.DeleteVMsResponse, error) {

@@ -72,7 +72,7 @@ type NodeServiceClient interface {
 	RegisterHost(context.Context, *v1.RegisterHostRequest) (*v1.RegisterHostResponse, error)
 	// ReportGateway gives one control node the facts that it derives coverage from.
 	ReportGateway(context.Context, *v1.ReportGatewayRequest) (*v1.ReportGatewayResponse, error)
-	// ReportLocations stores the locations that supersede the directory's.
+	// ReportLocations stores the locations that supersede the directory's, if the host may state them.
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
@@ -202,7 +202,7 @@ type NodeServiceHandler interface {
 	RegisterHost(context.Context, *v1.RegisterHostRequest) (*v1.RegisterHostResponse, error)
 	// ReportGateway gives one control node the facts that it derives coverage from.
 	ReportGateway(context.Context, *v1.ReportGatewayRequest) (*v1.ReportGatewayResponse, error)
-	// ReportLocations stores the locations that supersede the directory's.
+	// ReportLocations stores the locations that supersede the directory's, if the host may state them.
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
