@@ -215,7 +215,7 @@ func (monitor *Monitor) tickHost(actions []Action, running time.Duration) []Acti
 		if !other.hasSpoken || silence >= HostInterval+PeerInterval {
 			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: other.ID})
 		}
-		if silence >= SilenceThreshold {
+		if !other.hasSpoken || silence >= SilenceThreshold {
 			actions = monitor.appendQueries(actions, SendVerdictQuery, other.ID, monitor.observers, verdictSourceCount)
 		}
 	}

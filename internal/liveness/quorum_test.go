@@ -61,7 +61,7 @@ func measureVerdictTime(script string, memberCount int) time.Duration {
 			case action.Kind == IssueVerdict:
 				return now
 			case behaviors[action.To] == '+':
-				actions = append(actions, monitor.RecordAnswer(action.To, Answer{Subject: suspect, AskedAt: now}, now)...)
+				actions = append(actions, monitor.RecordAnswer(action.To, Answer{Subject: suspect, AskedAt: now, IsConfirmation: true}, now)...)
 			case behaviors[action.To] == '!' && nodes[action.To].Role == ovgatev1.Role_ROLE_HOST:
 				monitor.RecordAnswer(action.To, Answer{Subject: suspect, AskedAt: now, IsObjection: true}, now)
 			}

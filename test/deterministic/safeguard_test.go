@@ -26,7 +26,7 @@ var safeguards = map[string][3]string{
 	"stale acknowledgment":   {"host/placement/announce.go", "record != nil && !record.location.Supersedes(location) {", "record != nil {"},
 	"majority of hosts":      {"liveness/quorum.go", "votes.hosts.isMajority()", "votes.hosts.isAtLeastHalf()"},
 	"support of the hosts":   {"liveness/quorum.go", " && votes.supportsHostMajority()", ""},
-	"a host's objection":     {"liveness/suspicion.go", " && isUnopposed)", " && (isUnopposed || true))"},
+	"a host's objection":     {"liveness/suspicion.go", "if answer.IsObjection {", "if false {"},
 	"witness's own silence":  {"liveness/suspicion.go", "answer.Silence -= found.silentSince", "answer.Silence += found.silentSince"},
 	"confirmation expiry":    {"liveness/suspicion.go", "now-askedAt <= ConfirmationLifetime", "now-askedAt <= time.Hour"},
 	"frozen observer":        {"liveness/clock.go", "min(max(0, now-clock.lastAdvance), clock.maxStep)", "max(0, now-clock.lastAdvance)"},
