@@ -62,9 +62,33 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 				inc.end(fmt.Errorf("%s hears another gateway with its ingress address", witness.Name))
 			}
 		},
-		Message: inc.handlePeerMessage,
+		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+			if query := message.GetAddressQuery(); query != nil {
+				inc.answerAddressQuery(sender, query)
+			} else {
+				inc.handlePeerMessage(sender, message)
+			}
+		},
 		Dropped: inc.metrics.relay.CountDrop,
 	}
+}
+
+// answerAddressQuery lets a host decide on the connections in its state file without the control plane.
+func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.AddressQuery) {
+	address, isValid := netip.AddrFromSlice(query.IngressAddress)
+	if !isValid || !inc.gate.getStatus().isReady {
+		return
+	}
+	reply := &ovgatev1.AddressReply{IngressAddress: query.IngressAddress}
+	for _, peer := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+		if peer.IngressAddress == address {
+			reply.Holder = peer.GetSigned()
+		}
+	}
+	if address.String() == inc.registration.IngressAddress {
+		reply.Holder = inc.mesh.GetRegistration()
+	}
+	inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_AddressReply{AddressReply: reply}})
 }
 
 func (inc *incarnation) refreshHeardHosts() {

@@ -12,7 +12,8 @@
 //	location.go  messages to and from gateways
 //	directory.go registration and reports to the control plane
 //	gateways.go  registrations and verdicts
-//	reset.go     tickle ACKs and resets
+//	reset.go     tickles and resets
+//	evidence.go  whether a connection from a file is dead
 //	retransmit.go retransmission of guests' segments on a lossy path
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions
@@ -38,6 +39,7 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/statefile"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
@@ -55,7 +57,7 @@ type Agent struct {
 	socket       *tunnel.Socket
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
-	state        *stateFile
+	state        *statefile.File
 	deletions    deletionFiles
 	followers    *followerSet
 	idleSenders  chan *tunnel.Sender

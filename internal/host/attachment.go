@@ -92,7 +92,7 @@ func (attached *attachment) deliverLocked(packets []inboundPacket) {
 		byteCount += len(inbound.Data)
 	}
 	attached.mutex.Unlock()
-	attached.agent.state.addConnections(attached.vm.ID, newConnections)
+	attached.agent.state.AddConnections(attached.vm.ID, newConnections)
 	metrics.inbound.countTraffic(len(attached.output), byteCount)
 	attached.writeOutputLocked()
 }

@@ -17,6 +17,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/statefile"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
 )
@@ -105,6 +106,7 @@ func TestVerdictResetsIdleConnections(t *testing.T) {
 					requireSuccess(t, owner.Close())
 					owner = cluster.startAgent(&config)
 					requireSuccess(t, owner.mesh.AddVerdict(gateway.verdict))
+					owner.handleSnapshot() // The feed shows that no other gateway has the address.
 					attachVM(t, owner, vm, 1, port)
 				}
 				for index, connection := range connections {
@@ -164,8 +166,10 @@ func TestIdleProbeKeepsLiveConnectionsAndRemovesStaleOnes(t *testing.T) {
 
 			_, attached := path.agent.getVM(path.vm.ID)
 			attached.mutex.Lock()
-			attached.connections.TrackInbound(conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: 1, GuestPort: guestPort}, path.gateway.incarnation, 0)
-			attached.connections.MarkIdle()
+			stale := conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: 1, GuestPort: guestPort}
+			saved := conntrack.AppendConnection(attached.connections.Encode(), stale, path.gateway.incarnation)
+			attached.connections = conntrack.Table{}
+			requireSuccess(t, attached.connections.AddUnverified(saved))
 			idle := attached.connections.Sweep()
 			attached.mutex.Unlock()
 			attached.sendTickles(t.Context(), idle)
@@ -191,25 +195,14 @@ func TestStateFileFollowsConnectionsInBoundedSize(t *testing.T) {
 	key := conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: guestPort, GuestPort: guestPort}
 	expected := conntrack.AppendConnection(nil, key, gateway.incarnation)
 	isSaved := func() bool {
-		data, _ := os.ReadFile(filepath.Join(config.DataDirectory, stateFileName))
-		gateways, connections, _ := decodeState(data)
-		return len(gateways.GetRegistrations()) == 1 && bytes.Contains(connections[vm.ID], expected) && len(data) < 3*maxAppendedSize
+		file := statefile.New(config.DataDirectory)
+		gateways, _ := file.Load()
+		info, err := os.Stat(filepath.Join(config.DataDirectory, "state"))
+		return err == nil && len(gateways.GetRegistrations()) == 1 && bytes.Contains(file.TakeConnections(vm.ID), expected) && info.Size() < 768<<10
 	}
 	waitUntil(t, "the connection is in the state file", isSaved)
 	for range 200 {
-		agent.state.addConnections(model.NewVMID(), bytes.Repeat(expected, 1000))
+		agent.state.AddConnections(model.NewVMID(), bytes.Repeat(expected, 1000))
 		waitUntil(t, "the state file is compact and complete", isSaved)
 	}
-}
-
-func FuzzDecodeState(f *testing.F) {
-	f.Add([]byte("\x14\x12\x12\x0a\x100123456789abcdef"))
-	f.Fuzz(func(t *testing.T, records []byte) {
-		_, connections, _ := decodeState(append([]byte(stateFileHeader), records...))
-		for id, data := range connections {
-			if len(data) > len(records) {
-				t.Fatalf("VM %s has %d bytes of connections from %d bytes of records", id, len(data), len(records))
-			}
-		}
-	})
 }

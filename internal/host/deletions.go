@@ -6,14 +6,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
 // deletionDirectoryName includes the version of the format: an empty file, named by the VM's ID, for
-// each deletion that the directory has not confirmed. Like the state file, they are never synced.
+// each deletion that the directory has not confirmed. It is synced before Delete returns.
 //
 // A hypervisor repeats the attachments after a restart, but not the deletions. A deletion is the one
 // location that an old disk may state, because nothing supersedes it.
@@ -33,6 +35,9 @@ func (agent *Agent) loadDeletions(dataDirectory string) error {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ".") {
+			continue // The temporary file of an interrupted write.
+		}
 		id, err := model.ParseVMID(entry.Name())
 		if err == nil {
 			agent.updateTable(func(now time.Time) { err = agent.table.Delete(now, id) })
@@ -45,24 +50,22 @@ func (agent *Agent) loadDeletions(dataDirectory string) error {
 }
 
 // saveDeletion follows the table's deletion of id, so that a refused one never reaches the disk.
-func (agent *Agent) saveDeletion(id model.VMID) {
+func (agent *Agent) saveDeletion(id model.VMID) error {
 	files := &agent.deletions
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
 	if entry, _ := agent.getVM(id); !entry.Unreported {
-		return
+		return nil
 	}
-	err := os.MkdirAll(files.directory, 0o700)
-	if err == nil {
-		err = os.WriteFile(filepath.Join(files.directory, id.String()), nil, 0o600)
-	}
-	if err != nil {
-		agent.logger.Warn("deletion not saved; a restart before the control plane confirms it leaves the VM in the directory", "vm", id, "error", err)
+	if err := atomicfile.WriteBytes(filepath.Join(files.directory, id.String()), nil, 0o600); err != nil {
 		agent.metrics.stateErrors.Inc()
+		return fmt.Errorf("the deletion of VM %s is announced but not saved; repeat the call, which succeeds once data-dir or the control plane has it: %w", id, err)
 	}
+	return nil
 }
 
-// removeDeletion follows the table's confirmation of the deletion of id.
+// removeDeletion follows the table's confirmation of the deletion of id. The removal is not
+// synced, because a repeated deletion is harmless.
 func (agent *Agent) removeDeletion(id model.VMID) {
 	files := &agent.deletions
 	files.mutex.Lock()

@@ -53,3 +53,20 @@ func TestUnconfirmedDeletionSurvivesRestart(t *testing.T) {
 	requireSuccess(t, agent.Close())
 	requireDeletionReports(t, cluster.startAgent(&config), deleted, 0)
 }
+
+func TestDeletionIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
+	cluster := newTestCluster(t)
+	config, vm := cluster.newConfig("a"), newTestVM()
+	agent := cluster.startAgent(&config)
+	attachVM(t, agent, vm, 1, newRecordingGuest())
+	// A regular file at the directory's path makes the write fail, for root too.
+	directory := filepath.Join(config.DataDirectory, deletionDirectoryName)
+	requireSuccess(t, os.WriteFile(directory, nil, 0o600))
+	if err := agent.Delete(t.Context(), vm.ID); err == nil {
+		t.Fatal("Delete succeeded without its file, expected an error")
+	}
+	requireSuccess(t, os.Remove(directory))
+	requireSuccess(t, agent.Delete(t.Context(), vm.ID))
+	requireSuccess(t, agent.Close())
+	requireDeletionReports(t, cluster.startAgent(&config), vm, 1)
+}

@@ -24,6 +24,8 @@ type gatewayRecords struct {
 	// listed holds, for each incarnation in the feed, the value of snapshotCount when it last appeared.
 	listed        map[model.IncarnationID]uint64
 	snapshotCount uint64
+	// addressQueries has its own mutex, and needs no other.
+	addressQueries *addressQueries
 }
 
 type verdictRecord struct {
@@ -33,7 +35,11 @@ type verdictRecord struct {
 }
 
 func newGatewayRecords() gatewayRecords {
-	return gatewayRecords{verdicts: map[model.IncarnationID]verdictRecord{}, listed: map[model.IncarnationID]uint64{}}
+	return gatewayRecords{
+		verdicts:       map[model.IncarnationID]verdictRecord{},
+		listed:         map[model.IncarnationID]uint64{},
+		addressQueries: &addressQueries{byAddress: map[netip.Addr]*addressQuery{}},
+	}
 }
 
 func (agent *Agent) handlePeer(peer *mesh.Peer) {
@@ -48,7 +54,7 @@ func (agent *Agent) handlePeer(peer *mesh.Peer) {
 			agent.table.AddGateway(now, peer.Incarnation)
 		}
 	})
-	agent.state.markGatewaysChanged()
+	agent.state.MarkGatewaysChanged()
 }
 
 func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed) {
@@ -61,7 +67,7 @@ func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Si
 		delete(agent.gateways.listed, incarnation)
 	})
 	agent.resetterSignal.Notify()
-	agent.state.markGatewaysChanged()
+	agent.state.MarkGatewaysChanged()
 	agent.logger.Debug("verdict applied", "gateway", verdict.Gateway, "incarnation", incarnation)
 }
 
@@ -180,7 +186,7 @@ func (agent *Agent) removeUnlistedGateways() {
 		if agent.isObsoleteLocked(peer) {
 			agent.mesh.RemovePeer(peer.Incarnation)
 			agent.table.RemoveGateway(peer.Incarnation)
-			agent.state.markGatewaysChanged()
+			agent.state.MarkGatewaysChanged()
 		}
 	}
 }

@@ -68,6 +68,9 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 				agent.updateTable(func(now time.Time) { agent.table.HandleAck(now, sender.Incarnation, location) })
 				return
 			}
+		case *ovgatev1.MeshMessage_AddressReply:
+			agent.handleAddressReply(body.AddressReply)
+			return
 		case *ovgatev1.MeshMessage_LocationProbe:
 			if id, err := model.DecodeVMID(body.LocationProbe.VmId); err == nil {
 				agent.answerProbe(sender, id)

@@ -171,7 +171,7 @@ func TestRestartAnnouncesOnlyWhatTheHypervisorStates(t *testing.T) {
 			gateway.greet(a)
 			attachVM(t, a, departed, 1, guest)
 			requireSuccess(t, a.Close())
-			statePath := filepath.Join(config.DataDirectory, stateFileName)
+			statePath := filepath.Join(config.DataDirectory, "state")
 			oldState, err := os.ReadFile(statePath)
 			requireSuccess(t, err)
 
@@ -188,7 +188,7 @@ func TestRestartAnnouncesOnlyWhatTheHypervisorStates(t *testing.T) {
 			case "empty":
 				requireSuccess(t, os.RemoveAll(config.DataDirectory))
 			case "damaged":
-				requireSuccess(t, os.WriteFile(statePath, oldState[:len(stateFileHeader)+9], 0o600))
+				requireSuccess(t, os.WriteFile(statePath, oldState[:len("ovgate host state 1\n")+9], 0o600))
 			}
 
 			a = cluster.startAgent(&config)

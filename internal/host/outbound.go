@@ -24,6 +24,8 @@ type outboundBatch struct {
 	gateway *mesh.Peer
 	// liveKey is the connection of the previous segment, unless that belongs to a dead gateway.
 	liveKey conntrack.Key
+	// liveIncarnation is the gateway of liveKey, or 0 if the connection is not tracked.
+	liveIncarnation model.IncarnationID
 	// hasPayload describes the last tracked segment. Only the first one with payload in a run is tracked.
 	hasPayload bool
 	// isCaching is set if the segments of liveKey are copied for retransmission.
@@ -71,13 +73,8 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 		attached.answerWithReset(&outbound)
 		return "dead_gateway"
 	}
-	if destination := netip.AddrFrom4(outbound.Destination); batch.gateway == nil || batch.gateway.IngressAddress != destination {
-		batch.gateway = agent.mesh.GetGatewayByIngress(destination)
-	}
+	batch.selectGateway(&outbound)
 	switch {
-	case batch.gateway == nil && agent.isDeadAddress(outbound.Destination):
-		attached.answerWithReset(&outbound)
-		return "dead_gateway"
 	case batch.gateway == nil:
 		return "no_gateway"
 	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > agent.innerMTU):
@@ -93,6 +90,21 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 	return ""
 }
 
+// selectGateway finds the gateway of a packet that has been tracked. Without a live one, the holder
+// of the address gets the packet, and resets a connection that it does not have.
+func (batch *outboundBatch) selectGateway(outbound *packet.Packet) {
+	peers := batch.attached.agent.mesh
+	if outbound.TCP != nil && batch.liveIncarnation != 0 {
+		if batch.gateway == nil || batch.gateway.Incarnation != batch.liveIncarnation {
+			batch.gateway = peers.GetPeer(batch.liveIncarnation)
+		}
+		if batch.gateway != nil {
+			return
+		}
+	}
+	batch.gateway = peers.GetGatewayByIngress(netip.AddrFrom4(outbound.Destination))
+}
+
 // trackSegment reports whether the segment's connection belongs to a dead gateway.
 func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) {
 	key := conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
@@ -104,7 +116,9 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	outbound.ClampMSS(batch.attached.agent.innerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
-	if isDead = batch.attached.connections.TrackOutbound(key, flags); !isDead {
+	incarnation, isDead := batch.attached.connections.TrackOutbound(key, flags)
+	if !isDead {
+		batch.liveIncarnation = incarnation
 		batch.liveKey, batch.isCaching = key, batch.attached.shouldCacheLocked(key, outbound)
 	}
 	return isDead
@@ -151,6 +165,8 @@ func (batch *outboundBatch) EndBatch() {
 func (batch *outboundBatch) HandleForeignFrame() {
 	batch.attached.agent.metrics.countDrops("foreign_frame", 1)
 }
+
+func (batch *outboundBatch) GetGuestAddress() [4]byte { return batch.attached.address }
 
 // IsIngressAddress includes dead gateways, because the guest's answer to a tickle ACK needs their addresses.
 func (batch *outboundBatch) IsIngressAddress(address [4]byte) bool {

@@ -8,7 +8,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
-	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -26,11 +25,11 @@ type pendingReset struct {
 	segment  packet.EmptySegment
 }
 
-// answerWithReset answers a guest's packet to a dead gateway, as a closed TCP port would. Another
+// answerWithReset answers a guest's segment on a dead gateway's connection, as a closed TCP port would. Another
 // goroutine delivers the RST, because the guest may be sending from within a delivery.
 func (attached *attachment) answerWithReset(outbound *packet.Packet) {
 	tcp := outbound.TCP
-	if tcp == nil || tcp.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
+	if tcp.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
 		return
 	}
 	segment := packet.EmptySegment{
@@ -59,24 +58,12 @@ func (agent *Agent) deliverResets(ctx context.Context) {
 // runResetter tickles the connections of dead gateways, after each verdict and each attachment,
 // until the guest has confirmed their reset.
 func (agent *Agent) runResetter(ctx context.Context) {
-	isDead := func(incarnation model.IncarnationID) bool { return agent.mesh.GetVerdict(incarnation) != nil }
 	for next := (time.Time{}); agent.resetterSignal.WaitUntil(ctx, next); {
 		next = time.Time{}
 		// The count starts at 1, so that it differs from that of a new attachment.
 		verdictCount := 1 + agent.getVerdictCount()
 		for _, attached := range agent.listAttachments() {
-			isNew := attached.checkedVerdictCount != verdictCount
-			if isNew || !attached.resetAt.IsZero() && !time.Now().Before(attached.resetAt) {
-				attached.mutex.Lock()
-				keys := attached.connections.ListResets(isDead)
-				attached.mutex.Unlock()
-				attached.sendTickles(ctx, keys)
-				attached.checkedVerdictCount, attached.resetAt = verdictCount, time.Time{}
-				// A second round finds a connection that was being delivered while the verdict arrived.
-				if len(keys) > 0 || isNew && verdictCount > 1 {
-					attached.resetAt = time.Now().Add(conntrack.ResetInterval)
-				}
-			}
+			attached.runResetRound(ctx, verdictCount)
 			if !attached.resetAt.IsZero() && (next.IsZero() || attached.resetAt.Before(next)) {
 				next = attached.resetAt
 			}
@@ -84,17 +71,42 @@ func (agent *Agent) runResetter(ctx context.Context) {
 	}
 }
 
-// sendTickles sends the guest an ACK with an unacceptable sequence number for each connection. The
-// guest answers with an ACK that holds its expected sequence number, or with a RST if it has no such connection.
-func (attached *attachment) sendTickles(ctx context.Context, keys []conntrack.Key) {
+// runResetRound does nothing unless a round is due or verdictCount has changed.
+func (attached *attachment) runResetRound(ctx context.Context, verdictCount uint64) {
+	isNew := attached.checkedVerdictCount != verdictCount
+	isDue := !attached.resetAt.IsZero() && !time.Now().Before(attached.resetAt)
+	if !isNew && !isDue {
+		return
+	}
+	evidence := attached.agent.newResetEvidence()
+	attached.mutex.Lock()
+	tickles, needsRepetition := attached.connections.ListResets(evidence)
+	attached.mutex.Unlock()
+	evidence.sendQueries()
+	attached.sendTickles(ctx, tickles)
+	attached.checkedVerdictCount = verdictCount
+	attached.resetAt = time.Time{}
+	// A second round finds a connection that was being delivered while the verdict arrived.
+	if needsRepetition || (isNew && verdictCount > 1) {
+		attached.resetAt = time.Now().Add(conntrack.ResetInterval)
+	}
+}
+
+// sendTickles sends the guest a segment with an unacceptable sequence number for each connection. The
+// guest answers with an ACK that holds its expected sequence number, unless it has no such connection.
+func (attached *attachment) sendTickles(ctx context.Context, tickles []conntrack.Tickle) {
 	var segments []packet.EmptySegment
-	for burst := range slices.Chunk(keys, tickleBurstSize) {
+	for burst := range slices.Chunk(tickles, tickleBurstSize) {
 		if len(segments) > 0 && !wait.Sleep(ctx, tickleBurstInterval) {
 			return
 		}
 		segments = segments[:0]
-		for _, key := range burst {
-			segments = append(segments, packet.NewTickle(key.Gateway, attached.address, key.GatewayPort, key.GuestPort))
+		for _, tickle := range burst {
+			segment := packet.NewTickle(tickle.Gateway, attached.address, tickle.GatewayPort, tickle.GuestPort)
+			if tickle.IsSYN {
+				segment.Flags = header.TCPFlagSyn
+			}
+			segments = append(segments, segment)
 		}
 		attached.deliverSegments(segments)
 		attached.agent.metrics.tickles.Add(float64(len(segments)))

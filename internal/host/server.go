@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,8 +20,19 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// maxRequestSize holds the handoff of a VM with several million connections.
-const maxRequestSize = 64 << 20
+const (
+	// maxTransferRequestSize holds, in JSON, the offer or handoff of a VM with over a million connections.
+	maxTransferRequestSize = 32 << 20
+	maxOtherRequestSize    = 64 << 10
+)
+
+// transferProcedures are the calls whose request has an offer or a handoff.
+var transferProcedures = []string{
+	ovgatev1connect.HostServicePrepareProcedure,
+	ovgatev1connect.HostServiceResumeProcedure,
+	ovgatev1connect.HostServiceAbortProcedure,
+	ovgatev1connect.QEMUServicePrepareQEMUProcedure,
+}
 
 // refusalCodes maps the refusals of API to their form on the socket.
 var refusalCodes = map[error]connect.Code{
@@ -47,10 +59,10 @@ func (agent *Agent) serveAPI(path string) error {
 		return errors.Join(err, listener.Close())
 	}
 	mux := http.NewServeMux()
-	mux.Handle(ovgatev1connect.NewHostServiceHandler(service{agent}, connect.WithReadMaxBytes(maxRequestSize)))
-	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(agent.followers, connect.WithReadMaxBytes(maxRequestSize)))
+	mux.Handle(ovgatev1connect.NewHostServiceHandler(service{agent}, connect.WithReadMaxBytes(maxTransferRequestSize)))
+	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(agent.followers, connect.WithReadMaxBytes(maxTransferRequestSize)))
 	server := &http.Server{
-		Handler:           mux,
+		Handler:           limitRequestSize(mux),
 		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: 10 * time.Second,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
@@ -62,6 +74,24 @@ func (agent *Agent) serveAPI(path string) error {
 	agent.closers = append(agent.closers, server.Close)
 	agent.goroutines.Go(func() { _ = server.Serve(descriptorListener{listener}) })
 	return nil
+}
+
+// limitRequestSize refuses a request that declares an excessive length before it reads the body, and
+// any other request as soon as its body exceeds the limit.
+func limitRequestSize(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		limit := int64(maxOtherRequestSize)
+		if slices.Contains(transferProcedures, request.URL.Path) {
+			limit = maxTransferRequestSize
+		}
+		if request.ContentLength > limit {
+			err := fmt.Errorf("the request has %d bytes, expected at most %d; pass an offer or handoff exactly as an agent returned it", request.ContentLength, limit)
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
+			return
+		}
+		http.MaxBytesHandler(next, limit).ServeHTTP(writer, request)
+	})
 }
 
 // removeStaleSocket removes the socket that a killed agent has left at path.

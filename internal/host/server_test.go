@@ -1,13 +1,19 @@
 package host
 
 import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -74,6 +80,29 @@ func TestClientReportsRefusals(t *testing.T) {
 	_, _, err = client.Pause(t.Context(), vm.ID, agent.Host())
 	requireError(t, err, ErrInvalid)
 	requireError(t, client.Cancel(t.Context(), vm.ID), ErrConflict)
+}
+
+// The body is never sent, so only a refusal that precedes its reading arrives.
+func TestOversizedRequestIsRefusedBeforeItsBody(t *testing.T) {
+	cluster := newTestCluster(t)
+	config := cluster.newStandaloneConfig("a")
+	cluster.startAgent(&config)
+	for method, limit := range map[string]int{"Resume": maxTransferRequestSize, "Attach": maxOtherRequestSize} {
+		connection, err := net.Dial("unix", config.APISocket)
+		requireSuccess(t, err)
+		defer connection.Close()
+		requireSuccess(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+		const format = "POST /ovgate.v1.HostService/%s HTTP/1.1\r\nHost: host\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+		_, err = fmt.Fprintf(connection, format, method, limit+1)
+		requireSuccess(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		requireSuccess(t, err)
+		body, err := io.ReadAll(response.Body)
+		requireSuccess(t, errors.Join(err, response.Body.Close()))
+		if expected := fmt.Sprint("expected at most ", limit); !strings.Contains(string(body), expected) {
+			t.Errorf("%s returned %q, expected it to contain %q", method, body, expected)
+		}
+	}
 }
 
 func TestStartNamesEveryInvalidSetting(t *testing.T) {

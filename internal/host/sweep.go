@@ -14,7 +14,7 @@ func (agent *Agent) runSweeper(ctx context.Context) {
 	for wait.Sleep(ctx, conntrack.SweepInterval) {
 		agent.removeExpiredRecords(time.Now())
 		agent.removeUnlistedGateways()
-		agent.state.removeUnclaimed(time.Now())
+		agent.state.RemoveUnclaimed(time.Now())
 		for _, attached := range agent.listAttachments() {
 			attached.mutex.Lock()
 			idle := attached.connections.Sweep()

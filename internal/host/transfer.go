@@ -55,7 +55,12 @@ func decodeTransfer(data []byte) (*transfer, error) {
 		return nil, fmt.Errorf("decode offer or handoff: %w", err)
 	}
 	decoded := &transfer{vm: vm, epoch: model.Epoch(message.Epoch), source: decodeHost(message.Source), destination: decodeHost(message.Destination), message: message}
-	if err := decoded.connections.Decode(message.Connections); err != nil {
+	addConnections := decoded.connections.Decode
+	if message.ReservedEpoch != 0 {
+		// The guest of a QEMU process runs on after its offer, which the destination also keeps in a file.
+		addConnections = decoded.connections.AddUnverified
+	}
+	if err := addConnections(message.Connections); err != nil {
 		return nil, fmt.Errorf("handoff of VM %s: %w: %w", vm.ID, err, ErrInvalid)
 	}
 	return decoded, nil

@@ -116,12 +116,12 @@ type EmptySegment struct {
 }
 
 // NewTickle returns an ACK that makes the destination state its next expected sequence number, or
-// send a RST if it has no such connection. The sequence number is random, because not every TCP
-// answers one inside its window, and a repetition must not fail in the same way.
+// send a RST if it has no such connection. The numbers are random, because not every TCP answers one
+// inside its window, a firewall passes only some, and a repetition must not fail in the same way.
 func NewTickle(source, destination Address, sourcePort, destinationPort uint16) EmptySegment {
 	return EmptySegment{
 		Source: source, Destination: destination, SourcePort: sourcePort, DestinationPort: destinationPort,
-		Sequence: rand.Uint32(), Flags: header.TCPFlagAck,
+		Sequence: rand.Uint32(), Acknowledgment: rand.Uint32(), Flags: header.TCPFlagAck,
 	}
 }
 

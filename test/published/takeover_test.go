@@ -127,6 +127,9 @@ func TestTakeover(t *testing.T) {
 	}
 	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "4")
 	c.RunSim("vm", "create", "server")
+	// Half of the clients, by their port, are behind a stateful firewall.
+	runScript(t, c, strconv.Itoa(os.Getpid()), testenv.RequireProgram(t, "nft")+
+		` 'table ip filter { chain input { type filter hook input priority 0; iifname bridge0 tcp dport & 2 == 2 ct state invalid drop; }; }'`)
 	var machines []gatewayMachine
 	for index := range 4 {
 		machines = append(machines, startGatewayMachine(t, c, index))

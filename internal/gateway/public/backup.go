@@ -29,6 +29,8 @@ type protectedGateway struct {
 	// updatedAt is the time of the last update, or of the verdict once isDead is set.
 	updatedAt time.Duration
 	isDead    bool
+	// resetter is set with isDead.
+	resetter *resetter
 }
 
 // HandleMessage takes a mesh message from another gateway.
@@ -73,7 +75,8 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 	for id, protected := range server.protected {
 		if !protected.isDead && nodes.GetVerdict(id) != nil {
 			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.connections))
-			resetters = append(resetters, &resetter{address: protected.address, hasSuccessor: server.hasSuccessor(protected.peer, peers), connections: protected.connections})
+			protected.resetter = &resetter{address: protected.address, connections: protected.connections}
+			resetters = append(resetters, protected.resetter)
 			protected.isDead, protected.updatedAt, protected.connections = true, now, nil
 		}
 		switch age := now - protected.updatedAt; {
@@ -86,6 +89,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 				return backup == self || nodes.IsHeard(nodes.GetPeer(model.IncarnationID(backup)))
 			})
 			if server.hasSuccessor(protected.peer, peers) {
+				protected.resetter.hasSuccessor.Store(true)
 				delete(server.protected, id)
 			} else if holderIndex >= 0 && protected.backups[holderIndex] == self {
 				addresses[protected.address] = true

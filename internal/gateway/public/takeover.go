@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,12 +55,14 @@ func openRawSocket(address netip.Addr) (*os.File, error) {
 // the dead process's socket; so the resetter sends one too.
 type resetter struct {
 	address netip.Addr
-	// hasSuccessor leaves the RSTs to the kernel. A gateway that had the address before the verdict
-	// may have accepted a listed tuple again, and the resetter has not seen that SYN.
-	hasSuccessor bool
+	// hasSuccessor leaves the RSTs to the kernel from the time at which a live gateway has the address.
+	// That gateway may have accepted a listed tuple again, with a SYN that the resetter has not seen.
+	hasSuccessor atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[tuple]struct{}
+	// unanswered holds the connections whose client has sent nothing in the current round.
+	unanswered map[tuple]struct{}
 }
 
 // run returns when every client has confirmed that it has no connection, or when ctx ends.
@@ -83,19 +86,13 @@ func (r *resetter) run(ctx context.Context) error {
 		}
 	})
 	for round, interval := 0, tickleInterval; ; round++ {
-		r.mutex.Lock()
-		remaining := slices.Collect(maps.Keys(r.connections))
-		r.mutex.Unlock()
-		if len(remaining) == 0 {
+		if !r.startRound() {
 			return nil
 		}
-		for batch := range slices.Chunk(remaining, tickleBatchSize) {
-			for _, t := range batch {
-				clientAddress, clientPort, publicPort := t.getParts()
-				sendSegment(socket, packet.NewTickle(r.address.As4(), clientAddress, publicPort, clientPort))
-			}
-			time.Sleep(time.Millisecond)
-		}
+		r.sendTickles(socket, header.TCPFlagAck)
+		// A client's stateful firewall or NAT drops an ACK outside its window. It passes a SYN-ACK,
+		// which the client answers with a challenge ACK (RFC 5961, section 4.2).
+		r.sendTickles(socket, header.TCPFlagSyn|header.TCPFlagAck)
 		if round == fastRoundCount {
 			interval = slowTickleInterval
 		}
@@ -104,6 +101,30 @@ func (r *resetter) run(ctx context.Context) error {
 			return nil
 		case <-time.After(interval):
 		}
+	}
+}
+
+// startRound reports whether any connection remains.
+func (r *resetter) startRound() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unanswered = maps.Clone(r.connections)
+	return len(r.connections) > 0
+}
+
+// sendTickles sends a segment with flags to each client that has not answered in this round.
+func (r *resetter) sendTickles(socket *os.File, flags header.TCPFlags) {
+	r.mutex.Lock()
+	unanswered := slices.Collect(maps.Keys(r.unanswered))
+	r.mutex.Unlock()
+	for batch := range slices.Chunk(unanswered, tickleBatchSize) {
+		for _, t := range batch {
+			clientAddress, clientPort, publicPort := t.getParts()
+			tickle := packet.NewTickle(r.address.As4(), clientAddress, publicPort, clientPort)
+			tickle.Flags = flags
+			sendSegment(socket, tickle)
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -121,11 +142,12 @@ func (r *resetter) handleSegment(data []byte) (reset packet.EmptySegment, ok boo
 	if segment.Flags().Intersects(header.TCPFlagRst | header.TCPFlagSyn) {
 		delete(r.connections, t)
 	}
+	delete(r.unanswered, t)
 	_, isListed := r.connections[t]
 	return packet.EmptySegment{
 		Source: received.Destination, Destination: received.Source, SourcePort: segment.DestinationPort(), DestinationPort: segment.SourcePort(),
 		Sequence: segment.AckNumber(), Flags: header.TCPFlagRst,
-	}, isListed && !r.hasSuccessor && segment.Flags().Contains(header.TCPFlagAck)
+	}, isListed && !r.hasSuccessor.Load() && segment.Flags().Contains(header.TCPFlagAck)
 }
 
 func sendSegment(socket *os.File, segment packet.EmptySegment) {

@@ -3,6 +3,9 @@
 //
 // Only a gateway's packets create entries, so a guest cannot grow a Table. A reset needs no stored
 // sequence number: a tickle ACK makes the guest state it (RFC 9293, section 3.10.7.4).
+//
+// An entry is verified if it comes from a gateway's packet, and some agent has tracked the guest ever
+// since. One from a file is unverified until its connection's next packet from a gateway.
 package conntrack
 
 import (
@@ -19,16 +22,11 @@ import (
 const (
 	// SweepInterval is the period at which the owner calls Sweep.
 	SweepInterval = 30 * time.Second
-	// ResetInterval is the period at which the owner calls ListResets. Linux answers at most one
-	// unacceptable segment per connection in 500 ms (tcp_invalid_ratelimit).
-	ResetInterval = 600 * time.Millisecond
 
 	// A connection that is idle for idleSweepCount sweeps gets a tickle ACK at each further one. The
 	// guest's ACK keeps the entry. Its RST, or no answer to maxProbeCount of them, removes it.
 	idleSweepCount = 20
 	maxProbeCount  = 20
-	// After maxResetCount rounds of ListResets, a dead gateway's connection is left to the probes of Sweep.
-	maxResetCount = 10
 )
 
 // Key identifies a connection of one guest.
@@ -40,8 +38,9 @@ type Key struct {
 const (
 	flagGatewayFin = 1 << iota
 	flagGuestFin
-	// flagDead marks a connection whose gateway has a verdict.
+	// flagDead marks a connection that is known to belong to a gateway with a verdict.
 	flagDead
+	flagUnverified
 	flagsClosed = flagGatewayFin | flagGuestFin
 )
 
@@ -51,10 +50,14 @@ type entry struct {
 	// idleCount is the number of sweeps since the last packet.
 	idleCount  uint8
 	resetCount uint8
+	// hasUnansweredACK is set if the last tickle was an ACK, and has not led to a RST.
+	hasUnansweredACK bool
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
 	guestNext   seqnum.Value
 	guestSentAt time.Duration
 }
+
+func (value entry) isDead() bool { return value.flags&flagDead != 0 }
 
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
@@ -76,7 +79,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 	previous := table.entries[key]
 	next := entry{incarnation: incarnation, flags: previous.flags}
 	isNew = previous.incarnation != incarnation
-	if isNew || flags.Contains(header.TCPFlagSyn) {
+	if isNew || flags.Contains(header.TCPFlagSyn) || previous.flags&flagUnverified != 0 {
 		next.flags = 0
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
@@ -96,25 +99,30 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 	return isNew
 }
 
-// TrackOutbound records a segment from the guest, and reports whether its connection belongs to a dead gateway.
-func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (isDead bool) {
+// TrackOutbound records a segment from the guest. It returns the gateway of its connection, or 0 if
+// the Table does not have it, and whether the owner must answer the segment with a RST.
+func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation model.IncarnationID, isDead bool) {
 	previous, found := table.entries[key]
 	if !found {
-		return false
+		return 0, false
 	}
-	next, isDead := previous, previous.flags&flagDead != 0
-	if !isDead {
+	next := previous
+	isDead = previous.isDead()
+	if isDead {
+		next.hasUnansweredACK = false
+	} else {
 		next.idleCount = 0
 	}
 	if flags.Contains(header.TCPFlagFin) {
 		next.flags |= flagGuestFin
 	}
-	if flags.Contains(header.TCPFlagRst) {
+	// A SYN-ACK in answer to a tickle SYN comes from a listener, so the connection has ended.
+	if flags.Contains(header.TCPFlagRst) || (isDead && flags.Contains(header.TCPFlagSyn)) {
 		delete(table.entries, key)
 	} else if next != previous {
 		table.entries[key] = next
 	}
-	return isDead
+	return previous.incarnation, isDead
 }
 
 // TrackGuestSequence records the sequence numbers of a segment from the guest at the positive time
@@ -138,40 +146,25 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 	return table.entries[key].incarnation
 }
 
-// ListResets marks the connections of dead incarnations, and returns those that need a tickle ACK now.
-// The owner answers the guest's ACK with a RST. The guest's RST in answer to the next tickle ACK
-// confirms the reset and removes the entry.
-func (table *Table) ListResets(isDead func(model.IncarnationID) bool) (keys []Key) {
-	for key, value := range table.entries {
-		if value.resetCount < maxResetCount && (value.flags&flagDead != 0 || isDead(value.incarnation)) {
-			value.flags |= flagDead
-			value.idleCount = max(value.idleCount, idleSweepCount)
-			value.resetCount++
-			table.entries[key] = value
-			keys = append(keys, key)
-		}
-	}
-	return keys
-}
-
 // Sweep removes closed and unresponsive connections, and returns the idle ones that need a tickle ACK.
-func (table *Table) Sweep() (keys []Key) {
+func (table *Table) Sweep() (tickles []Tickle) {
 	for key, value := range table.entries {
-		if value.flags == flagsClosed && value.idleCount > 0 || value.idleCount >= idleSweepCount+maxProbeCount {
+		isClosed := value.flags&^flagUnverified == flagsClosed
+		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
 			delete(table.entries, key)
 			continue
 		}
 		value.idleCount++
 		table.entries[key] = value
 		if value.idleCount > idleSweepCount {
-			keys = append(keys, key)
+			tickles = append(tickles, Tickle{Key: key})
 		}
 	}
 	if len(table.entries) == 0 {
 		// A map keeps its buckets after deletions.
 		table.entries = nil
 	}
-	return keys
+	return tickles
 }
 
 // recordSize is the size of an encoded connection: gateway address (4), gateway port (2), guest
@@ -212,10 +205,15 @@ func (table *Table) Decode(data []byte) error {
 	return nil
 }
 
-// MarkIdle makes the next Sweep probe every open connection, for a Table that may hold outdated entries.
-func (table *Table) MarkIdle() {
-	for key, value := range table.entries {
-		value.idleCount = idleSweepCount
-		table.entries[key] = value
+// AddUnverified adds the connections in data, which may be arbitrarily old, unless the Table has
+// them. The next Sweep probes the open ones. On an error it adds none.
+func (table *Table) AddUnverified(data []byte) error {
+	var saved Table
+	err := saved.Decode(data)
+	for key, value := range saved.entries {
+		if _, found := table.entries[key]; !found {
+			table.setEntry(key, entry{incarnation: value.incarnation, flags: (value.flags & flagsClosed) | flagUnverified, idleCount: idleSweepCount})
+		}
 	}
+	return err
 }

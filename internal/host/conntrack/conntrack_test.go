@@ -1,7 +1,9 @@
 package conntrack
 
 import (
+	"errors"
 	"maps"
+	"slices"
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -22,7 +24,22 @@ func newOpenTable() *Table {
 	return table
 }
 
-func isFirstIncarnation(incarnation model.IncarnationID) bool { return incarnation == 1 }
+// firstIsDead has a verdict on incarnation 1.
+type firstIsDead struct{ isAddressUnused bool }
+
+func (firstIsDead) HasVerdict(incarnation model.IncarnationID) bool { return incarnation == 1 }
+func (evidence firstIsDead) IsAddressUnused([4]byte) bool           { return evidence.isAddressUnused }
+
+func listTickles(table *Table) []Tickle {
+	tickles, _ := table.ListResets(firstIsDead{})
+	return tickles
+}
+
+// isAnsweredWithReset passes a guest's ACK to table.
+func isAnsweredWithReset(table *Table) bool {
+	_, isDead := table.TrackOutbound(testKey, ack)
+	return isDead
+}
 
 func TestEveryEndOfAConnectionRemovesItsEntry(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -50,8 +67,8 @@ func TestEveryEndOfAConnectionRemovesItsEntry(t *testing.T) {
 func TestIdleConnectionStaysWhileTheGuestAnswers(t *testing.T) {
 	table, probeCount := newOpenTable(), 0
 	for range 100 * (idleSweepCount + 1) {
-		for _, key := range table.Sweep() {
-			table.TrackOutbound(key, ack)
+		for _, tickle := range table.Sweep() {
+			table.TrackOutbound(tickle.Key, ack)
 			probeCount++
 		}
 	}
@@ -71,8 +88,8 @@ func TestGuestCreatesNoEntry(t *testing.T) {
 func TestDeadConnectionIsTickledUntilItsLimit(t *testing.T) {
 	table, roundCount := newOpenTable(), 0
 	table.TrackInbound(Key{GatewayPort: 1}, 2, ack)
-	for keys := table.ListResets(isFirstIncarnation); len(keys) > 0; keys = table.ListResets(isFirstIncarnation) {
-		if roundCount++; len(keys) != 1 || keys[0] != testKey || !table.TrackOutbound(testKey, ack) {
+	for keys := listTickles(table); len(keys) > 0; keys = listTickles(table) {
+		if roundCount++; len(keys) != 1 || keys[0] != (Tickle{Key: testKey}) || !isAnsweredWithReset(table) {
 			t.Fatalf("round %d lists %v, expected the dead connection %v", roundCount, keys, testKey)
 		}
 	}
@@ -83,9 +100,59 @@ func TestDeadConnectionIsTickledUntilItsLimit(t *testing.T) {
 
 func TestNewIncarnationTakesOverA4Tuple(t *testing.T) {
 	table := newOpenTable()
-	table.ListResets(isFirstIncarnation)
-	if !table.TrackInbound(testKey, 2, header.TCPFlagSyn) || table.TrackOutbound(testKey, ack) || len(table.ListResets(isFirstIncarnation)) > 0 {
+	listTickles(table)
+	if !table.TrackInbound(testKey, 2, header.TCPFlagSyn) || isAnsweredWithReset(table) || len(listTickles(table)) > 0 {
 		t.Fatal("the new incarnation's connection is treated as the dead one's")
+	}
+}
+
+func TestUnansweredTickleACKIsFollowedByASYN(t *testing.T) {
+	table := newOpenTable()
+	for round, isSYN := range []bool{false, true, false, true} {
+		if tickles := listTickles(table); !slices.Equal(tickles, []Tickle{{Key: testKey, IsSYN: isSYN}}) {
+			t.Fatalf("round %d lists %v, expected IsSYN %t", round, tickles, isSYN)
+		}
+	}
+	if _, isDead := table.TrackOutbound(testKey, header.TCPFlagSyn|ack); !isDead || table.Len() != 0 {
+		t.Fatalf("after the listener's SYN-ACK, isDead is %t with %d entries, expected a RST and no entry", isDead, table.Len())
+	}
+}
+
+func TestSavedEntryDoesNotReplaceATrackedOne(t *testing.T) {
+	var table Table
+	table.TrackInbound(testKey, 2, ack)
+	if err := table.AddUnverified(newOpenTable().Encode()); err != nil || table.GetIncarnation(testKey) != 2 {
+		t.Fatalf("the incarnation is %d with error %v, expected 2", table.GetIncarnation(testKey), err)
+	}
+}
+
+func TestSavedEntryIsDeadOnlyIfItsAddressIsUnused(t *testing.T) {
+	saved := newOpenTable()
+	listTickles(saved)
+	// The entry stays unverified through a handoff.
+	var restored, table Table
+	if err := errors.Join(restored.AddUnverified(saved.Encode()), table.Decode(restored.Encode())); err != nil {
+		t.Fatal(err)
+	}
+	for round := range 2 * maxResetCount {
+		tickles, needsRepetition := table.ListResets(firstIsDead{})
+		if slices.Contains(tickles, Tickle{Key: testKey, IsSYN: true}) || !needsRepetition || isAnsweredWithReset(&table) {
+			t.Fatalf("round %d lists %v with needsRepetition %t, expected no SYN, a repetition and no RST", round, tickles, needsRepetition)
+		}
+	}
+	if tickles, _ := table.ListResets(firstIsDead{isAddressUnused: true}); len(tickles) != 1 || !isAnsweredWithReset(&table) {
+		t.Fatalf("with an unused address the tickles are %v, expected one and a RST", tickles)
+	}
+}
+
+func TestGatewayPacketVerifiesASavedEntry(t *testing.T) {
+	var table Table
+	if err := table.AddUnverified(newOpenTable().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	table.TrackInbound(testKey, 1, ack)
+	if len(listTickles(&table)) != 1 || !isAnsweredWithReset(&table) {
+		t.Fatal("the verdict alone did not reset a verified connection")
 	}
 }
 

@@ -26,7 +26,7 @@ type Config struct {
 	File *os.File
 	// Name selects a persistent device in the agent's network namespace, if File is nil.
 	Name string
-	// MAC is the guest's address. If it is nil, the device's own address is used.
+	// MAC is the guest's address until its frames show another. If it is nil, the device's own address is used.
 	MAC net.HardwareAddr
 	// Router is an optional address for which the agent answers ARP, besides the ingress addresses.
 	Router netip.Addr
@@ -39,7 +39,7 @@ type Config struct {
 type Device struct {
 	file         *os.File
 	raw          syscall.RawConn
-	guestMAC     [6]byte
+	neighbor     neighbor
 	router       netip.Addr
 	isRedirected bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
@@ -57,16 +57,18 @@ func Open(config Config) (*Device, error) {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
 	device := &Device{router: config.Router, isRedirected: config.IsRedirected}
-	if device.guestMAC, err = configureDescriptor(descriptor); err != nil {
+	guestMAC, err := configureDescriptor(descriptor)
+	if err != nil {
 		unix.Close(descriptor)
 		return nil, fmt.Errorf("configure TAP device %q: %w", config.Name, err)
 	}
-	copy(device.guestMAC[:], config.MAC)
+	copy(guestMAC[:], config.MAC)
+	device.neighbor.setMAC(guestMAC)
 	device.file = os.NewFile(uintptr(descriptor), "tap")
 	if device.raw, err = device.file.SyscallConn(); err != nil {
 		return nil, errors.Join(err, device.file.Close())
 	}
-	device.writer.initialize(device.guestMAC)
+	device.writer.writeFunc = device.writeFrames
 	return device, nil
 }
 

@@ -3,7 +3,6 @@ package tap
 import (
 	"encoding/binary"
 	"errors"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -51,6 +50,8 @@ type Handler interface {
 	EndBatch()
 	// IsIngressAddress reports whether the agent answers ARP for address.
 	IsIngressAddress(address [4]byte) bool
+	// GetGuestAddress returns the IP address whose frames show the guest's MAC address.
+	GetGuestAddress() [4]byte
 }
 
 // StartReading passes the guest's frames to handler, until Close or the removal of the device.
@@ -109,37 +110,21 @@ func (device *Device) handleFrame(frame []byte, handler Handler) (reply []byte) 
 	if len(frame) >= frameHeaderSize {
 		switch ethernet := header.Ethernet(frame[virtioHeaderSize:]); {
 		case ethernet.Type() == header.IPv4ProtocolNumber && (device.isRedirected || [6]byte(ethernet) == RouterMAC):
+			if ip := frame[frameHeaderSize:]; len(ip) >= header.IPv4MinimumSize && [4]byte(ip[12:]) == handler.GetGuestAddress() {
+				device.neighbor.confirmMAC([6]byte(ethernet[6:]))
+			}
 			offload := Offload{NeedsChecksum: frame[flagsOffset]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0}
 			if frame[gsoTypeOffset] != unix.VIRTIO_NET_HDR_GSO_NONE {
 				offload.SegmentSize = int(binary.NativeEndian.Uint16(frame[gsoSizeOffset:]))
 			}
 			handler.HandlePacket(frame[frameHeaderSize:], offload)
 			return nil
-		case ethernet.Type() == header.ARPProtocolNumber && device.answerARP(frame, handler):
-			return frame[:frameHeaderSize+header.ARPSize]
+		case ethernet.Type() == header.ARPProtocolNumber && header.ARP(frame[frameHeaderSize:]).IsValid():
+			return device.handleARP(frame, handler)
 		}
 	}
 	handler.HandleForeignFrame()
 	return nil
-}
-
-// answerARP turns frame into the reply, if it is a request for one of the agent's addresses.
-func (device *Device) answerARP(frame []byte, handler Handler) bool {
-	arp := header.ARP(frame[frameHeaderSize:])
-	if !arp.IsValid() || arp.Op() != header.ARPRequest {
-		return false
-	}
-	target := [4]byte(arp.ProtocolAddressTarget())
-	if netip.AddrFrom4(target) != device.router && !handler.IsIngressAddress(target) {
-		return false
-	}
-	writeFrameHeader(frame, [6]byte(arp.HardwareAddressSender()), uint16(header.ARPProtocolNumber))
-	arp.SetOp(header.ARPReply)
-	copy(arp.HardwareAddressTarget(), arp.HardwareAddressSender())
-	copy(arp.ProtocolAddressTarget(), arp.ProtocolAddressSender())
-	copy(arp.HardwareAddressSender(), RouterMAC[:])
-	copy(arp.ProtocolAddressSender(), target[:])
-	return true
 }
 
 // writeFrameHeader writes a virtio header without offloads, and an Ethernet header from the agent to destination.

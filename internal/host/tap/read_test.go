@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
@@ -20,6 +21,7 @@ type countingHandler struct{ packetCount, foreignCount int }
 
 func (handler *countingHandler) HandlePacket([]byte, Offload) { handler.packetCount++ }
 func (handler *countingHandler) HandleForeignFrame()          { handler.foreignCount++ }
+func (*countingHandler) GetGuestAddress() [4]byte             { return guestAddress }
 func (*countingHandler) EndBatch()                            {}
 func (*countingHandler) IsIngressAddress(address [4]byte) bool {
 	return address == ingressAddress
@@ -55,13 +57,40 @@ func TestOnlyFramesForTheAgentAreHandled(t *testing.T) {
 	}
 }
 
+func TestMACIsLearnedOnlyFromTheGuestsAddress(t *testing.T) {
+	device, containerMAC := &Device{}, [6]byte{2, 0, 0, 0, 0, 9}
+	device.handleFrame(newFrame(RouterMAC, guestMAC, []byte{8, 0}, make([]byte, 12), guestAddress[:], ingressAddress[:]), &countingHandler{})
+	device.handleFrame(newFrame(RouterMAC, containerMAC, []byte{8, 0}, make([]byte, 12), []byte{10, 0, 0, 9}, ingressAddress[:]), &countingHandler{})
+	if mac := device.neighbor.getMAC(); mac != guestMAC {
+		t.Fatalf("the MAC address is %x, expected %x", mac, guestMAC)
+	}
+}
+
+func TestOnlyASilentGuestIsAskedForItsMAC(t *testing.T) {
+	var guest neighbor
+	for index, step := range []struct {
+		now                 time.Duration
+		hasSent, isExpected bool
+	}{{0, false, true}, {resolutionInterval - 1, false, false}, {resolutionInterval, true, false}, {2 * resolutionInterval, false, true}, {time.Hour, true, true}} {
+		if step.hasSent {
+			guest.confirmMAC(guestMAC)
+		}
+		if isDue := guest.isResolutionDue(step.now); isDue != step.isExpected {
+			t.Errorf("step %d: isResolutionDue is %t, expected %t", index, isDue, step.isExpected)
+		}
+	}
+}
+
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(newARPRequest(ingressAddress))
 	f.Add(newFrame(RouterMAC, guestMAC, []byte{8, 0}, make([]byte, header.IPv4MinimumSize)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		handler := &countingHandler{}
-		reply := (&Device{}).handleFrame(frame, handler)
-		if handler.packetCount+handler.foreignCount+min(len(reply), 1) != 1 {
+		device := &Device{}
+		reply := device.handleFrame(frame, handler)
+		outcomeCount := handler.packetCount + handler.foreignCount + min(len(reply), 1)
+		// The guest's ARP reply only confirms its address.
+		if outcomeCount > 1 || (outcomeCount == 0 && !device.neighbor.isConfirmed.Load()) {
 			t.Fatalf("frame %x gave counts %+v and reply %x, expected exactly one outcome", frame, *handler, reply)
 		}
 	})

@@ -2,6 +2,7 @@ package tap
 
 import (
 	"encoding/binary"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,12 +23,7 @@ type writer struct {
 	writeFunc   func(descriptor uintptr)
 }
 
-func (writer *writer) initialize(guestMAC [6]byte) {
-	writeFrameHeader(writer.header[:], guestMAC, uint16(header.IPv4ProtocolNumber))
-	writer.writeFunc = writer.writePackets
-}
-
-// Write gives packets, which have passed packet.Parse, to the guest and returns how many the device
+// Write gives one or more packets, which have passed packet.Parse, to the guest and returns how many the device
 // refused. Consecutive segments of a connection become one frame. Calls must not be concurrent.
 func (device *Device) Write(packets [][]byte) (failedCount int) {
 	device.writer.packets, device.writer.failedCount = packets, 0
@@ -37,6 +33,18 @@ func (device *Device) Write(packets [][]byte) (failedCount int) {
 		return len(packets)
 	}
 	return device.writer.failedCount
+}
+
+func (device *Device) writeFrames(descriptor uintptr) {
+	writer := &device.writer
+	// The check precedes the write, whose own answer must count for the next check.
+	isResolutionDue := device.neighbor.isResolutionDue(time.Since(startTime))
+	writeFrameHeader(writer.header[:], device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
+	writer.writePackets(descriptor)
+	if isResolutionDue {
+		// A later write repeats a request that fails.
+		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0]))
+	}
 }
 
 func (writer *writer) writePackets(descriptor uintptr) {

@@ -1,0 +1,63 @@
+package conntrack
+
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// ResetInterval is the period at which the owner calls ListResets. Linux answers at most one
+	// unacceptable segment per connection in 500 ms (tcp_invalid_ratelimit).
+	ResetInterval = 600 * time.Millisecond
+	// After maxResetCount rounds of ListResets, a dead gateway's connection is left to the probes of Sweep.
+	maxResetCount = 10
+)
+
+// Evidence is what the owner of a Table knows about the gateways.
+type Evidence interface {
+	HasVerdict(incarnation model.IncarnationID) bool
+	// IsAddressUnused reports whether a current source has stated that no live gateway holds an ingress address.
+	IsAddressUnused(address [4]byte) bool
+}
+
+// Tickle is a segment that makes the guest state the sequence number of a connection.
+type Tickle struct {
+	Key
+	// IsSYN selects a SYN instead of an ACK. A stateful firewall in the guest drops an ACK outside its
+	// window, but passes a SYN, which the guest answers with a challenge ACK (RFC 5961, section 4.2).
+	// A SYN is the second choice, because it reaches the listener if the connection has ended.
+	IsSYN bool
+}
+
+// ListResets marks the connections of dead incarnations, and returns the tickles that are due. The
+// owner answers the guest's ACK with a RST. The guest's answer to the next tickle confirms the reset
+// and removes the entry. needsRepetition asks for another call after ResetInterval.
+//
+// A verdict on the incarnation of an unverified entry is not enough, because a later holder of the
+// address may have reused the 4-tuple. Such a connection is dead only if the address is unused. Until
+// then it gets tickle ACKs, whose answers the holder resets unless it has the connection.
+func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepetition bool) {
+	for key, value := range table.entries {
+		if !value.isDead() {
+			if !evidence.HasVerdict(value.incarnation) {
+				continue
+			}
+			needsRepetition = true
+			if value.flags&flagUnverified == 0 || evidence.IsAddressUnused(key.Gateway) {
+				value.flags |= flagDead
+				value.idleCount = max(value.idleCount, idleSweepCount)
+				value.resetCount = 0
+			}
+		}
+		if value.resetCount < maxResetCount {
+			isSYN := value.isDead() && value.hasUnansweredACK
+			value.hasUnansweredACK = !isSYN
+			value.resetCount++
+			table.entries[key] = value
+			tickles = append(tickles, Tickle{Key: key, IsSYN: isSYN})
+			needsRepetition = true
+		}
+	}
+	return tickles, needsRepetition
+}

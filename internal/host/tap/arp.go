@@ -1,0 +1,106 @@
+package tap
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+const (
+	// resolutionInterval is the silence of a guest, while it is being written to, after which the
+	// device asks for its MAC address. It is below TCP's shortest retransmission timeout.
+	resolutionInterval = 150 * time.Millisecond
+	// idleTimeout is the time without a write after which the next one asks at once. It is below the
+	// time to a verdict, so that the first round of tickles finds the address.
+	idleTimeout = 2 * time.Second
+)
+
+// startTime is the origin of the monotonic times in this package.
+var startTime = time.Now()
+
+// neighbor holds the guest's MAC address. A guest that changes it need not announce that, and ignores
+// the frames for the old one. So the reader learns the address from each frame, and the writer sends
+// an ARP request to a guest that does not answer.
+type neighbor struct {
+	// mac holds the address in its first 6 bytes.
+	mac atomic.Uint64
+	// isConfirmed is set if the guest has sent a frame since the last check.
+	isConfirmed atomic.Bool
+	// nextCheck belongs to the writer.
+	nextCheck time.Duration
+}
+
+func (guest *neighbor) setMAC(mac [6]byte) {
+	var word [8]byte
+	copy(word[:], mac[:])
+	guest.mac.Store(binary.NativeEndian.Uint64(word[:]))
+}
+
+func (guest *neighbor) getMAC() [6]byte {
+	var word [8]byte
+	binary.NativeEndian.PutUint64(word[:], guest.mac.Load())
+	return [6]byte(word[:])
+}
+
+// confirmMAC takes the source of a frame with the guest's IP address.
+func (guest *neighbor) confirmMAC(mac [6]byte) {
+	if !guest.isConfirmed.Load() || mac != guest.getMAC() {
+		guest.setMAC(mac)
+		guest.isConfirmed.Store(true)
+	}
+}
+
+// isResolutionDue reports whether an ARP request must accompany a write at the time now.
+func (guest *neighbor) isResolutionDue(now time.Duration) bool {
+	if now < guest.nextCheck {
+		return false
+	}
+	wasIdle := now > guest.nextCheck+idleTimeout
+	guest.nextCheck = now + resolutionInterval
+	isConfirmed := guest.isConfirmed.Swap(false)
+	return wasIdle || !isConfirmed
+}
+
+// buildARPRequest writes to frame the request for the destination of the IPv4 packet ip. The sender
+// is the packet's source, so that the reply passes the filters that select the ingress range.
+func buildARPRequest(frame, ip []byte) []byte {
+	broadcast := [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+	return buildARP(frame, header.ARPRequest, [4]byte(ip[12:]), [4]byte(ip[16:]), broadcast)
+}
+
+// buildARP writes an ARP message from the agent to frame, and returns the part that it fills.
+func buildARP(frame []byte, operation header.ARPOp, sender, target [4]byte, targetMAC [6]byte) []byte {
+	writeFrameHeader(frame, targetMAC, uint16(header.ARPProtocolNumber))
+	arp := header.ARP(frame[frameHeaderSize:])
+	arp.SetIPv4OverEthernet()
+	arp.SetOp(operation)
+	copy(arp.HardwareAddressSender(), RouterMAC[:])
+	copy(arp.ProtocolAddressSender(), sender[:])
+	copy(arp.HardwareAddressTarget(), targetMAC[:])
+	copy(arp.ProtocolAddressTarget(), target[:])
+	return frame[:frameHeaderSize+header.ARPSize]
+}
+
+// handleARP takes a frame with a valid ARP message. It returns the reply, which aliases frame, to a
+// request for one of the agent's addresses.
+func (device *Device) handleARP(frame []byte, handler Handler) (reply []byte) {
+	arp := header.ARP(frame[frameHeaderSize:])
+	sender := [4]byte(arp.ProtocolAddressSender())
+	senderMAC := [6]byte(arp.HardwareAddressSender())
+	target := [4]byte(arp.ProtocolAddressTarget())
+	isFromGuest := sender == handler.GetGuestAddress()
+	if isFromGuest {
+		device.neighbor.confirmMAC(senderMAC)
+	}
+	isForAgent := netip.AddrFrom4(target) == device.router || handler.IsIngressAddress(target)
+	if isForAgent && arp.Op() == header.ARPRequest {
+		return buildARP(frame, header.ARPReply, target, sender, senderMAC)
+	}
+	if !isForAgent || !isFromGuest {
+		handler.HandleForeignFrame()
+	}
+	return nil
+}

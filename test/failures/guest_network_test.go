@@ -1,0 +1,68 @@
+package failures
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/duplex"
+)
+
+// guestFirewall is the rule with which ufw and firewalld begin.
+const guestFirewall = "table inet filter { chain input { type filter hook input priority 0; ct state invalid drop; }; }"
+
+func TestGatewayLossResetsGuestBehindStatefulFirewall(t *testing.T) {
+	t.Parallel()
+	// The firewall passes some tickle ACKs by chance, so a few connections would prove nothing.
+	const idleSessionCount = 100
+	for _, situation := range []string{"running", "after_migration", "after_agent_restart", "during_agent_restart"} {
+		t.Run(situation, func(t *testing.T) {
+			t.Parallel()
+			nft := testenv.RequireProgram(t, "nft")
+			fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1", "--standalone-agents")
+			fleet.RunSim("vm", "exec", "web", "--", nft, guestFirewall)
+			sessions := fleet.OpenEachState(victim)
+			for range idleSessionCount {
+				sessions = append(sessions, fleet.Guest.Open(fleet.Dialer))
+			}
+			switch situation {
+			case "after_migration":
+				fleet.RunSim("vm", "migrate", "web")
+			case "after_agent_restart":
+				killAgent(t, fleet)
+				fleet.RunSim("node", "start", "host-0")
+			case "during_agent_restart":
+				killAgent(t, fleet)
+			}
+			start := injectFault(fleet, sessions, gatewayFaults["machine_lost"]...)
+			duplex.RequireClientResets(t, sessions, client.CodeGatewayLost, start, resetLimit)
+			if situation == "during_agent_restart" {
+				start = injectFault(fleet, nil, "node", "start", "host-0", "--timeout", "500ms")
+			}
+			duplex.RequireGuestResets(t, sessions, start, resetLimit)
+		})
+	}
+}
+
+func TestGuestChangesItsMACAddress(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
+	changeMAC := func(address string) {
+		fleet.RunSim("vm", "exec", "web", "--", testenv.RequireProgram(t, "ip"), "link", "set", "eth0", "address", address)
+	}
+	session := fleet.Guest.Open(fleet.Dialer)
+	// The guest announces no change, and in the first case sends nothing by itself.
+	changeMAC("02:00:00:00:00:01")
+	if err := session.Upload(1, stallLimit); err != nil {
+		t.Fatal(err)
+	}
+	changeMAC("02:00:00:00:00:02")
+	if err := errors.Join(session.Download(1, stallLimit), session.Upload(1, stallLimit)); err != nil {
+		t.Fatal(err)
+	}
+	changeMAC("02:00:00:00:00:03")
+	sessions := []*duplex.Session{session, fleet.Guest.Open(fleet.Dialer)}
+	changeMAC("02:00:00:00:00:04")
+	requireGatewayLoss(t, sessions, injectFault(fleet, sessions, gatewayFaults["killed"]...))
+}
