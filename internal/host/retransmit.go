@@ -27,6 +27,8 @@ type retransmitter struct {
 	deadline time.Duration
 	timer    *time.Timer
 	isClosed bool
+	// overdue holds the packets that move with the VM, once isClosed.
+	overdue [][]byte
 }
 
 func (agent *Agent) getUptime() time.Duration { return time.Since(agent.startTime) }
@@ -63,6 +65,9 @@ func (attached *attachment) inspectAckLocked(key conntrack.Key, inbound *packet.
 		agent.lossUntil.Store(int64(agent.getUptime() + lossPeriod))
 	}
 	if cache := &attached.retransmitter.cache; !cache.IsEmpty() {
+		batch := outboundBatch{attached: attached}
+		cache.SendImported(key, inbound, batch.queueCopyLocked)
+		batch.sendCopies()
 		attached.scheduleRetransmissionLocked(cache.Acknowledge(key, inbound, agent.getUptime()))
 	}
 }
@@ -87,26 +92,60 @@ func (attached *attachment) handleRetransmissionTimer() {
 	})
 }
 
-// closeRetransmitter retransmits a last time, because the copies do not move with the VM.
+// closeRetransmitter retransmits a last time.
 func (attached *attachment) closeRetransmitter() {
 	attached.retransmitSegments(func(r *retransmitter, send snoop.SendFunc) {
-		r.cache.Flush(send)
-		if r.isClosed = true; r.timer != nil {
+		r.overdue = r.cache.Flush(send)
+		r.isClosed = true
+		if r.timer != nil {
 			r.timer.Stop()
 		}
 	})
 }
 
+// getOverdueSegments returns the packets for the handoff of a disconnected VM. After a cut of this
+// host, the guest itself would retransmit them only after its backed-off timeout.
+func (attached *attachment) getOverdueSegments() [][]byte {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	return attached.retransmitter.overdue
+}
+
+// importSegments takes the result of getOverdueSegments from a handoff.
+func (attached *attachment) importSegments(segments [][]byte) {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	for _, data := range segments {
+		var outbound packet.Packet
+		if packet.Parse(data, &outbound) != nil || outbound.TCP == nil || outbound.Source != attached.address || len(data) > attached.agent.innerMTU {
+			attached.agent.metrics.countDrops("malformed_packet", 1)
+			continue
+		}
+		key := conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
+		attached.scheduleRetransmissionLocked(attached.retransmitter.cache.Import(key, &outbound, attached.agent.getUptime()))
+	}
+}
+
 // retransmitSegments calls run under attachment.mutex, and sends the packets whose gateway is alive.
 func (attached *attachment) retransmitSegments(run func(*retransmitter, snoop.SendFunc)) {
-	agent, batch := attached.agent, outboundBatch{attached: attached}
+	batch := outboundBatch{attached: attached}
 	attached.mutex.Lock()
-	run(&attached.retransmitter, func(key conntrack.Key, data []byte) {
-		if batch.gateway = agent.mesh.GetPeer(attached.connections.GetIncarnation(key)); batch.gateway != nil {
-			copy(batch.reservePacket(key.GatewayPort, len(data)), data)
-		}
-	})
+	run(&attached.retransmitter, batch.queueCopyLocked)
 	attached.mutex.Unlock()
-	agent.metrics.retransmissions.Add(float64(batch.packetCount))
-	batch.EndBatch()
+	batch.sendCopies()
+}
+
+// queueCopyLocked is a snoop.SendFunc for a caller that holds attachment.mutex.
+func (batch *outboundBatch) queueCopyLocked(key conntrack.Key, data []byte) {
+	attached := batch.attached
+	if batch.gateway = attached.agent.mesh.GetPeer(attached.connections.GetIncarnation(key)); batch.gateway != nil {
+		copy(batch.reservePacket(key.GatewayPort, len(data)), data)
+	}
+}
+
+func (batch *outboundBatch) sendCopies() {
+	if batch.packetCount > 0 {
+		batch.attached.agent.metrics.retransmissions.Add(float64(batch.packetCount))
+		batch.EndBatch()
+	}
 }

@@ -36,9 +36,14 @@ func (packet *Packet) getTimestampFields() []byte {
 }
 
 // GetTimestampValue returns the TSval of a TCP packet, or 0 if it has none.
-func (packet *Packet) GetTimestampValue() uint32 {
+func (packet *Packet) GetTimestampValue() uint32 { return packet.getTimestampField(0) }
+
+// GetTimestampEcho returns the TSecr of a TCP packet, or 0 if it has none.
+func (packet *Packet) GetTimestampEcho() uint32 { return packet.getTimestampField(4) }
+
+func (packet *Packet) getTimestampField(offset int) uint32 {
 	if fields := packet.getTimestampFields(); fields != nil {
-		return binary.BigEndian.Uint32(fields)
+		return binary.BigEndian.Uint32(fields[offset:])
 	}
 	return 0
 }

@@ -1227,7 +1227,9 @@ type Transfer struct {
 	// Set in the offer of a QEMU process, which has no handoff. The offer then also has the destination
 	// and the connections, and the VM will run on the destination at this epoch.
 	ReservedEpoch uint64 `protobuf:"varint,9,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
-	Generation    uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Absent in an offer. IPv4 packets of the guest whose acknowledgment is overdue, as after a cut of the source.
+	OverdueSegments [][]byte `protobuf:"bytes,15,rep,name=overdue_segments,json=overdueSegments,proto3" json:"overdue_segments,omitempty"`
+	Generation      uint64   `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
 	Grants        []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1325,6 +1327,13 @@ func (x *Transfer) GetReservedEpoch() uint64 {
 		return x.ReservedEpoch
 	}
 	return 0
+}
+
+func (x *Transfer) GetOverdueSegments() [][]byte {
+	if x != nil {
+		return x.OverdueSegments
+	}
+	return nil
 }
 
 func (x *Transfer) GetGeneration() uint64 {
@@ -1574,7 +1583,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\xde\x03\n" +
+	"\rWatchResponse\"\x89\x04\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1584,7 +1593,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\bgateways\x18\x06 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12 \n" +
 	"\vconnections\x18\a \x01(\fR\vconnections\x12B\n" +
 	"\x13source_registration\x18\b \x01(\v2\x11.ovgate.v1.SignedR\x12sourceRegistration\x12%\n" +
-	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\x12\x1e\n" +
+	"\x0ereserved_epoch\x18\t \x01(\x04R\rreservedEpoch\x12)\n" +
+	"\x10overdue_segments\x18\x0f \x03(\fR\x0foverdueSegments\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12)\n" +

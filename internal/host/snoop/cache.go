@@ -57,9 +57,12 @@ type connection struct {
 	highestSACK seqnum.Value
 	// timestamp is the guest's newest TSval. The gateway rejects older ones (RFC 7323, section 5.3).
 	timestamp uint32
-	// storedAt is the time of the newest segment.
+	// storedAt and storedTimestamp are the time and the TSval of the newest segment.
+	storedTimestamp     uint32
 	storedAt, deadline  time.Duration
 	retransmissionCount uint8
+	// isImported lasts from Import until the gateway's first packet.
+	isImported bool
 }
 
 func (c *connection) hasHole() bool { return c.segments[0].start.LessThan(c.highestSACK) }
@@ -94,6 +97,7 @@ func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.D
 		c = &connection{highestSACK: start, deadline: now + tailTimeout}
 	}
 	c.timestamp, c.storedAt = outbound.GetTimestampValue(), now
+	c.storedTimestamp = c.timestamp
 	index := len(c.segments)
 	if index > 0 && start.LessThan(c.segments[index-1].end) {
 		cache.removeRange(c, start, end)
@@ -162,7 +166,8 @@ func (cache *Cache) Acknowledge(key conntrack.Key, inbound *packet.Packet, now t
 	hasAdvanced := c.segments[0].end.LessThanEq(acknowledgment)
 	if hasAdvanced {
 		cache.removeSegments(c, func(s segment) bool { return s.end.LessThanEq(acknowledgment) })
-		if now-c.storedAt > maxEchoAge {
+		// A newer echo is from the gateway's probe, and ends the guest's backoff.
+		if now-c.storedAt > maxEchoAge && int32(inbound.GetTimestampEcho()-c.storedTimestamp) <= 0 {
 			inbound.ClearTimestampEcho()
 		}
 	}
@@ -215,14 +220,44 @@ func (cache *Cache) Retransmit(now time.Duration, send SendFunc) (deadline time.
 	return deadline
 }
 
-// Flush sends every segment once more, since no SACK can name the lost ones later, and empties the Cache.
-func (cache *Cache) Flush(send SendFunc) {
+// Flush sends every segment once more, since no SACK can name the lost ones later, and empties the
+// Cache. It returns the packets whose retransmission has had no answer, for Import on the next host.
+func (cache *Cache) Flush(send SendFunc) (overdue [][]byte) {
 	for key, c := range cache.connections {
 		for _, s := range c.segments {
 			c.sendSegment(key, s, send)
+			if c.retransmissionCount > 0 {
+				overdue = append(overdue, s.data)
+			}
 		}
 	}
 	*cache = Cache{}
+	return overdue
+}
+
+// Import is Store for a packet from Flush.
+func (cache *Cache) Import(key conntrack.Key, outbound *packet.Packet, now time.Duration) (deadline time.Duration) {
+	if cache.Store(key, outbound, now) == 0 {
+		return 0
+	}
+	c := cache.connections[key]
+	c.isImported = true
+	c.storedAt = now - maxTimeout // The segment is older than maxEchoAge.
+	c.deadline = now + maxTimeout
+	return c.deadline
+}
+
+// SendImported sends a connection's imported segments once. The owner calls it for each packet from the
+// gateway, whose first one shows that it has the VM's location, and so can acknowledge them.
+func (cache *Cache) SendImported(key conntrack.Key, inbound *packet.Packet, send SendFunc) {
+	c := cache.connections[key]
+	if c == nil || !c.isImported || inbound.TCP.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) {
+		return
+	}
+	c.isImported = false
+	for _, s := range c.segments {
+		c.sendSegment(key, s, send)
+	}
 }
 
 // retransmitSegments sends the segments below a SACK block. If there are none, it sends the first segment,

@@ -99,9 +99,7 @@ func TestTailLossBacksOffToMaxTimeout(t *testing.T) {
 	for _, delay := range []int{50, 50, 100, 200, 400, 500, 500} {
 		s.expectTimer(delay, "0+100@0")
 	}
-	if echo := s.acknowledge(100); echo != 0 {
-		t.Errorf("TSecr is %d after a long wait, expected 0", echo)
-	}
+	s.acknowledge(100)
 	s.expectEmpty()
 }
 
@@ -206,4 +204,46 @@ func FuzzCache(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOverdueSegmentsMoveToTheNextHost(t *testing.T) {
+	source := newScript(t)
+	source.store(0, 100)
+	source.expectTimer(50, "0+100@0")
+	source.key.GuestPort++
+	source.store(0, 7)
+	overdue := source.Flush(func(conntrack.Key, []byte) {})
+	var moved packet.Packet
+	if len(overdue) != 1 || packet.Parse(overdue[0], &moved) != nil {
+		t.Fatalf("Flush returned %d packets, expected the one with an unanswered retransmission", len(overdue))
+	}
+
+	destination := newScript(t)
+	destination.deadline = destination.Import(destination.key, &moved, destination.now)
+	for _, step := range []struct {
+		flags         header.TCPFlags
+		expectedCount int
+	}{{header.TCPFlagSyn, 0}, {header.TCPFlagAck, 1}, {header.TCPFlagAck, 0}} {
+		sentCount := 0
+		destination.SendImported(destination.key, destination.newPacket(step.flags, 0, 0, nil), func(conntrack.Key, []byte) { sentCount++ })
+		if sentCount != step.expectedCount {
+			t.Errorf("a packet with flags %s released %d segments, expected %d", step.flags, sentCount, step.expectedCount)
+		}
+	}
+	destination.expectTimer(500, "0+100@0")
+	destination.acknowledge(100)
+	destination.expectEmpty()
+}
+
+func TestOnlyAnOldEchoIsClearedAfterALongWait(t *testing.T) {
+	// The script's packets echo 77.
+	for storedTimestamp, expected := range map[time.Duration]uint32{76: 77, 77: 0} {
+		s := newScript(t)
+		s.now += storedTimestamp * time.Millisecond
+		s.store(0, 100)
+		s.now += time.Second
+		if echo := s.acknowledge(100); echo != expected {
+			t.Errorf("TSecr is %d for a segment with TSval %d, expected %d", echo, storedTimestamp, expected)
+		}
+	}
 }
