@@ -37,6 +37,7 @@ func (batch *inboundBatch) sendReceipts() {
 	}
 	sender := batch.agent.acquireSender()
 	for _, pending := range batch.receipts {
+		pending.BusyTime = batch.receiver.GetBusyTime()
 		pending.Encode(sender.Reserve(pending.destination, int(pending.Size)))
 	}
 	batch.agent.releaseSender(sender)

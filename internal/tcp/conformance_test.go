@@ -46,7 +46,7 @@ type driver struct {
 func (d *driver) OnConnected()             { d.isConnected = true }
 func (d *driver) OnFin()                   { d.hasFin = true }
 func (d *driver) OnAcknowledged(count int) { d.acknowledged += count }
-func (*driver) AllowRetransmission() bool  { return true }
+func (*driver) AllowProbe() bool           { return true }
 func (d *driver) OnTimeout()               {}
 func (d *driver) OnClosed(err error)       { d.isClosed, d.closeErr = true, err }
 func (d *driver) OnData(data []byte)       { d.received = append(d.received, data...) }
@@ -108,7 +108,7 @@ func startDriver(t *testing.T, startPeer peerFactory, port uint16) *driver {
 	d.stack = tcp.NewStack(tcp.StackConfig{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }})
 	d.conn = d.stack.Connect(40000, netip.AddrPortFrom(guestEndpoint.Addr(), port), d)
 	t.Cleanup(d.conn.Release)
-	d.conn.Resume(0)
+	d.conn.Resume()
 	return d
 }
 
@@ -208,7 +208,7 @@ func TestEchoThroughPauses(t *testing.T) {
 					}
 					return d.now >= resumeAt
 				})
-				d.conn.Resume(0)
+				d.conn.Resume()
 				if d.stack.Flush(); len(d.outgoing) == 0 {
 					t.Fatal("a resumed connection sent nothing")
 				}

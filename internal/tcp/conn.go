@@ -94,16 +94,13 @@ func (c *Conn) Pause(now time.Duration) {
 	}
 }
 
-// Resume makes the next Flush retransmit everything outstanding and repeat the ACK. Probes, further
-// repeats and the ACK of an idle connection wait until backlog has passed. Other ACKs that
-// travel alone wait for a part of it, because each costs the guest as much as a segment with data.
-func (c *Conn) Resume(now, backlog time.Duration) {
+// Resume makes the next Flush retransmit everything outstanding and repeat the ACK.
+func (c *Conn) Resume(now time.Duration) {
 	if !c.isPaused {
 		c.pausedAt = now
 	}
 	c.isPaused = false
 	c.send.handleResume()
-	c.send.backlogEnd = now + backlog
 	if c.state == stateSynchronized && !c.receive.hasFin {
 		c.guard.Resume(c.pausedAt, now)
 	}
@@ -115,16 +112,8 @@ func (c *Conn) Resume(now, backlog time.Duration) {
 		if c.pausedAt-receive.lastData < recentActivityPeriod {
 			receive.repeatAck(shortRepeatCount)
 		}
-		receive.ackHoldEnd = now + backlog/ackBacklogDivisor
-		switch {
-		case backlog == 0 || receive.acknowledged != receive.next:
-			receive.isAckDue = true
-		case receive.repeatsLeft > 0 || receive.timerAt != 0:
-			// The timer counts this ACK as a repeat.
-			receive.timerAt, receive.repeatsLeft = receive.ackHoldEnd, min(receive.repeatsLeft+1, windowUpdateRepeatCount)
-		default:
-			receive.timerAt = c.send.backlogEnd
-		}
+		receive.isRepeatDue = true
+		receive.isAckDue = receive.isAckDue || receive.acknowledged != receive.next
 	}
 }
 
@@ -176,26 +165,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}
-	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && c.send.handleTimer(now) {
+	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferProbe(now) && c.send.handleTimer(now) {
 		c.owner.OnTimeout()
-	}
-}
-
-// Flush emits every packet that is due. It calls only the owner's ReservePacket.
-func (c *Conn) Flush(now time.Duration) {
-	switch {
-	case c.isPaused || c.state == stateClosed:
-	case c.state == stateSynSent:
-		c.flushSyn(now)
-	default:
-		if c.guard.IsActive() {
-			if c.advanceRestart(now); c.guard.IsWithholding() {
-				return
-			}
-		}
-		if c.state == stateSynchronized {
-			c.flushData(now)
-		}
-		c.flushAck(now)
 	}
 }

@@ -35,13 +35,13 @@ type script struct {
 	isBusy   bool
 }
 
-func (s *script) OnConnected()              { s.events = append(s.events, "connected") }
-func (s *script) OnData(data []byte)        { s.received = append(s.received, data...) }
-func (s *script) OnFin()                    { s.events = append(s.events, "fin") }
-func (s *script) OnAcknowledged(count int)  { s.events = append(s.events, fmt.Sprint("acked ", count)) }
-func (s *script) AllowRetransmission() bool { return !s.isBusy }
-func (s *script) OnTimeout()                { s.events = append(s.events, "timeout") }
-func (s *script) OnClosed(err error)        { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
+func (s *script) OnConnected()             { s.events = append(s.events, "connected") }
+func (s *script) OnData(data []byte)       { s.received = append(s.received, data...) }
+func (s *script) OnFin()                   { s.events = append(s.events, "fin") }
+func (s *script) OnAcknowledged(count int) { s.events = append(s.events, fmt.Sprint("acked ", count)) }
+func (s *script) AllowProbe() bool         { return !s.isBusy }
+func (s *script) OnTimeout()               { s.events = append(s.events, "timeout") }
+func (s *script) OnClosed(err error)       { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
 
 func (s *script) ReservePacket(size int) []byte {
 	s.packets = append(s.packets, make([]byte, size))
@@ -112,7 +112,7 @@ func connect(t testing.TB, options ...byte) *script {
 	s := &script{t: t, now: time.Hour, window: 60000}
 	s.Open(Config{Local: netip.MustParseAddrPort("198.19.240.1:2000"), Remote: netip.MustParseAddrPort("192.0.2.2:22"), MTU: 1424, InitialSequence: localInitial}, s)
 	s.expect("")
-	s.Resume(s.now, 0)
+	s.Resume(s.now)
 	s.expect("S -1+0")
 	s.expectTimer(100*time.Millisecond, "timeout, S -1+0")
 	s.inject(ack, 0, 77, nil, nil)
@@ -168,7 +168,7 @@ func TestResumeRetransmitsAtOnce(t *testing.T) {
 	s.now += time.Minute
 	s.RunTimers(s.now)
 	s.expect("")
-	s.Resume(s.now, 0)
+	s.Resume(s.now)
 	s.expect("A 0+10 ack 3, A 10+5 ack 3")
 	s.inject(ack, 3, 10, nil, nil)
 	s.expect("acked 10")
@@ -177,49 +177,19 @@ func TestResumeRetransmitsAtOnce(t *testing.T) {
 	}
 }
 
-func TestBacklogPostponesProbesAndIdleAcks(t *testing.T) {
-	const backlog, hold = 96 * time.Millisecond, 6 * time.Millisecond
-	s := connect(t, sackOption...)
-	s.Resume(s.now, backlog)
-	s.expect("")
-	s.expectTimer(backlog, "A 0+0 ack 0")
-
-	s.Pause(s.now)
-	s.Write(make([]byte, 10))
-	s.Resume(s.now, backlog)
-	s.expect("A 0+10 ack 0")
-	s.expectTimer(backlog, "A 0+10 ack 0")
-
-	s.inject(ack, 0, 10, []byte("abc"), nil)
-	s.expect("acked 10, A 10+0 ack 3")
-	s.Resume(s.now, backlog)
-	s.expect("")
-	s.expectTimer(hold, "A 10+0 ack 3")
-	s.expectTimer(backlog-hold+2*repeatInterval, "A 10+0 ack 3")
-
-	// Data from the pause is acknowledged at once, and a prompt answer after the hold.
-	s.Pause(s.now)
-	s.inject(ack, 3, 10, []byte("d"), nil)
-	s.Resume(s.now, backlog)
-	s.expect("A 10+0 ack 4")
-	s.inject(ack, 4, 10, []byte("e"), nil)
-	s.expect("")
-	s.expectTimer(hold, "A 10+0 ack 5")
-}
-
-func TestOwnerDefersRetransmissionsWithinALimit(t *testing.T) {
+func TestOwnerDefersProbesUntilTheTimeout(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.isBusy = true
 	s.Write(make([]byte, 10))
 	s.expect("A 0+10 ack 0")
 	s.expectTimer(55*time.Millisecond, "")
-	for range maxDeferralCount - 1 {
-		s.expectTimer(deferralInterval, "")
-	}
-	s.expectTimer(deferralInterval, "A 0+10 ack 0")
-	s.expectTimer(minProbeInterval, "")
 	s.isBusy = false
-	s.expectTimer(deferralInterval, "A 0+10 ack 0")
+	s.expectTimer(28*time.Millisecond, "A 0+10 ack 0")
+	s.isBusy = true
+	for _, delay := range []time.Duration{25, 13, 19, 28, 42, 63} {
+		s.expectTimer(delay*time.Millisecond, "")
+	}
+	s.expectTimer(10*time.Millisecond, "timeout, A 0+10 ack 0")
 }
 
 func TestFastRetransmit(t *testing.T) {
@@ -372,7 +342,7 @@ func (s *script) applyFuzzEvent(input []byte) {
 		s.now += time.Duration(input[1]) * time.Millisecond
 		s.RunTimers(s.now)
 	case kind < 240:
-		s.Resume(s.now, 0)
+		s.Resume(s.now)
 	case kind < 243:
 		s.Pause(s.now)
 	case kind < 244:

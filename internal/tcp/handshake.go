@@ -63,6 +63,7 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 		send.mss -= timestampOptionSize
 	}
 	c.receive.open(in.sequence+1, options.WS >= 0, now)
+	c.receive.meanSegmentSize = uint16(send.mss)
 	send.windowScale = uint8(max(0, options.WS))
 	if syn := send.flights[0]; !syn.isRetransmitted {
 		send.roundTrip.addSample(now - syn.sentAt)

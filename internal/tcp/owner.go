@@ -46,9 +46,9 @@ type Owner interface {
 	OnFin()
 	// OnAcknowledged reports that count written bytes have left the send queue.
 	OnAcknowledged(count int)
-	// AllowRetransmission may be asked before a timer causes one. If it reports false, the guest is
+	// AllowProbe is asked before each tail loss probe. If it reports false, the guest is
 	// probably busy with other connections, and the Conn waits.
-	AllowRetransmission() bool
+	AllowProbe() bool
 	// OnTimeout reports each expiry of the retransmission timer.
 	OnTimeout()
 	// OnClosed is the last event. A nil error means that both FINs were delivered; until Release, the

@@ -181,14 +181,14 @@ func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 	path.isPaused = false
 	start := d.now
 	if c.isQueueLate {
-		d.conn.Resume(0)
+		d.conn.Resume()
 	}
 	for _, data := range path.queue {
 		d.incoming <- data
 	}
 	if !c.isQueueLate {
 		d.runUntil(func() bool { return len(d.incoming) == 0 })
-		d.conn.Resume(0)
+		d.conn.Resume()
 	}
 	if c.idleTime != 0 {
 		d.idleFor(c.idleTime)
@@ -247,7 +247,7 @@ func TestLostRestartProbeIsRepeatedAfterALongIteration(t *testing.T) {
 	d.conn.Pause()
 	d.conn.Write([]byte("x"))
 	d.runFor(300 * time.Millisecond)
-	d.conn.Resume(0)
+	d.conn.Resume()
 	for range 3 {
 		d.stack.Flush()
 		d.outgoing = nil
@@ -283,7 +283,7 @@ func TestLostResetIsNoticedDuringASmallWindow(t *testing.T) {
 		d.incoming <- data
 	}
 	d.runUntil(func() bool { return len(d.incoming) == 0 })
-	d.conn.Resume(0)
+	d.conn.Resume()
 	d.runFor(time.Second)
 
 	path.isPaused, path.queue = true, nil

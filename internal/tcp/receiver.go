@@ -19,8 +19,6 @@ const (
 	longRepeatCount  = 6
 	// recentActivityPeriod bounds the age of the guest's data at a pause, for which the ACK may have been lost.
 	recentActivityPeriod = time.Second
-	// ackBacklogDivisor gives the part of a resumed guest's backlog for which a bare ACK waits.
-	ackBacklogDivisor = 16
 	// smallWindow is a window that may keep the guest from sending.
 	smallWindow = InitialWindow / 4
 	// maxFragmentCount bounds the work for a segment that arrives out of order.
@@ -36,14 +34,21 @@ type fragment struct {
 func (f *fragment) getEnd() seqnum.Value { return f.start.Add(seqnum.Size(len(f.data))) }
 
 type receiver struct {
-	// next is RCV.NXT, and edge the end of the window that the owner has granted.
+	// next is RCV.NXT, and edge the end of the window.
 	next, edge seqnum.Value
+	// credit is what the owner has granted beyond edge. It waits for an Allowance.
+	credit int32
+	// meanSegmentSize and isGuestBacklogged are described in Status.
+	meanSegmentSize   uint16
+	isGuestBacklogged bool
 	// acknowledged and advertisedEdge are the values in the last packet sent.
 	acknowledged, advertisedEdge seqnum.Value
 	windowScale                  uint8
 	hasFin                       bool
 
 	isAckDue, isSACKDue bool
+	// isRepeatDue asks for an ACK that is useful only if an earlier one was lost.
+	isRepeatDue bool
 	// isInteractive is set while the owner answers the guest's data within ackDelay.
 	isInteractive       bool
 	unackedSegmentCount uint8
@@ -51,8 +56,6 @@ type receiver struct {
 	repeatsLeft, repeatShift uint8
 	timerAt                  time.Duration
 	lastData, nextChallenge  time.Duration
-	// ackHoldEnd is the time until which a resumed guest's other connections go before a bare ACK.
-	ackHoldEnd time.Duration
 
 	// fragments are ordered, and neither overlap nor touch. latestFragment lies in the one that grew last.
 	fragments      []fragment
@@ -71,13 +74,25 @@ func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duratio
 	r.repeatAck(shortRepeatCount)
 }
 
-// GrantWindow moves the right edge of the receive window.
+// GrantWindow lets the next Flush move the right edge of the receive window by increment bytes.
 func (c *Conn) GrantWindow(increment int) {
+	if !c.receive.hasFin {
+		c.receive.credit += int32(increment)
+	}
+}
+
+// openWindow moves the right edge by the credit, within limit, and returns the distance.
+func (c *Conn) openWindow(limit int) int {
 	r := &c.receive
+	if r.credit == 0 {
+		return 0
+	}
+	increment := min(int(r.credit), max(limit, 2*int(c.send.mss)))
+	r.credit -= int32(increment)
 	r.edge = r.edge.Add(seqnum.Size(increment))
 	remaining := int32(r.advertisedEdge - r.next)
 	if r.hasFin || remaining > int32(r.getWindow())/2 {
-		return
+		return increment
 	}
 	r.isAckDue = true
 	if remaining < c.send.mss {
@@ -85,6 +100,7 @@ func (c *Conn) GrantWindow(increment int) {
 	} else if remaining < smallWindow {
 		r.repeatAck(longRepeatCount)
 	}
+	return increment
 }
 
 func (r *receiver) getWindow() seqnum.Size {
@@ -95,7 +111,8 @@ func (r *receiver) getWindow() seqnum.Size {
 func (r *receiver) advertiseWindow() (seqnum.Value, uint16) {
 	window := r.getWindow()
 	r.acknowledged, r.advertisedEdge = r.next, r.next.Add(window)
-	r.isAckDue, r.unackedSegmentCount, r.timerAt = false, 0, 0
+	r.isAckDue, r.isRepeatDue = false, false
+	r.unackedSegmentCount, r.timerAt = 0, 0
 	return r.next, uint16(window >> r.windowScale)
 }
 
@@ -104,10 +121,13 @@ func (r *receiver) repeatAck(count uint8) {
 }
 
 func (r *receiver) handleTimer() {
-	r.isAckDue, r.timerAt = true, 0
+	r.timerAt = 0
 	if r.unackedSegmentCount > 0 {
-		r.isInteractive = false
-	} else if r.repeatsLeft > 0 {
+		r.isAckDue, r.isInteractive = true, false
+		return
+	}
+	r.isRepeatDue = true
+	if r.repeatsLeft > 0 {
 		r.repeatsLeft--
 		r.repeatShift = min(r.repeatShift+1, longRepeatCount)
 	}
@@ -120,8 +140,8 @@ func (c *Conn) flushAck(now time.Duration) {
 		c.emitSegment(segment{sequence: c.send.getAcceptableSequence(), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
 	}
-	if r.timerAt == 0 && r.repeatsLeft > 0 {
-		r.timerAt = max(now, c.send.backlogEnd) + min(repeatInterval<<r.repeatShift, MaxRetransmissionTimeout)
+	if r.timerAt == 0 && r.repeatsLeft > 0 && !r.isRepeatDue {
+		r.timerAt = now + min(repeatInterval<<r.repeatShift, MaxRetransmissionTimeout)
 	}
 }
 
@@ -175,6 +195,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if len(data) > 0 {
 		r.isSACKDue = r.isSACKDue || len(r.fragments) > 0
 		r.scheduleAck(now)
+		r.measureSegment(len(data), int(c.send.mss))
 		c.deliverData(data)
 	}
 	for len(r.fragments) > 0 && r.fragments[0].start.LessThanEq(r.next) {
@@ -194,6 +215,13 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 }
 
+// measureSegment takes size bytes that start at next. mss is the payload size of a full segment.
+func (r *receiver) measureSegment(size, mss int) {
+	r.meanSegmentSize = uint16((7*int(r.meanSegmentSize) + size) / 8)
+	isFull := size >= mss-header.TCPOptionsMaximumSize
+	r.isGuestBacklogged = isFull || int(r.next.Size(r.edge))-size < mss
+}
+
 func (c *Conn) deliverData(data []byte) {
 	c.receive.next = c.receive.next.Add(seqnum.Size(len(data)))
 	c.owner.OnData(data)
@@ -203,15 +231,8 @@ func (c *Conn) deliverData(data []byte) {
 // a guest that uses Nagle's algorithm would wait for it.
 func (r *receiver) scheduleAck(now time.Duration) {
 	r.repeatsLeft, r.timerAt = 0, now+ackDelay
-	switch {
-	case r.unackedSegmentCount > 0:
-		r.isAckDue = true
-	case r.isInteractive:
-	case now < r.ackHoldEnd:
-		r.timerAt = r.ackHoldEnd
-	default:
-		r.isAckDue = true
-	}
+	r.isAckDue = r.isAckDue || r.unackedSegmentCount > 0 || !r.isInteractive
+	r.isRepeatDue = false
 	r.unackedSegmentCount = 1
 }
 

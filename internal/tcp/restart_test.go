@@ -41,7 +41,7 @@ func pauseWithData(t *testing.T, timestamp uint32, sizes ...int) *script {
 	}
 	s.inject(ack, 0, 0, make([]byte, sizes[0]), encodeTimestamp(timestamp))
 	s.now += 3 * time.Second
-	s.Resume(s.now, 0)
+	s.Resume(s.now)
 	return s
 }
 

@@ -39,15 +39,11 @@ type sender struct {
 
 	timer   timerKind
 	timerAt time.Duration
-	// backlogEnd is the time until which a resumed guest may be too busy to answer.
-	backlogEnd time.Duration
-	backoff    uint8
+	backoff uint8
 	// isProbeDue asks Flush for a tail loss probe or a zero-window probe.
 	isProbeDue bool
 	// probeCount counts the probes since the guest last acknowledged new data, selectively or not.
 	probeCount uint8
-	// deferralCount counts the times that the owner has deferred the present timer.
-	deferralCount uint8
 	// isResuming lasts from a resume until the next acknowledgment of new data.
 	isResuming          bool
 	retransmissionCount uint32
@@ -120,6 +116,7 @@ func (s *sender) handleAck(in *incoming, hasSACK bool, now time.Duration) int {
 func (s *sender) advanceUnacknowledged(acknowledgment seqnum.Value, now time.Duration) {
 	count := int32(acknowledgment - s.unacknowledged)
 	s.removeFlights(acknowledgment, now)
+	s.isProbeDue = false
 	s.timerAt, s.backoff, s.duplicateAckCount, s.probeCount, s.isResuming = 0, 0, 0, 0, false
 	s.isRecovering = s.isRecovering && acknowledgment.LessThan(s.recoveryPoint)
 	switch {
@@ -145,23 +142,59 @@ func (s *sender) enterRecovery() {
 }
 
 // flushData sends retransmissions, new data and probes, in that order, and starts the timer.
-func (c *Conn) flushData(now time.Duration) {
+// allowedSize is Allowance.DataSize. It reports whether it has sent new data.
+func (c *Conn) flushData(allowedSize int, now time.Duration) (hasSent bool) {
 	s := &c.send
-	if s.lostBytes > 0 {
-		c.retransmitLost(now)
+	switch {
+	case allowedSize > 0:
+		pipeLimit := s.getPipe() + max(int32(min(allowedSize, maxCongestionWindow)), 2*s.mss)
+		c.retransmitLost(pipeLimit, now)
+		hasSent = c.sendNewData(pipeLimit, now)
+	case s.isRepairing():
+		c.retransmitLost(s.congestionWindow, now)
 	}
-	hasSent := c.sendNewData(now)
-	if s.isProbeDue && !hasSent {
-		c.sendProbe(now)
+	if s.isProbeDue && (allowedSize > 0 || len(s.flights) > 0) {
+		if !hasSent {
+			c.sendProbe(now)
+		}
+		s.isProbeDue = false
 	}
-	s.isProbeDue = false
 	// A further segment ends the wait for a delayed ACK, which shortens the probe timeout.
 	if hasSent && (s.timer == timerPersist || s.timer == timerTailProbe && s.timerAt > now+s.getProbeTimeout()) {
 		s.timerAt = 0
 	}
-	if s.timerAt == 0 {
+	if s.timerAt == 0 && (s.getPipe() > 0 || !s.hasBacklog()) {
 		s.startTimer(now)
 	}
+	return hasSent
+}
+
+// isRepairing tells the losses that the guest's ACKs have shown from those assumed at a timeout or a resume.
+func (s *sender) isRepairing() bool { return s.isRecovering && s.backoff == 0 }
+
+func (s *sender) canRetransmit() bool {
+	return s.lostBytes > 0 && (s.isFastRetransmitDue || s.congestionWindow-s.getPipe() >= s.mss)
+}
+
+// hasRepair reports whether a fast retransmission or a tail loss probe is due.
+func (s *sender) hasRepair() bool {
+	return (s.isProbeDue && len(s.flights) > 0) || (s.isRepairing() && s.canRetransmit())
+}
+
+// hasBacklog reports whether flushData would send with an unlimited allowance.
+func (s *sender) hasBacklog() bool {
+	isFinDue := s.isFinQueued && !s.hasSentFin && s.getUnsent() == 0
+	return s.isProbeDue || isFinDue || s.canRetransmit() || s.getSendableSize(s.congestionWindow) > 0
+}
+
+// getSendableSize returns the size of the new data that the windows and pipeLimit permit.
+func (s *sender) getSendableSize(pipeLimit int32) int32 {
+	unsent := s.getUnsent()
+	size := max(0, min(unsent, int32(s.window)-s.getOutstanding(), min(s.congestionWindow, pipeLimit)-s.getPipe()))
+	if size < unsent && len(s.flights) > 0 {
+		size -= size % s.mss // Avoids the silly window syndrome. An ACK will follow.
+	}
+	return size
 }
 
 func (s *sender) getUnsent() int32 {
@@ -171,13 +204,10 @@ func (s *sender) getUnsent() int32 {
 	return int32(s.queue.Len()) - s.getOutstanding()
 }
 
-func (c *Conn) sendNewData(now time.Duration) bool {
+func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
 	s := &c.send
 	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
-	size := max(0, min(unsent, int32(s.window)-s.getOutstanding(), congestionSpace))
-	if size < unsent && len(s.flights) > 0 {
-		size -= size % s.mss // Avoids the silly window syndrome. An ACK will follow.
-	}
+	size := s.getSendableSize(pipeLimit)
 	if size == unsent && s.isFinQueued && !s.hasSentFin {
 		s.hasSentFin = true
 		size++
@@ -198,13 +228,13 @@ func (c *Conn) sendNewData(now time.Duration) bool {
 	return true
 }
 
-func (c *Conn) retransmitLost(now time.Duration) {
+func (c *Conn) retransmitLost(pipeLimit int32, now time.Duration) {
 	s := &c.send
 	for index := 0; index < len(s.flights) && s.lostBytes > 0; index++ {
 		if !s.flights[index].isLost {
 			continue
 		}
-		space := s.congestionWindow - s.getPipe()
+		space := min(s.congestionWindow, pipeLimit) - s.getPipe()
 		if space -= space % s.mss; space <= 0 {
 			if !s.isFastRetransmitDue {
 				return

@@ -54,24 +54,34 @@ func (stack *Stack) Connect(localPort uint16, remote netip.AddrPort, owner Owner
 // RunTimers handles the timers that are due. The caller has read all input before.
 func (stack *Stack) RunTimers() { stack.timers.Advance(stack.config.Now()) }
 
-// Flush emits all pending packets. It returns the time at which RunTimers and Flush are due again, or zero for never.
-func (stack *Stack) Flush() time.Duration {
-	now := stack.config.Now()
+// GetDeadline returns the time at which RunTimers and Flush are due, or zero for never.
+func (stack *Stack) GetDeadline() time.Duration { return stack.timers.GetDeadline() }
+
+// Flush passes each Endpoint that may have output to its Scheduler.
+func (stack *Stack) Flush() {
 	for index, e := range stack.pending {
 		stack.pending[index] = nil
 		e.isPending = false
-		e.Flush(now)
-		if deadline := e.GetDeadline(); deadline != 0 && (e.nextVisit == 0 || deadline+time.Millisecond <= e.nextVisit) {
-			e.nextVisit = stack.timers.Schedule(e, deadline)
+		if e.Scheduler == nil {
+			e.Transmit(unlimited)
+		} else {
+			e.Scheduler.Submit()
 		}
 	}
 	stack.pending = stack.pending[:0]
-	return stack.timers.GetDeadline()
+}
+
+// Scheduler decides when an Endpoint sends.
+type Scheduler interface {
+	// Submit must lead to a call of Endpoint.Transmit, and to further ones while they report a backlog.
+	Submit()
 }
 
 // Endpoint is a Conn whose clock, timers and output belong to a Stack.
 type Endpoint struct {
-	stack *Stack
+	// Scheduler is nil for a connection that sends as soon as TCP allows.
+	Scheduler Scheduler
+	stack     *Stack
 	// nextVisit is the time of the earliest scheduled HandleTimer, or zero.
 	nextVisit time.Duration
 	isPending bool
@@ -83,6 +93,15 @@ func (e *Endpoint) markPending() {
 		e.isPending = true
 		e.stack.pending = append(e.stack.pending, e)
 	}
+}
+
+// Transmit emits the packets that allowance permits, and schedules the connection's timers.
+func (e *Endpoint) Transmit(allowance Allowance) Status {
+	status := e.FlushWithin(allowance, e.stack.config.Now())
+	if deadline := e.GetDeadline(); deadline != 0 && (e.nextVisit == 0 || deadline+time.Millisecond <= e.nextVisit) {
+		e.nextVisit = e.stack.timers.Schedule(e, deadline)
+	}
+	return status
 }
 
 // HandleTimer implements timerwheel.Timer.
@@ -123,9 +142,9 @@ func (e *Endpoint) GrantWindow(increment int) {
 func (e *Endpoint) Pause() { e.Conn.Pause(e.stack.config.Now()) }
 
 // Resume, with or without a Pause before it, means that the path has changed and has lost what was
-// in transit. backlog is the time for which the guest may be busy with other connections.
-func (e *Endpoint) Resume(backlog time.Duration) {
-	e.Conn.Resume(e.stack.config.Now(), backlog)
+// in transit.
+func (e *Endpoint) Resume() {
+	e.Conn.Resume(e.stack.config.Now())
 	e.markPending()
 }
 

@@ -15,9 +15,6 @@ const (
 	// minProbeInterval. Otherwise two lost packets would cost a retransmission timeout.
 	maxProbeCount    = 3
 	minProbeInterval = 25 * time.Millisecond
-	// The owner can defer a probe or a timeout by maxDeferralCount times deferralInterval.
-	deferralInterval = 25 * time.Millisecond
-	maxDeferralCount = 32
 )
 
 // timerKind says what the sender's one timer waits for.
@@ -67,11 +64,10 @@ func (s *sender) getProbeTimeout() time.Duration {
 }
 
 func (s *sender) startTimer(now time.Duration) {
-	s.deferralCount = 0
 	switch {
 	case len(s.flights) > 0 && (s.probeCount == 0 || s.probeCount < maxProbeCount && s.backoff == 0 && s.getProbeTimeout() < minRetransmissionTimeout):
 		// Unlike RFC 8985, this also probes in recovery, where a lost retransmission would cost a timeout.
-		s.timer, s.timerAt = timerTailProbe, max(now+s.getProbeTimeout(), s.backlogEnd)
+		s.timer, s.timerAt = timerTailProbe, now+s.getProbeTimeout()
 	case len(s.flights) > 0:
 		s.timer, s.timerAt = timerRetransmission, now+s.getRetransmissionTimeout()
 	case s.getUnsent() > 0:
@@ -79,13 +75,21 @@ func (s *sender) startTimer(now time.Duration) {
 	}
 }
 
-// deferRetransmission extends the expired timer if it would retransmit and the owner objects.
-func (c *Conn) deferRetransmission(now time.Duration) bool {
+func (s *sender) getLatestSendTime() time.Duration { return s.flights[len(s.flights)-1].sentAt }
+
+// deferProbe extends the expired timer of a tail loss probe to which the owner objects, up to the retransmission timeout.
+func (c *Conn) deferProbe(now time.Duration) bool {
 	s := &c.send
-	if c.state != stateSynchronized || s.timer == timerReordering || s.timer == timerPersist || s.deferralCount >= maxDeferralCount || c.owner.AllowRetransmission() {
+	if s.timer != timerTailProbe || len(s.flights) == 0 || c.owner.AllowProbe() {
 		return false
 	}
-	s.timerAt, s.deferralCount = now+deferralInterval, s.deferralCount+1
+	sentAt := s.getLatestSendTime()
+	timeoutAt := sentAt + s.getRetransmissionTimeout()
+	if now >= timeoutAt {
+		s.timer, s.probeCount = timerRetransmission, maxProbeCount
+		return false
+	}
+	s.timerAt = min(now+max(minProbeTimeout, (now-sentAt)/2), timeoutAt)
 	return true
 }
 

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -26,7 +27,8 @@ const (
 //	24  send time (8)
 //	32  size (2)
 //	34  kind (1): 1 for a request, 2 for a receipt
-//	35  reserved (5)
+//	35  busy time in milliseconds (1)
+//	36  reserved (4)
 //	40  zeros up to size, then optional padding
 type Probe struct {
 	IsReceipt   bool
@@ -36,6 +38,8 @@ type Probe struct {
 	SentAt   time.Duration
 	// Size is that of the datagram in both directions, and at least ProbeSize.
 	Size uint16
+	// BusyTime is, in a receipt, the time since the agent's socket was empty. It is at most 255 ms.
+	BusyTime time.Duration
 }
 
 // Encode overwrites buffer[:probe.Size].
@@ -46,6 +50,7 @@ func (probe *Probe) Encode(buffer []byte) {
 	binary.BigEndian.PutUint64(buffer[16:], probe.Position)
 	binary.BigEndian.PutUint64(buffer[24:], uint64(probe.SentAt))
 	binary.BigEndian.PutUint16(buffer[32:], probe.Size)
+	buffer[35] = byte(min(probe.BusyTime.Milliseconds(), math.MaxUint8))
 	buffer[34] = kindRequest
 	if probe.IsReceipt {
 		buffer[34] = kindReceipt
@@ -64,6 +69,7 @@ func ParseProbe(datagram []byte) (probe Probe, isProbe bool) {
 		Position:    binary.BigEndian.Uint64(datagram[16:]),
 		SentAt:      time.Duration(binary.BigEndian.Uint64(datagram[24:])),
 		Size:        binary.BigEndian.Uint16(datagram[32:]),
+		BusyTime:    time.Duration(datagram[35]) * time.Millisecond,
 	}
 	isKnownKind := kind == kindRequest || kind == kindReceipt
 	return probe, isKnownKind && probe.Size >= ProbeSize && int(probe.Size) <= len(datagram)

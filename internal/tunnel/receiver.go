@@ -3,6 +3,7 @@ package tunnel
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ type Receiver struct {
 	buffers []byte
 	headers []messageHeader
 	slots   []messageSlot
+	// busySince is the time of the first batch after one that emptied the socket.
+	busySince    time.Time
+	wasBatchFull bool
 }
 
 // NewReceiver returns a Receiver that reads up to batchSize messages in one system call.
@@ -68,10 +72,18 @@ func (receiver *Receiver) Run(handle DatagramHandler, endBatch func()) {
 func (receiver *Receiver) receiveBatch(descriptor uintptr) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&receiver.headers[0])), uintptr(len(receiver.headers)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
+		receiver.wasBatchFull = false
 		return 0
 	}
+	if !receiver.wasBatchFull {
+		receiver.busySince = time.Now()
+	}
+	receiver.wasBatchFull = int(count) == len(receiver.headers)
 	return int(count)
 }
+
+// GetBusyTime returns, inside a handler, the time for which the receiver has worked on a non-empty socket.
+func (receiver *Receiver) GetBusyTime() time.Duration { return time.Since(receiver.busySince) }
 
 func (receiver *Receiver) dispatchBatch(count int, handle DatagramHandler) {
 	for index := range count {

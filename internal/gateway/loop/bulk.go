@@ -74,8 +74,7 @@ func (loop *Loop) runBulkTurns(eventCount int) {
 		s.isBulkQueued = false
 		s.relayPending(bulk.getTurnSizes(loop.now))
 		// The send queue's new bytes are still in the cache.
-		loop.stack.Flush()
-		loop.sender.Flush()
+		loop.flushTunnel()
 	}
 	bulk.queue = slices.Delete(bulk.queue, 0, turnCount)
 }

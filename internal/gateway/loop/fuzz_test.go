@@ -73,6 +73,7 @@ func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.
 }
 func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)  {}
 func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)  {}
+func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool       { return true }
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool        { return true }
 func (*fuzzPeer) IsUnknownToHost(model.VMID) bool           { return false }
 func (*fuzzPeer) IsHostHeard(string) bool                   { return true }
@@ -192,7 +193,7 @@ func FuzzClientFrames(f *testing.F) {
 		for part := range slices.Chunk(append(ciphertext, raw...), int(partSize)+1) {
 			if s.client.descriptor >= 0 {
 				s.decryptInput(part)
-				loop.stack.Flush()
+				loop.flushTunnel()
 			}
 		}
 		loop.answerPackets()

@@ -6,26 +6,28 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// guestLeg is a TCP port with its connection. It implements tcp.Owner and session.Guest, and
+// guestLeg is a TCP port with its connection. It implements tcp.Owner, path.Conn and session.Guest, and
 // outlives its session in TIME-WAIT or until the guest has confirmed a reset.
 type guestLeg struct {
 	loop    *Loop
 	route   *route        // nil after release
 	session *relay        // nil once the connection has closed
 	conn    *tcp.Endpoint // nil once the connection has been aborted or reset
+	flow    path.Flow
 	port    uint16
 	remote  netip.AddrPort
-	// routeIndex is the leg's index in route.legs.
+	// routeIndex is the leg's index in route.legs, or -1.
 	routeIndex int
 	// unansweredSince is the time of the first retransmission timeout since the guest's last packet.
 	unansweredSince time.Duration
 	// resumedAt is set from a resume with unacknowledged data until the guest's next acknowledgment.
-	resumedAt      time.Duration
-	isResumeQueued bool
+	resumedAt   time.Duration
+	isTickleDue bool
 	// After an abort, tickleCount counts the tickle ACKs and resetRoundCount the tickle intervals.
 	tickleCount     uint8
 	resetRoundCount uint16
@@ -46,8 +48,9 @@ func (loop *Loop) connectGuest(s *relay) (*guestLeg, *ovgatev1.Failure) {
 		return nil, newVMGoneFailure(target.Name)
 	}
 	leg.conn = loop.stack.Connect(port, leg.remote, leg)
+	leg.conn.Scheduler = &leg.flow
 	if !leg.route.isPaused() {
-		leg.conn.Resume(0)
+		leg.conn.Resume()
 	}
 	return leg, nil
 }
@@ -81,22 +84,44 @@ func (leg *guestLeg) GrantWindow(increment int) {
 	}
 }
 
+func (leg *guestLeg) HasUrgentOutput() bool {
+	return leg.conn != nil && leg.conn.HasUrgentOutput(leg.loop.now)
+}
+
+func (leg *guestLeg) Transmit(allowance tcp.Allowance) tcp.Status {
+	if leg.conn != nil {
+		return leg.conn.Transmit(allowance)
+	}
+	if leg.isTickleDue && allowance.DataSize > 0 {
+		leg.isTickleDue = false
+		leg.sendTickle()
+	}
+	return tcp.Status{HasBacklog: leg.isTickleDue}
+}
+
 func (leg *guestLeg) ReservePacket(size int) []byte {
 	route := leg.route
 	datagram := leg.loop.sender.Reserve(route.location.Host.Endpoint, tunnel.HeaderSize+size)
 	*(*[tunnel.HeaderSize]byte)(datagram) = route.header
 	leg.loop.counters.packetsToGuests++
+	leg.flow.CountPacket(size)
 	return datagram[tunnel.HeaderSize:]
 }
 
 func (leg *guestLeg) OnConnected() { leg.session.handleGuestConnected() }
 
-func (leg *guestLeg) OnData(data []byte) { leg.session.handleGuestData(data) }
+func (leg *guestLeg) OnData(data []byte) {
+	leg.flow.HandleData()
+	leg.session.handleGuestData(data)
+}
 
-func (leg *guestLeg) OnFin() { leg.session.handleGuestFin() }
+func (leg *guestLeg) OnFin() {
+	leg.flow.HandleData()
+	leg.session.handleGuestFin()
+}
 
 func (leg *guestLeg) OnAcknowledged(count int) {
-	leg.route.retransmissions.countAck()
+	leg.flow.HandleAck(count)
 	if leg.resumedAt != 0 {
 		leg.loop.config.Metrics.stall.Observe((leg.loop.now - leg.resumedAt).Seconds())
 		leg.resumedAt = 0
@@ -104,17 +129,12 @@ func (leg *guestLeg) OnAcknowledged(count int) {
 	leg.session.handleGuestAcknowledged(count)
 }
 
-func (leg *guestLeg) AllowRetransmission() bool {
-	loop, r := leg.loop, leg.route
-	if r.retransmissions.countTimer(loop.now) {
-		loop.config.Gateway.ReportTimeout(r.location.VM)
-	}
-	return r.retransmissions.takeCredit(loop.now)
-}
+func (leg *guestLeg) AllowProbe() bool { return leg.flow.AllowProbe() }
 
 func (leg *guestLeg) OnTimeout() {
 	loop := leg.loop
 	loop.config.Metrics.retransmissionTimeouts.Inc()
+	leg.flow.HandleTimeout()
 	if leg.unansweredSince == 0 {
 		leg.unansweredSince = loop.now
 	}
@@ -130,6 +150,9 @@ func (leg *guestLeg) OnClosed(err error) {
 	leg.session = nil
 	if err == nil {
 		leg.loop.closedLegs.timeWait.push(leg, leg.loop.now+timeWaitDuration)
+		if !leg.route.isPaused() { // A paused connection still has its last ACK to send.
+			leg.route.unlistLeg(leg)
+		}
 	} else {
 		leg.release()
 	}
@@ -139,6 +162,7 @@ func (leg *guestLeg) OnClosed(err error) {
 // abort resets the connection, and keeps the port until the guest confirms that it has none.
 func (leg *guestLeg) abort() {
 	leg.conn.Abort()
+	leg.flow.Reset()
 	leg.session, leg.conn = nil, nil
 	if leg.route.isDeleted() {
 		leg.release()
@@ -155,6 +179,7 @@ func (leg *guestLeg) release() {
 	if leg.conn != nil {
 		leg.conn.Release()
 	}
+	leg.isTickleDue = false
 	leg.loop.leaveRoute(leg)
 	leg.loop.ports.freePort(leg.port)
 	leg.route, leg.session, leg.conn = nil, nil, nil

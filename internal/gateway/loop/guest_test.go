@@ -9,15 +9,19 @@ import (
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// answerPackets acts as the guest until the loop sends nothing more. It accepts every
+// answerPackets acts as the agent and the guest until the loop sends nothing more. It accepts every
 // connection, and acknowledges and records the bytes of the latest one.
 func (loop fuzzLoop) answerPackets() {
 	for {
-		loop.stack.Flush()
-		loop.sender.Flush()
+		loop.flushTunnel()
 		var answers [][]byte
 		collectAnswer := func(_ netip.AddrPort, datagram []byte) {
-			if answer := loop.peer.receiveSegment(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()); answer != nil {
+			if probe, isProbe := tunnel.ParseProbe(datagram); isProbe {
+				probe.IsReceipt = true
+				receipt := make([]byte, probe.Size)
+				probe.Encode(receipt)
+				answers = append(answers, receipt)
+			} else if answer := loop.peer.receiveSegment(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()); answer != nil {
 				answers = append(answers, answer)
 			}
 		}

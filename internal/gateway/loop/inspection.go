@@ -85,7 +85,7 @@ func (loop *Loop) getRouteStallReason(r *route) string {
 	switch {
 	case r.isPaused():
 		return "vm_paused"
-	case !loop.config.Gateway.IsHostHeard(r.location.Host.Name):
+	case r.path.IsSilent() || !loop.config.Gateway.IsHostHeard(r.location.Host.Name):
 		return "host_silent"
 	}
 	return ""

@@ -22,6 +22,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tcp"
@@ -35,9 +36,10 @@ const MaxLoopCount = 64
 const (
 	eventBatchSize   = 256
 	receiveBatchSize = 64
-	// receiveBatchLimit is the number of tunnel batches in one iteration, before clients get a turn.
-	// It covers the answers to eventBatchSize client events, so that new work cannot crowd them out.
-	receiveBatchLimit = 16
+	// receiveBatchLimit and receivePacketLimit end an iteration's tunnel batches, so that clients get a turn.
+	// They cover the answers to eventBatchSize client events, so that new work cannot crowd them out.
+	receiveBatchLimit  = 16
+	receivePacketLimit = receiveBatchLimit * receiveBatchSize
 	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the TCP timers.
 	maxTimerDelay  = time.Second
 	readBufferSize = 256 << 10
@@ -59,6 +61,8 @@ type Gateway interface {
 	// ProbeEndpoint asks the host at endpoint about a VM.
 	ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID)
 	IsHostEndpoint(endpoint netip.AddrPort) bool
+	// ExpectsReceipts reports whether the host at endpoint answers a tunnel.Probe.
+	ExpectsReceipts(endpoint netip.AddrPort) bool
 	IsHostHeard(name string) bool
 	IsUnknownToHost(vm model.VMID) bool
 	// IsFenced reports that the process was frozen for so long that it may have been declared dead.
@@ -110,11 +114,13 @@ type Loop struct {
 	counters     counters
 	clientSide
 
-	ports       portTable
-	routes      map[model.VMID]*route
-	resumeQueue []*guestLeg
-	nextResume  time.Duration
-	closedLegs  closedLegQueues
+	ports     portTable
+	routes    map[model.VMID]*route
+	scheduler *path.Scheduler
+	paths     map[netip.AddrPort]*hostPath
+	// pathSweepCount is the number of paths at which those of removed hosts are deleted.
+	pathSweepCount int
+	closedLegs     closedLegQueues
 }
 
 // New returns a Loop, on which the caller must call Run or Discard.
@@ -126,12 +132,15 @@ func New(config Config) (*Loop, error) {
 		strayResets: rate.NewLimiter(strayResetRate, strayResetRate),
 		ports:       newPortTable(config.Index, config.LoopCount),
 		routes:      map[model.VMID]*route{},
+		paths:       map[netip.AddrPort]*hostPath{},
 	}
 	loop.initializeClientSide()
+	getTime := func() time.Duration { return loop.now }
+	loop.scheduler = path.NewScheduler(getTime)
 	loop.stack = tcp.NewStack(tcp.StackConfig{
 		Address: config.IngressAddress,
 		MTU:     config.MTU - tunnel.Overhead,
-		Now:     func() time.Duration { return loop.now },
+		Now:     getTime,
 	})
 	var err error
 	if loop.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
@@ -228,10 +237,9 @@ func (loop *Loop) Run() {
 				loop.handleClientEvents(descriptor, event.Events)
 			}
 		}
-		for batch := 0; hasDatagrams && batch < receiveBatchLimit; batch++ {
+		for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {
 			// Sending first lets the guests work while the loop relays their earlier answers.
-			loop.stack.Flush()
-			loop.sender.Flush()
+			loop.flushTunnel()
 			loop.now = time.Since(loop.config.StartTime)
 			hasDatagrams = loop.receiver.Poll(handleDatagram)
 		}
@@ -241,6 +249,7 @@ func (loop *Loop) Run() {
 			loop.lastTimerRun = loop.now
 			loop.stack.RunTimers()
 		}
+		loop.scheduler.RunTimers()
 		deadline = loop.finishIteration(count)
 		if loop.probe.isReached && !hasDatagrams {
 			loop.probe.recordCompletion(time.Since(loop.config.StartTime))
@@ -285,14 +294,12 @@ func (loop *Loop) runTasks() {
 // finishIteration runs the deferred work and some bulk work, sends all staged output and returns the next deadline.
 func (loop *Loop) finishIteration(eventCount int) time.Duration {
 	loop.runDeferredWork()
-	deadline := timerwheel.GetEarlier(loop.resumeLegs(), loop.expireClosedLegs())
-	deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
-	loop.sender.Flush()
+	deadline := loop.expireClosedLegs()
+	deadline = timerwheel.GetEarlier(deadline, loop.flushTunnel())
 	loop.flushClients()
 	if len(loop.bulk.queue) > 0 {
 		loop.runBulkTurns(eventCount)
-		deadline = timerwheel.GetEarlier(deadline, loop.stack.Flush())
-		loop.sender.Flush()
+		deadline = timerwheel.GetEarlier(deadline, loop.flushTunnel())
 		loop.flushClients()
 	}
 	loop.counters.publishCounts(loop.config.Metrics)

@@ -9,7 +9,7 @@ import (
 type Metrics struct {
 	bytesToGuests, bytesToClients      prometheus.Counter
 	packetsToGuests, packetsFromGuests prometheus.Counter
-	retransmissionTimeouts             prometheus.Counter
+	retransmissionTimeouts, pathProbes prometheus.Counter
 	drops                              *prometheus.CounterVec
 	stall                              prometheus.Histogram
 }
@@ -28,7 +28,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name: "ovgate_gateway_retransmission_timeouts_total",
 			Help: "Expiries of the retransmission timer toward guests.",
 		}),
-		drops: factory.NewCounterVec(prometheus.CounterOpts{Name: "ovgate_gateway_dropped_packets_total", Help: "Dropped tunnel datagrams."}, []string{"reason"}),
+		pathProbes: factory.NewCounter(prometheus.CounterOpts{Name: "ovgate_gateway_path_probes_total", Help: "Requests for a host agent's receipt."}),
+		drops:      factory.NewCounterVec(prometheus.CounterOpts{Name: "ovgate_gateway_dropped_packets_total", Help: "Dropped tunnel datagrams."}, []string{"reason"}),
 		stall: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "ovgate_gateway_stall_seconds",
 			Help:    "Time from learning of a resume until the guest acknowledges a session's held bytes.",
@@ -44,6 +45,7 @@ func (metrics *Metrics) CountDrop(reason string) { metrics.drops.WithLabelValues
 type counters struct {
 	bytesToGuests, bytesToClients      int
 	packetsToGuests, packetsFromGuests int
+	pathProbes                         int
 }
 
 func (c *counters) getByteCount() int { return c.bytesToGuests + c.bytesToClients }
@@ -58,5 +60,6 @@ func (c *counters) publishCounts(metrics *Metrics) {
 	add(metrics.bytesToClients, c.bytesToClients)
 	add(metrics.packetsToGuests, c.packetsToGuests)
 	add(metrics.packetsFromGuests, c.packetsFromGuests)
+	add(metrics.pathProbes, c.pathProbes)
 	*c = counters{}
 }

@@ -119,11 +119,16 @@ func (loop *Loop) expireClosedLegs() time.Duration {
 			leg.release()
 		default:
 			leg.resetRoundCount++
-			leg.sendTickle()
+			leg.requestTickle()
 			resetting.push(leg, loop.now+tickleInterval)
 		}
 	}
 	return timerwheel.GetEarlier(timeWait.getDeadline(), resetting.getDeadline())
+}
+
+func (leg *guestLeg) requestTickle() {
+	leg.isTickleDue = true
+	leg.flow.Submit()
 }
 
 // sendTickle makes a reset reliable: the RST may have been lost, or withheld during a pause. A guest

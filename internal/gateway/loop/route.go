@@ -7,29 +7,10 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
-
-// A loop resumes at most resumeBatchSize connections in each resumeInterval, so that a VM with
-// thousands of sessions does not overflow its host's socket buffer. A batch must keep the host busy
-// while the loop relays the first answers. The host starts on it at the connection with index resumeFlushIndex.
-const (
-	resumeBatchSize  = 256
-	resumeInterval   = 2 * time.Millisecond
-	resumeFlushIndex = 32
-)
-
-// A resumed guest is assumed to be busy for backlogPerLeg for each connection of one loop, which
-// stands for those of all other loops and gateways, and for maxBacklog at most.
-const (
-	backlogPerLeg = 2 * time.Millisecond
-	maxBacklog    = 100 * time.Millisecond
-)
-
-// recoveryInterval limits the resumes without a migration. On a congested path every late answer to a
-// probe looks like a recovery, and each resume retransmits for all connections. Their timers serve meanwhile.
-const recoveryInterval = 2 * time.Second
 
 // route is one loop's copy of a VM's location, with the loop's connections to that VM.
 type route struct {
@@ -37,15 +18,19 @@ type route struct {
 	vni      model.VNI
 	// header is the encoded tunnel header for location.
 	header [tunnel.HeaderSize]byte
-	legs   []*guestLeg
+	// legs omits those in TIME-WAIT, for which a pause or a resume does nothing. legCount includes them.
+	legs     []*guestLeg
+	legCount int
+	// path leads to the host of location, and vm schedules the legs on it.
+	path *hostPath
+	vm   *path.VM
 	// lastHost is the name of the host on which the VM last ran.
-	lastHost        string
-	nextProbe       time.Duration
-	nextRecovery    time.Duration
-	retransmissions retransmissionBudget
+	lastHost  string
+	nextProbe time.Duration
 }
 
 func (r *route) isPaused() bool  { return r.location.State == model.StatePaused }
+func (r *route) isRunning() bool { return r.location.State == model.StateRunning }
 func (r *route) isDeleted() bool { return r.location.State == model.StateDeleted }
 
 func (loop *Loop) getUser() locator.UserSet { return 1 << loop.config.Index }
@@ -65,18 +50,43 @@ func (loop *Loop) joinRoute(leg *guestLeg, target *Target) {
 		r = &route{vni: target.VNI}
 		loop.setLocation(r, loop.config.Gateway.AcquireRoute(loop.getUser(), target.Location))
 		loop.routes[target.Location.VM] = r
+		r.setPath(loop.getPath(r.location.Host.Endpoint))
+		r.vm = path.NewVM(leg.session.request.Tenant, r.path.Path)
 	}
 	leg.route, leg.routeIndex = r, len(r.legs)
 	r.legs = append(r.legs, leg)
+	r.legCount++
+	leg.flow.Open(r.vm, leg)
 }
 
-func (loop *Loop) leaveRoute(leg *guestLeg) {
-	r := leg.route
+func (r *route) setPath(next *hostPath) {
+	if r.path != nil {
+		delete(r.path.routes, r)
+	}
+	r.path = next
+	next.routes[r] = struct{}{}
+}
+
+// unlistLeg removes leg from r.legs, if it is there.
+func (r *route) unlistLeg(leg *guestLeg) {
+	if leg.routeIndex < 0 {
+		return
+	}
 	lastIndex := len(r.legs) - 1
 	last := r.legs[lastIndex]
 	r.legs[leg.routeIndex], last.routeIndex = last, leg.routeIndex
 	r.legs[lastIndex] = nil
-	if r.legs = r.legs[:lastIndex]; lastIndex == 0 {
+	r.legs, leg.routeIndex = r.legs[:lastIndex], -1
+}
+
+func (loop *Loop) leaveRoute(leg *guestLeg) {
+	r := leg.route
+	leg.flow.Reset()
+	r.unlistLeg(leg)
+	r.legCount--
+	if r.legCount == 0 {
+		r.vm.Close()
+		delete(r.path.routes, r)
 		delete(loop.routes, r.location.VM)
 		loop.config.Gateway.ReleaseRoute(loop.getUser(), r.location.VM)
 	}
@@ -90,22 +100,30 @@ func (loop *Loop) NotifyRoute(kind locator.EventKind, location model.Location) {
 		case r == nil:
 		case kind == locator.Moved && location.Supersedes(r.location):
 			loop.moveRoute(r, location)
-		case kind == locator.Recovered && location == r.location && loop.now >= r.nextRecovery:
-			r.nextRecovery = loop.now + recoveryInterval
-			loop.queueResumes(r)
+		case kind == locator.Recovered && location == r.location:
+			loop.resumeRoute(r)
 		case kind == locator.TimedOut && location == r.location:
-			message := fmt.Sprintf("the VM was paused, or its host %s unreachable, for %s", location.Host.Name, loop.config.HostTimeout)
-			failRoute(r, func(*relay) *ovgatev1.Failure {
-				return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, Message: message}
-			})
+			loop.timeOutRoute(r)
 		}
+	})
+}
+
+func (loop *Loop) timeOutRoute(r *route) {
+	message := fmt.Sprintf("the VM was paused, or its host %s unreachable, for %s", r.location.Host.Name, loop.config.HostTimeout)
+	failRoute(r, func(*relay) *ovgatev1.Failure {
+		return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, Message: message}
 	})
 }
 
 func (loop *Loop) moveRoute(r *route, location model.Location) {
 	previousHost := r.lastHost
 	loop.setLocation(r, location)
+	if !r.isDeleted() && location.Host.Endpoint != r.path.endpoint {
+		r.setPath(loop.getPath(location.Host.Endpoint))
+		r.vm.MoveTo(r.path.Path)
+	}
 	for _, leg := range r.legs {
+		leg.flow.Reset()
 		if leg.conn != nil {
 			leg.conn.Pause()
 		}
@@ -115,7 +133,7 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 	}
 	switch location.State {
 	case model.StateRunning:
-		loop.queueResumes(r)
+		loop.resumeRoute(r)
 	case model.StateDeleted:
 		failRoute(r, func(s *relay) *ovgatev1.Failure { return newVMGoneFailure(s.getTarget().Name) })
 	}
@@ -134,57 +152,33 @@ func failRoute(r *route, newFailure func(*relay) *ovgatev1.Failure) {
 	}
 }
 
-// queueResumes puts the connections for which a client waits before those that only repeat an ACK.
-func (loop *Loop) queueResumes(r *route) {
-	r.retransmissions = retransmissionBudget{}
-	for _, isUrgent := range []bool{true, false} {
-		for _, leg := range r.legs {
-			hasData := leg.isRelaying() && leg.session.hasQueuedData()
-			if !leg.isResumeQueued && hasData == isUrgent {
-				leg.isResumeQueued = true
-				loop.resumeQueue = append(loop.resumeQueue, leg)
-			}
-			if hasData {
-				leg.resumedAt = loop.now
-			}
+// resumeRoute puts the connections for which a client waits before those that only repeat an ACK.
+// Their packets leave as the path's window allows.
+func (loop *Loop) resumeRoute(r *route) {
+	for _, leg := range r.legs {
+		if leg.hasWaitingClient() {
+			leg.resumedAt = loop.now
+			leg.resumeConnection()
+		}
+	}
+	// The order lets a leg that has closed during the pause leave the list.
+	for _, leg := range slices.Backward(r.legs) {
+		if !leg.hasWaitingClient() {
+			leg.resumeConnection()
 		}
 	}
 }
 
-// resumeLegs returns the time at which it has more work, or zero.
-func (loop *Loop) resumeLegs() time.Duration {
-	if len(loop.resumeQueue) > 0 && loop.now >= loop.nextResume {
-		batch := loop.resumeQueue[:min(len(loop.resumeQueue), resumeBatchSize)]
-		for index, leg := range batch {
-			if leg.resumeConnection(); index == resumeFlushIndex {
-				loop.stack.Flush()
-				loop.sender.Flush()
-			}
-		}
-		clear(batch)
-		loop.resumeQueue = loop.resumeQueue[len(batch):]
-		loop.nextResume = loop.now + resumeInterval*time.Duration(len(batch))/resumeBatchSize
-	}
-	if len(loop.resumeQueue) == 0 {
-		return 0
-	}
-	return loop.nextResume
-}
-
-// estimateBacklog spreads the legs of a route over up to twice its backlog, so that their postponed packets form no new burst.
-func (leg *guestLeg) estimateBacklog() time.Duration {
-	legCount := time.Duration(len(leg.route.legs))
-	backlog := min((legCount-1)*backlogPerLeg, maxBacklog)
-	return backlog + backlog*time.Duration(leg.routeIndex)/legCount
-}
+func (leg *guestLeg) hasWaitingClient() bool { return leg.isRelaying() && leg.session.hasQueuedData() }
 
 func (leg *guestLeg) resumeConnection() {
-	leg.isResumeQueued, leg.unansweredSince = false, 0
-	switch {
-	case leg.route == nil || leg.route.isPaused():
-	case leg.conn != nil:
-		leg.conn.Resume(leg.estimateBacklog())
-	default:
-		leg.sendTickle()
+	leg.unansweredSince = 0
+	if leg.conn == nil {
+		leg.requestTickle()
+		return
+	}
+	leg.conn.Resume()
+	if !leg.isRelaying() {
+		leg.route.unlistLeg(leg)
 	}
 }

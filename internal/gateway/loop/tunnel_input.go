@@ -20,7 +20,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 	payload, err := tunnel.Parse(datagram, &outer)
 	switch {
 	case err != nil || outer.Control:
-		loop.config.Metrics.CountDrop("malformed")
+		loop.handleReceipt(source, datagram)
 		return
 	case outer.Incarnation != loop.config.Incarnation:
 		loop.config.Metrics.CountDrop("wrong_incarnation")
@@ -54,7 +54,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 			leg.session.handleGuestUnreachable()
 		}
 	case leg.conn != nil:
-		leg.unansweredSince, r.retransmissions.silentSince = 0, 0
+		leg.unansweredSince = 0
 		leg.conn.Input(inner.Data)
 	case inner.TCP.Flags().Contains(header.TCPFlagRst):
 		leg.release()

@@ -7,29 +7,6 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-func TestRetransmissionBudgetFollowsTimeAndAcks(t *testing.T) {
-	var budget retransmissionBudget
-	now := time.Hour
-	for _, step := range []struct {
-		delay              time.Duration
-		ackCount, expected int
-	}{
-		{0, 0, idleCredit}, {creditInterval / 2, 0, 0}, {creditInterval / 2, 0, 1}, {time.Minute, 0, idleCredit}, {0, 1, ackCredit}, {time.Minute, 100, maxCredit},
-	} {
-		now += step.delay
-		for range step.ackCount {
-			budget.countAck()
-		}
-		credit := 0
-		for budget.takeCredit(now) {
-			credit++
-		}
-		if credit != step.expected {
-			t.Fatalf("the credit after %s and %d ACKs is %d, expected %d", step.delay, step.ackCount, credit, step.expected)
-		}
-	}
-}
-
 // timeoutRecorder is a Gateway that counts the reports of a silent guest.
 type timeoutRecorder struct {
 	*fuzzPeer
@@ -48,7 +25,7 @@ func TestSilentVMIsReportedWhateverItsSessionCount(t *testing.T) {
 			clients = append(clients, loop.openPlainClient(t))
 		}
 		for index, client := range clients {
-			// With equal timers, the same connection would get every credit.
+			// With equal timers, the same connection would send every probe.
 			loop.now += time.Duration(1+index%7) * 37 * time.Microsecond
 			client.session.relayPlainInput([]byte("unanswered"))
 			loop.finishIteration(0)
@@ -57,6 +34,7 @@ func TestSilentVMIsReportedWhateverItsSessionCount(t *testing.T) {
 		start := loop.now
 		for ; recorder.reportCount == 0 && loop.now-start < time.Minute; loop.now += time.Millisecond {
 			loop.stack.RunTimers()
+			loop.scheduler.RunTimers()
 			loop.finishIteration(0)
 		}
 		if elapsed := loop.now - start; elapsed > limit {

@@ -1,0 +1,93 @@
+package loop
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/path"
+	"github.com/ovgate/ovgate/internal/timerwheel"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// hostPath is the loop's path to one host. It implements path.Effects.
+type hostPath struct {
+	*path.Path
+	loop     *Loop
+	endpoint netip.AddrPort
+	routes   map[*route]struct{}
+}
+
+// getPath returns the path to the host at endpoint. A path outlives its routes while its host is
+// registered, so that what it has measured serves the next VM.
+func (loop *Loop) getPath(endpoint netip.AddrPort) *hostPath {
+	p := loop.paths[endpoint]
+	if p != nil {
+		return p
+	}
+	if len(loop.paths) >= loop.pathSweepCount {
+		maps.DeleteFunc(loop.paths, func(_ netip.AddrPort, p *hostPath) bool {
+			return len(p.routes) == 0 && !loop.config.Gateway.IsHostEndpoint(p.endpoint)
+		})
+		loop.pathSweepCount = 2 * len(loop.paths)
+	}
+	p = &hostPath{loop: loop, endpoint: endpoint, routes: map[*route]struct{}{}}
+	p.Path = loop.scheduler.NewPath(p)
+	loop.paths[endpoint] = p
+	return p
+}
+
+func (p *hostPath) SendProbe(position uint64) bool {
+	loop := p.loop
+	if !loop.config.Gateway.ExpectsReceipts(p.endpoint) {
+		return false
+	}
+	probe := tunnel.Probe{Incarnation: loop.config.Incarnation, Position: position, SentAt: loop.now, Size: tunnel.ProbeSize}
+	probe.Encode(loop.sender.Reserve(p.endpoint, tunnel.ProbeSize))
+	loop.counters.pathProbes++
+	return true
+}
+
+func (p *hostPath) OnSilence(duration time.Duration) {
+	for _, r := range slices.Collect(maps.Keys(p.routes)) {
+		switch {
+		case !r.isRunning() || r.vm.IsIdle():
+		case duration >= p.loop.config.HostTimeout:
+			p.loop.timeOutRoute(r)
+		default:
+			p.loop.config.Gateway.ReportTimeout(r.location.VM)
+		}
+	}
+}
+
+func (p *hostPath) OnRecovery() {
+	for r := range p.routes {
+		if r.isRunning() {
+			p.loop.resumeRoute(r)
+		}
+	}
+}
+
+// handleReceipt takes a datagram that is no data packet.
+func (loop *Loop) handleReceipt(source netip.AddrPort, datagram []byte) {
+	probe, isProbe := tunnel.ParseProbe(datagram)
+	switch p := loop.paths[source]; {
+	case !isProbe || !probe.IsReceipt:
+		loop.config.Metrics.CountDrop("malformed")
+	case probe.Incarnation != loop.config.Incarnation:
+		loop.config.Metrics.CountDrop("wrong_incarnation")
+	case p == nil:
+		loop.config.Metrics.CountDrop("unregistered_source")
+	default:
+		p.HandleReceipt(path.Receipt{Position: probe.Position, SentAt: probe.SentAt, BusyTime: probe.BusyTime + loop.receiver.GetBusyTime()})
+	}
+}
+
+// flushTunnel sends what the paths allow of the connections' output. It returns the time of their next timer, or zero.
+func (loop *Loop) flushTunnel() time.Duration {
+	loop.stack.Flush()
+	deadline := loop.scheduler.Serve()
+	loop.sender.Flush()
+	return timerwheel.GetEarlier(deadline, loop.stack.GetDeadline())
+}

@@ -1,0 +1,63 @@
+// Package path decides, without I/O, when the TCP connections of one event loop send.
+//
+// Connections that each act alone overrun a host at a resume, and their retransmissions keep it
+// overrun. So the unit of control is the Path from the loop to one host (RFC 3124):
+//
+//	Flow.Submit        a connection has output; it sends at once if nothing waits and both windows have space
+//	VM                 otherwise it waits here, behind the window that the guest's answers free
+//	Path               whose window the agent's receipts free, and which serves tenants, then VMs, in turn
+//	Scheduler.Serve    gives the turns for which the windows have space
+//
+// Both windows count cost: an estimate of the work that packets cause, in units of one payload byte.
+// A window update costs as much as the data that it lets the guest send, so the same windows and
+// turns also control the direction from the guests. journal/path-window.md has the measurements.
+package path
+
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/timerwheel"
+)
+
+const (
+	// packetCost is added to the size of each packet.
+	packetCost = 256
+	// transmissionCost is added for each run of one connection's packets, which is one write to the guest's device.
+	transmissionCost = 4 << 10
+	// quantum is the cost of one turn.
+	quantum = 128 << 10
+)
+
+// convertToCost returns the cost of size bytes in segments of segmentSize bytes.
+func convertToCost(size, segmentSize int) int { return size + size*packetCost/max(segmentSize, 1) }
+
+// convertToSize is the inverse of convertToCost. Its result is positive if cost is.
+func convertToSize(cost, segmentSize int) int {
+	segmentSize = max(segmentSize, 1)
+	return (cost*segmentSize + segmentSize + packetCost - 1) / (segmentSize + packetCost)
+}
+
+// Scheduler holds the paths of one event loop. Nothing in this package is safe for concurrent use.
+type Scheduler struct {
+	getTime func() time.Duration
+	timers  *timerwheel.Wheel
+	// ready holds the paths that may have both waiting flows and window space.
+	ready fifo[*Path]
+}
+
+// NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
+func NewScheduler(getTime func() time.Duration) *Scheduler {
+	return &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond)}
+}
+
+// RunTimers repeats the probes that are due.
+func (scheduler *Scheduler) RunTimers() { scheduler.timers.Advance(scheduler.getTime()) }
+
+// Serve lets waiting flows send, as far as the windows allow. It returns the time at which
+// RunTimers and Serve are due again, or zero for never.
+func (scheduler *Scheduler) Serve() time.Duration {
+	for !scheduler.ready.isEmpty() {
+		scheduler.ready.pop().serveTenants()
+	}
+	return scheduler.timers.GetDeadline()
+}

@@ -1,0 +1,53 @@
+package path
+
+import "time"
+
+const (
+	// A host's socket buffer holds the initial windows of 16 loops with room to spare.
+	initialWindow = 1 << 20
+	minWindow     = 2 * quantum
+	maxWindow     = 8 << 20
+	// windowIncrement is the additive increase for each window of delivered cost.
+	windowIncrement = 2 * quantum
+	// targetDelay is the queueing delay that all loops together may cause at a host.
+	targetDelay = 5 * time.Millisecond
+	// congestionInterval is the time for which the delay must exceed targetDelay before the window
+	// shrinks. It tells a standing queue from a burst or a descheduled process (RFC 8289).
+	congestionInterval = 20 * time.Millisecond
+)
+
+// window limits the cost between a loop and the agent. A position is the cost sent since the path's creation.
+type window struct {
+	size int
+	// Every packet before deliveredPosition has left the agent's queue, or is lost.
+	sentPosition, deliveredPosition uint64
+	// congestedSince is the send time of the first probe in a series with more than targetDelay, or zero.
+	congestedSince time.Duration
+	// isLimiting means that a flow has waited for space since the last receipt.
+	isLimiting bool
+}
+
+func (w *window) getSpace() int { return w.size - int(w.sentPosition-w.deliveredPosition) }
+
+func (w *window) markDelivered(position uint64) {
+	w.deliveredPosition = max(w.deliveredPosition, position)
+}
+
+// adjustSize takes a receipt that covers cost, for a probe that was sent at sentAt and waited for queueingDelay.
+func (w *window) adjustSize(cost int, sentAt, queueingDelay, now time.Duration) {
+	switch {
+	case queueingDelay <= targetDelay:
+		w.congestedSince = 0
+		if w.isLimiting {
+			w.size = min(w.size+windowIncrement*min(cost, w.size)/w.size, maxWindow)
+		}
+	case w.congestedSince == 0:
+		w.congestedSince = sentAt
+	case sentAt-w.congestedSince >= congestionInterval:
+		// The decrease is half of the excess. Only the probes from now on show its effect.
+		excess := w.size * int(queueingDelay-targetDelay) / int(queueingDelay)
+		w.size = max(w.size-excess/2, minWindow)
+		w.congestedSince = now - congestionInterval
+	}
+	w.isLimiting = false
+}
