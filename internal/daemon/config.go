@@ -4,8 +4,6 @@ package daemon
 
 import (
 	"errors"
-	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -30,15 +28,6 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.LogLevel, "log-level", config.LogLevel, "debug, info (the default), warn or error")
 }
 
-// ConfigureLogging makes log/slog write to stderr at the configured level.
-func (config *Config) ConfigureLogging() error {
-	var level slog.Level
-	var validator Validator
-	validator.Require(config.LogLevel == "" || level.UnmarshalText([]byte(config.LogLevel)) == nil, "log-level", config.LogLevel, "debug, info, warn or error")
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
-	return validator.Err()
-}
-
 // BindConfig adds --config to command, whose other flags point into config. Before the command
 // runs, the file is loaded into config, flags given on the command line override it, and logging
 // is configured from common, which is a part of config. The command's errors about settings
@@ -51,6 +40,7 @@ func BindConfig[T any](command *cobra.Command, config *T, common *Config) {
 		if err := common.ConfigureLogging(); err != nil {
 			return err
 		}
+		defer FlushLog()
 		return runCommand(command, arguments)
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -20,6 +20,8 @@ func NewRegistry(getCertificateExpiry func() time.Time) *prometheus.Registry {
 	registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "ovgate_certificate_expiry_timestamp_seconds", Help: "The end of the node certificate's validity."},
 		func() float64 { return float64(getCertificateExpiry().Unix()) }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "ovgate_lost_log_records_total", Help: "Log records dropped because stderr was blocked or closed."}, GetLostLogRecordCount))
 	return registry
 }
 

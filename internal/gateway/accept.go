@@ -78,7 +78,7 @@ func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (loop
 	}
 	ticket := &ovgatev1.Ticket{}
 	request, failure := inc.admitSession(open, ticket)
-	inc.audit.recordAttempt(ticket, client, failure)
+	auditAttempt(ticket, client, failure)
 	if failure != nil {
 		inc.metrics.refusals.WithLabelValues(wire.FormatErrorCode(failure.Code)).Inc()
 		sendRefusal(conn, failure)
@@ -167,5 +167,5 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 func (inc *incarnation) EndSession(summary *ovgatev1.Session, reason string) {
 	inc.gate.releaseSession()
 	inc.metrics.closes.WithLabelValues(reason).Inc()
-	inc.audit.recordClose(summary, reason)
+	auditClose(summary, reason)
 }

@@ -37,7 +37,6 @@ type process struct {
 	credentials     *pki.Credentials
 	controls        *feed.Client
 	metrics         *metrics
-	audit           *auditLog
 	current         atomic.Pointer[incarnation]
 }
 
@@ -73,8 +72,6 @@ func Run(ctx context.Context, config Config, options Options) error {
 		return err
 	}
 	defer monitoring.Close()
-	p.audit = startAuditLog(p.metrics.lostAuditRecords)
-	defer p.audit.close()
 	p.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),

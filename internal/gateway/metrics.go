@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -13,7 +14,6 @@ import (
 type metrics struct {
 	relay            *loop.Metrics
 	refusals, closes *prometheus.CounterVec
-	lostAuditRecords prometheus.Counter
 	synFloods        prometheus.Counter
 	loopDelay        prometheus.Histogram
 }
@@ -43,15 +43,15 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		return prometheus.CounterOpts{Name: "ovgate_gateway_" + name + "_total", Help: help}
 	}
 	factory.NewCounterFunc(newCounterOptions("send_errors", "Tunnel messages that the kernel refused to send."), func() float64 { return float64(tunnel.GetSendErrorCount()) })
+	factory.NewCounterFunc(newCounterOptions("lost_audit_records", "Log records, audit records among them, dropped because stderr was blocked or closed."), daemon.GetLostLogRecordCount)
 	closes := factory.NewCounterVec(newCounterOptions("closed_sessions", "Ended sessions."), []string{"reason"})
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
 	return &metrics{
-		relay:            loop.NewMetrics(registerer),
-		refusals:         factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
-		closes:           closes,
-		synFloods:        factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
-		lostAuditRecords: factory.NewCounter(newCounterOptions("lost_audit_records", "Audit records dropped because stderr was blocked.")),
+		relay:     loop.NewMetrics(registerer),
+		refusals:  factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
+		closes:    closes,
+		synFloods: factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "ovgate_gateway_loop_delay_seconds",
 			Help:    "Time for which input waits for an event loop, sampled 10 times a second for each loop.",

@@ -75,7 +75,7 @@ func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 		failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, err)
 		inc.CountRefusal(wire.FormatErrorCode(failure.Code))
 	}
-	inc.audit.recordAttempt(description, request.Client, failure)
+	auditAttempt(description, request.Client, failure)
 	return err == nil
 }
 

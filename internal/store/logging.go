@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -60,6 +61,10 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	if entry.Level >= zapcore.PanicLevel {
+		// The process ends before the log's queue is written, so the panic has to state the cause.
+		panic(fmt.Sprint("etcd: ", entry.Message, " ", convertFields(fields)))
+	}
 	c.logger.LogAttrs(context.Background(), convertLevel(entry.Level), entry.Message, convertFields(fields)...)
 	return nil
 }

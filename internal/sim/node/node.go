@@ -51,11 +51,13 @@ func RunWithHooksIfRequested(hooks Hooks) {
 	default:
 		return
 	}
+	status := 0
 	if err != nil {
 		slog.Error("the process failed", "error", err)
-		os.Exit(1)
+		status = 1
 	}
-	os.Exit(0)
+	daemon.FlushLog()
+	os.Exit(status)
 }
 
 func runKeeper(directory string) error {

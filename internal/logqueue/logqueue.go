@@ -1,0 +1,114 @@
+// Package logqueue keeps the reader of a process's log from stopping or ending the process.
+package logqueue
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxQueuedSize holds the audit records for the end of all sessions of a gateway at once.
+	maxQueuedSize = 24 << 20
+	// flushTimeout is the time without progress after which Flush gives up.
+	flushTimeout = time.Second
+)
+
+// Writer passes records to an output in order, and never waits for it. A record that exceeds the
+// queue's size, or that the output refuses, is counted as lost. It is safe for concurrent use.
+type Writer struct {
+	output io.Writer
+
+	mutex      sync.Mutex
+	records    [][]byte
+	queuedSize int
+	// drained is nil unless a goroutine writes the records, which closes it when none is left.
+	drained chan struct{}
+	// unreportedCount is the part of lostCount that no record has stated yet.
+	handledCount, lostCount, unreportedCount uint64
+}
+
+// New returns a Writer for output. From then on, a write to a closed stdout or stderr fails
+// instead of ending the process.
+func New(output io.Writer) *Writer {
+	// Child processes would inherit an ignored signal.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return &Writer{output: output}
+}
+
+// Write queues a copy of one record. It does not fail.
+func (writer *Writer) Write(record []byte) (int, error) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.queuedSize+len(record) > maxQueuedSize {
+		writer.lostCount++
+		writer.unreportedCount++
+		return len(record), nil
+	}
+	var queued []byte
+	if writer.unreportedCount > 0 {
+		queued = fmt.Appendf(nil, "level=ERROR msg=\"log records were lost while stderr was blocked\" record_count=%d\n", writer.unreportedCount)
+		writer.unreportedCount = 0
+	}
+	queued = append(queued, record...)
+	writer.records = append(writer.records, queued)
+	writer.queuedSize += len(queued)
+	if writer.drained == nil {
+		writer.drained = make(chan struct{})
+		go writer.writeRecords()
+	}
+	return len(record), nil
+}
+
+// writeRecords makes one write for each record, so that processes that share a pipe do not mix their lines.
+func (writer *Writer) writeRecords() {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	for len(writer.records) > 0 {
+		record := writer.records[0]
+		writer.records[0] = nil
+		writer.records = writer.records[1:]
+		writer.mutex.Unlock()
+		_, err := writer.output.Write(record)
+		writer.mutex.Lock()
+		writer.queuedSize -= len(record)
+		writer.handledCount++
+		if err != nil {
+			writer.lostCount++
+		}
+	}
+	close(writer.drained)
+	writer.drained = nil
+}
+
+// Flush waits until the queue is empty, or the output has accepted nothing for flushTimeout.
+func (writer *Writer) Flush() {
+	for drained, count := writer.getProgress(); drained != nil; {
+		select {
+		case <-drained:
+			return
+		case <-time.After(flushTimeout):
+		}
+		previousCount := count
+		if drained, count = writer.getProgress(); count == previousCount {
+			return
+		}
+	}
+}
+
+func (writer *Writer) getProgress() (drained <-chan struct{}, handledCount uint64) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.drained, writer.handledCount
+}
+
+// GetLostCount returns the number of records that have not reached the output and never will.
+func (writer *Writer) GetLostCount() uint64 {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.lostCount
+}

@@ -1,0 +1,41 @@
+package logqueue
+
+import (
+	"io"
+	"strings"
+	"testing"
+)
+
+func TestBlockedOutputLosesOnlyTheExcess(t *testing.T) {
+	reader, output := io.Pipe()
+	writer := New(output)
+	var expected strings.Builder
+	for index, letter := range "abcdef" {
+		record := strings.Repeat(string(letter), maxQueuedSize/4)
+		if _, err := io.WriteString(writer, record); err != nil {
+			t.Fatal(err)
+		}
+		if index < 4 {
+			expected.WriteString(record)
+		}
+	}
+	writer.Flush()
+	received := make(chan []byte)
+	go func() {
+		content, _ := io.ReadAll(reader)
+		received <- content
+	}()
+	writer.Flush()
+	_, _ = io.WriteString(writer, "last\n")
+	writer.Flush()
+	output.Close()
+	rest, hasPrefix := strings.CutPrefix(string(<-received), expected.String())
+	if !hasPrefix || !strings.HasSuffix(rest, " record_count=2\nlast\n") {
+		t.Errorf("the output ends with %.200q, expected four records, the count of the lost ones and the last", rest)
+	}
+	_, _ = io.WriteString(writer, "refused\n")
+	writer.Flush()
+	if count := writer.GetLostCount(); count != 3 {
+		t.Errorf("%d records are lost, expected 2 beyond the limit and 1 after the output was closed", count)
+	}
+}
