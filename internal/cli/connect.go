@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/signal"
@@ -47,7 +48,7 @@ and received every byte of stdin that was read.`,
 			if isTerminal(app.In) && !command.Flags().Changed("half-close-timeout") {
 				halfCloseTimeout = idlePollInterval
 			}
-			return app.runConnect(command.Context(), target, halfCloseTimeout)
+			return app.runWithQueuedMessages(func() error { return app.runConnect(command.Context(), target, halfCloseTimeout) })
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
@@ -67,6 +68,11 @@ func isTerminal(stream io.Reader) bool {
 
 func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration) error {
 	app.opensOneSession = true
+	local, err := newStandardEnd(app.Streams)
+	if err != nil {
+		return err
+	}
+	local.halfCloseTimeout = halfCloseTimeout
 	dialer, err := app.newClient()
 	if err != nil {
 		return err
@@ -81,9 +87,12 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 		defer signal.Stop(hangups)
 	}
 	result := make(chan error, 1)
-	go func() { result <- relayStreams(conn, localEnd{app.In, app.Out, app.Out.Close, halfCloseTimeout}) }()
+	go func() { result <- relayStreams(conn, local) }()
 	select {
 	case err := <-result:
+		if errors.Is(err, syscall.EPIPE) && client.GetCode(err) == "" {
+			return exitStatus(128 + int(syscall.SIGPIPE)) // The reader of stdout has exited, as head does.
+		}
 		return err
 	case <-hangups:
 	}

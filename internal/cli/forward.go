@@ -49,7 +49,7 @@ and the CA that are in the configuration file at that time.`,
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
-			return app.runForward(ctx, target, localPort)
+			return app.runWithQueuedMessages(func() error { return app.runForward(ctx, target, localPort) })
 		},
 	}
 }
@@ -61,7 +61,9 @@ func (app *application) runForward(ctx context.Context, target client.Target, lo
 		return err
 	}
 	defer func() { dialer.Close() }()
-	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(localPort)})
+	// Accepted sockets inherit the option before their first byte arrives.
+	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return inlineUrgentData(raw) }}
+	listener, err := listenConfig.Listen(ctx, "tcp4", fmt.Sprint("127.0.0.1:", localPort))
 	if err != nil {
 		return newFailure(codeLocal, fmt.Sprintf("choose another local port, or 0:%d for a free one", target.Port), "%v", err)
 	}
@@ -73,7 +75,7 @@ func (app *application) runForward(ctx context.Context, target client.Target, lo
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	for {
-		local, err := listener.AcceptTCP()
+		local, err := listener.(*net.TCPListener).AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}

@@ -16,8 +16,13 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// sshHostSuffix turns a VM's name into its SSH host name.
-const sshHostSuffix = ".ovgate"
+const (
+	// sshHostSuffix turns a VM's name into its SSH host name.
+	sshHostSuffix = ".ovgate"
+	// originalHostToken is the host name as typed. hostNameToken is an alias's HostName, in lower case.
+	originalHostToken = "%n"
+	hostNameToken     = "%h"
+)
 
 var (
 	// vmNamePattern admits nothing that ssh or a shell would interpret.
@@ -42,10 +47,6 @@ usual, under the name VM.ovgate.`,
 			if err != nil {
 				return err
 			}
-			// A missing configuration is reported once here, not as a failure of ssh's proxy.
-			if _, err := app.loadConfig(); err != nil {
-				return err
-			}
 			return app.runSSH(sshArguments)
 		},
 	}
@@ -59,7 +60,7 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if !vmNamePattern.MatchString(vm) || separator == 0 {
 		return nil, newUsageError("destination is %q, expected VM or USER@VM", destination)
 	}
-	proxyCommand, err := app.formatProxyCommand()
+	proxyCommand, err := app.formatProxyCommand(originalHostToken)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,12 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if separator > 0 {
 		arguments = append(arguments, "-l", destination[:separator])
 	}
-	return append(append(arguments, vm+sshHostSuffix), extra...), nil
+	arguments = append(append(arguments, vm+sshHostSuffix), extra...)
+	config, err := app.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return append(scopeControlPath(arguments, app.getScope(config), vm), arguments...), nil
 }
 
 // runSSH returns the exit status of ssh, and passes on the signals that would end this process.
@@ -100,12 +106,35 @@ func (app *application) runSSH(arguments []string) error {
 }
 
 // formatProxyCommand returns the ProxyCommand that runs this program with the current settings.
-func (app *application) formatProxyCommand() (string, error) {
+func (app *application) formatProxyCommand(hostToken string) (string, error) {
+	command, err := app.formatOwnCommand("connect", append(app.listChangedSessionFlags(), "--ssh-host", "--")...)
+	return command + " " + quoteWord(hostToken) + " %p", err
+}
+
+// findOwnPath prefers the path by which this program was started. That may be a package manager's
+// symbolic link, whose target an upgrade removes.
+func findOwnPath() (string, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return "", err
 	}
-	words := []string{executable, "connect"}
+	invoked, lookupErr := exec.LookPath(os.Args[0])
+	invokedInfo, invokedErr := os.Stat(invoked)
+	executableInfo, executableErr := os.Stat(executable)
+	if errors.Join(lookupErr, invokedErr, executableErr) != nil || !os.SameFile(invokedInfo, executableInfo) {
+		return executable, nil
+	}
+	return filepath.Abs(invoked)
+}
+
+// formatOwnCommand returns a command of this program with the current configuration file and tenant,
+// for OpenSSH to run through the shell.
+func (app *application) formatOwnCommand(name string, arguments ...string) (string, error) {
+	executable, err := findOwnPath()
+	if err != nil {
+		return "", err
+	}
+	words := []string{executable, name}
 	if path := cmp.Or(app.configPath, os.Getenv(configVariable)); path != "" {
 		if path, err = filepath.Abs(path); err != nil {
 			return "", err
@@ -118,15 +147,14 @@ func (app *application) formatProxyCommand() (string, error) {
 		}
 		words = append(words, "--tenant", app.tenant)
 	}
-	words = append(words, app.listChangedSessionFlags()...)
+	words = append(words, arguments...)
 	for index, word := range words {
 		if strings.ContainsFunc(word, unicode.IsControl) {
 			return "", newFailure(codeInvalidArgument, "use another path", "%q has a control character, which a ProxyCommand cannot hold", word)
 		}
 		words[index] = strings.ReplaceAll(quoteWord(word), "%", "%%")
 	}
-	// %n keeps the case of the VM's name, which %h loses.
-	return strings.Join(append(words, "--ssh-host", "--", quoteWord("%n"), "%p"), " "), nil
+	return strings.Join(words, " "), nil
 }
 
 // listChangedSessionFlags returns the global flags that connect needs to behave as this run would.

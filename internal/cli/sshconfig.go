@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ const (
 )
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
-	var path string
+	var path, expectedScope string
 	var isDryRun, isRemoval bool
 	command := &cobra.Command{
 		Use:   "config-ssh",
@@ -35,12 +36,33 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
   scp report.pdf alice@web-1.ovgate:
   ovgate config-ssh --dry-run`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return app.runConfigSSH(path, isDryRun, isRemoval) },
+		RunE: func(*cobra.Command, []string) error {
+			if expectedScope != "" {
+				return app.checkScope(expectedScope)
+			}
+			return app.runConfigSSH(path, isDryRun, isRemoval)
+		},
 	}
 	command.Flags().StringVar(&path, "ssh-config", "", "OpenSSH configuration `FILE` (default ~/.ssh/config)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the block")
+	command.Flags().StringVar(&expectedScope, "check-scope", "", "only check that the token and the tenant are those of the block with this `SCOPE`")
+	mustSucceed(command.Flags().MarkHidden("check-scope"))
 	return command
+}
+
+func (app *application) formatBlock() ([]string, error) {
+	proxyCommand, proxyErr := app.formatProxyCommand(originalHostToken)
+	aliasCommand, aliasErr := app.formatProxyCommand(hostNameToken)
+	controlPathLines, controlErr := app.formatControlPathLines()
+	return slices.Concat(
+		// An alias's HostName is known only in the final pass, where it also matches the Host line.
+		[]string{blockBegin, "Match final host *" + sshHostSuffix, "    ProxyCommand " + aliasCommand},
+		[]string{"Host *" + sshHostSuffix, "    ProxyCommand " + proxyCommand},
+		controlPathLines,
+		// "Host *" makes the user's options that follow the block apply to all hosts again.
+		[]string{"Host *", blockEnd},
+	), cmp.Or(proxyErr, aliasErr, controlErr)
 }
 
 func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) error {
@@ -53,12 +75,10 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) erro
 	}
 	var block []string
 	if !isRemoval {
-		proxyCommand, err := app.formatProxyCommand()
-		if err != nil {
+		var err error
+		if block, err = app.formatBlock(); err != nil {
 			return err
 		}
-		// "Host *" makes the user's options that follow the block apply to all hosts again.
-		block = []string{blockBegin, "Host *" + sshHostSuffix, "    ProxyCommand " + proxyCommand, "Host *", blockEnd}
 	}
 	current, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,175 @@
+package commands_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+func TestConnectOnOneSocketThatBecomesNonBlocking(t *testing.T) {
+	cluster := startCluster(t)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	check(t, err)
+	ownFile, childFile := os.NewFile(uintptr(pair[0]), "own"), os.NewFile(uintptr(pair[1]), "child")
+	defer childFile.Close()
+	conn, err := net.FileConn(ownFile)
+	check(t, errors.Join(err, ownFile.Close()))
+	defer conn.Close()
+	command := cluster.NewOvgateCommand("connect", "web", "7")
+	command.Stdin, command.Stdout, command.Stderr = childFile, childFile, os.Stderr
+	check(t, command.Start())
+	harness.RequireEcho(t, conn)
+	check(t, unix.SetNonblock(pair[1], true))
+	for range 3 {
+		harness.RequireEcho(t, conn)
+	}
+	check(t, conn.SetDeadline(time.Now().Add(ioTimeout)))
+	data, written := generateBytes(8<<20), make(chan error, 1)
+	go func() {
+		_, err := conn.Write(data)
+		written <- errors.Join(err, conn.(*net.UnixConn).CloseWrite())
+	}()
+	time.Sleep(300 * time.Millisecond) // The echo fills the socket.
+	expectStream(t, conn, data)
+	check(t, errors.Join(<-written, command.Wait()))
+}
+
+func TestForwardKeepsUrgentBytesInTheStream(t *testing.T) {
+	cluster := startCluster(t)
+	conn := dialLocal(t, cluster.StartForward("web", 7)).(*net.TCPConn)
+	raw, err := conn.SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(descriptor uintptr) {
+		socket := int(descriptor)
+		check(t, errors.Join(unix.Send(socket, []byte("before"), 0), unix.Send(socket, []byte("!"), unix.MSG_OOB), unix.Send(socket, []byte("after"), 0)))
+	}))
+	check(t, conn.CloseWrite())
+	expectStream(t, conn, []byte("before!after"))
+}
+
+func TestForwardOutlivesTheReaderOfItsStderr(t *testing.T) {
+	cluster := startCluster(t)
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	command := cluster.NewOvgateCommand("forward", "later", "0:7")
+	command.Stderr = writer
+	stdout, err := command.StdoutPipe()
+	check(t, errors.Join(err, command.Start(), reader.Close(), writer.Close()))
+	t.Cleanup(func() { _ = command.Wait() })
+	address := strings.Fields(readLine(t, stdout))[2]
+	conn, err := net.Dial("tcp", address)
+	if err == nil {
+		defer conn.Close()
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if !errors.Is(err, unix.ECONNRESET) {
+		t.Fatalf("a session to an unknown VM ended with %v, expected a reset", err)
+	}
+	cluster.RunSim("vm", "create", "later")
+	harness.RequireEcho(t, dialLocal(t, address))
+}
+
+func TestGatewayOutlivesTheReaderOfItsLog(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.RunSim("node", "kill", "gateways")
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer reader.Close()
+	_, err = unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 4096)
+	command := cluster.NewCommand(harness.GetBinary(t, "ovgated"), append([]string{"gateway"}, cluster.ListNodeFlags("gateway-0")...)...)
+	command.Stderr = writer
+	check(t, errors.Join(err, command.Start(), writer.Close()))
+	t.Cleanup(func() { _ = command.Wait() })
+	open := dialLocal(t, cluster.StartForward("web", 7))
+	harness.RequireEcho(t, open)
+	// The audit records of these sessions are several times the pipe's size.
+	runSessions := func() {
+		for range 30 {
+			conn := dialLocal(t, open.RemoteAddr().String()).(*net.TCPConn)
+			harness.RequireEcho(t, conn)
+			check(t, conn.CloseWrite())
+		}
+	}
+	runSessions()
+	check(t, reader.SetReadDeadline(time.Now().Add(ioTimeout)))
+	for lines, closeCount := bufio.NewReader(reader), 0; closeCount < 30; {
+		line, err := lines.ReadString('\n')
+		check(t, err)
+		closeCount += strings.Count(line, "event=session_close")
+	}
+	check(t, reader.Close())
+	runSessions()
+	harness.RequireEcho(t, open)
+	if count := harness.SumMetric(t, cluster.GetNode("gateway-0"), "ovgate_gateway_lost_audit_records_total"); count < 30 {
+		t.Errorf("%v records are counted as lost, expected those of 30 sessions", count)
+	}
+}
+
+func TestSharedSSHConnectionsStayInTheirTenant(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	server := cluster.StartSSHServer("Box")
+	// The other tenant has no VM, so only a connection of the first can run a command.
+	cluster.RunOvgate("tenant", "create", "staging")
+	stagingToken := "OVGATE_TOKEN=" + cluster.RunOvgate("token", "create", "--tenant", "staging")
+	sockets, err := os.MkdirTemp("", "s s")
+	check(t, err)
+	defer os.RemoveAll(sockets)
+	file, err := os.OpenFile(server.ClientConfigFile, os.O_APPEND|os.O_WRONLY, 0)
+	check(t, err)
+	_, err = fmt.Fprintf(file, "ControlMaster auto\nControlPersist 10\nControlPath \"%s/%%C\"\n", sockets)
+	check(t, errors.Join(err, file.Close()))
+
+	// With ControlPersist, ssh discards the stderr of its ProxyCommand.
+	const proxyFailure = "Connection closed by"
+	checkSharing := func(newCommand func(tenant string) *exec.Cmd) {
+		t.Helper()
+		if first, second := runProgram(t, newCommand("demo")), runProgram(t, newCommand("demo")); first != second {
+			t.Errorf("two commands used the connections %q and %q, expected a shared one", first, second)
+		}
+		_, err := harness.Run(newCommand("staging"))
+		expectFailure(t, err, proxyFailure)
+		withToken := newCommand("demo")
+		withToken.Env = append(withToken.Env, stagingToken)
+		_, err = harness.Run(withToken)
+		expectFailure(t, err, proxyFailure)
+	}
+	checkSharing(func(tenant string) *exec.Cmd {
+		return cluster.NewOvgateCommand("ssh", "--tenant", tenant, "Box", "-F", server.ClientConfigFile, "echo $SSH_CONNECTION")
+	})
+	checkSharing(func(tenant string) *exec.Cmd {
+		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run")
+		// OpenSSH takes the home directory from the password database.
+		path := filepath.Join(sockets, tenant)
+		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
+		command := cluster.NewCommand("ssh", "-F", path, server.HostName, "echo $SSH_CONNECTION")
+		command.Dir = sockets
+		return command
+	})
+}
+
+func TestSSHAliasSurvivesAnUpgradeOfTheProgram(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	cluster.RunSim("vm", "create", "web", "--kind", "linux")
+	server, directory := cluster.StartSSHServer("web"), t.TempDir()
+	link, oldVersion, config := filepath.Join(directory, "ovgate"), filepath.Join(directory, "ovgate-1"), filepath.Join(directory, "config")
+	runProgram(t, exec.Command("cp", harness.GetBinary(t, "ovgate"), oldVersion))
+	alias := fmt.Sprintf("Host Box\nHostName web.ovgate\nUser root\nBatchMode yes\nIdentityFile %s\nUserKnownHostsFile %s\n", server.IdentityFile, server.KnownHostsFile)
+	check(t, errors.Join(os.Symlink(oldVersion, link), os.WriteFile(config, []byte(alias), 0o600)))
+	runProgram(t, cluster.NewCommand(link, "config-ssh", "--ssh-config", config))
+	check(t, errors.Join(os.Remove(oldVersion), os.Remove(link), os.Symlink(harness.GetBinary(t, "ovgate"), link)))
+	expectText(t, runProgram(t, cluster.NewCommand("ssh", "-F", config, "Box", "echo reached")), "reached")
+}
