@@ -79,11 +79,12 @@ func (transport *adminTransport) selectBroker(ctx context.Context) (*broker, err
 			return broker, nil
 		}
 	}
-	_, broker, failure := callBrokers(ctx, pool, transport.client.credential, func(ctx context.Context) (*ovgatev1.GetIdentityResponse, error) {
+	identity, broker, failure := callBrokers(ctx, pool, transport.client.credential, func(ctx context.Context) (*ovgatev1.GetIdentityResponse, error) {
 		return transport.probe.GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
 	})
 	if failure != nil && failure.isTransient() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(failure.Message))
 	}
+	transport.client.applyRevocations(identity.GetRevocations())
 	return broker, nil
 }

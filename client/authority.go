@@ -9,12 +9,14 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/pki"
 )
 
 // FetchCA returns the CA certificates of the cluster that issued token, for Config.CA.
 //
 // It does not send the token. The broker must prove that it knows the token's hash, so a server
-// that merely answers at the address can neither supply its own CA nor learn the token.
+// that merely answers at the address can neither supply its own CA nor learn the token. If the token
+// names a CA, only that one and its successors are accepted, even from a server that has a backup.
 func FetchCA(ctx context.Context, brokers []string, token string, options Options) (string, error) {
 	options = options.withDefaults()
 	// No CA is known yet. The proof authenticates the answer instead of the certificate.
@@ -33,6 +35,11 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 	}
 	if !hmac.Equal(response.Proof, admission.ComputeAuthorityProof(hash[:], response.CaPem)) {
 		return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: fmt.Sprintf("the server at %s did not prove that it issued the token", broker.address)}
+	}
+	if pin := admission.ParseAuthorityPin(token); pin != "" {
+		if err := pki.VerifyAuthorities(response.CaPem, pin, response.Rotations); err != nil {
+			return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: fmt.Sprintf("the server at %s did not prove its CA: %v", broker.address, err)}
+		}
 	}
 	return string(response.CaPem), nil
 }

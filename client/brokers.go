@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -55,6 +56,8 @@ type brokerPool struct {
 	transport *http.Transport
 	service   ovgatev1connect.BrokerServiceClient
 	latency   latencyEstimate
+	// checkRevocation is nil while no CA is known.
+	checkRevocation func(*x509.Certificate) error
 }
 
 // route directs one request. It travels in the request's context.
@@ -145,7 +148,17 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 	if pool.options.FreshBrokerConnection {
 		return pool.sendOneShot(request, route)
 	}
-	return pool.transport.RoundTrip(request)
+	response, err := pool.transport.RoundTrip(request)
+	if err != nil || pool.checkRevocation == nil {
+		return response, err
+	}
+	// A pooled connection can be older than its broker's removal.
+	if err := pool.checkRevocation(response.TLS.PeerCertificates[0]); err != nil {
+		response.Body.Close()
+		pool.transport.CloseIdleConnections()
+		return nil, err
+	}
+	return response, nil
 }
 
 // listByPreference returns the brokers in random order, with those that failed recently last.

@@ -45,6 +45,9 @@ type Options struct {
 	ConnectTimeout time.Duration
 	// ClientTimeout is the silence of its gateway after which a session is reset without a verdict.
 	ClientTimeout time.Duration
+	// StateDirectory keeps the list of removed nodes for later processes. By default, a Client knows
+	// only those that a broker has named to it.
+	StateDirectory string
 	// Logger receives retries at debug level and a warning when the network is down. The default
 	// discards them.
 	Logger *slog.Logger
@@ -97,7 +100,8 @@ func New(config Config, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
-	return &Client{
+	brokers.checkRevocation = verifier.CheckRevocation
+	client := &Client{
 		options:        options,
 		defaultTenant:  config.Tenant,
 		ca:             config.CA,
@@ -106,7 +110,11 @@ func New(config Config, options Options) (*Client, error) {
 		monitor:        newMonitor(options, verifier, brokers),
 		credential:     newCredential(config.Token),
 		gatewayLatency: &latencyEstimate{},
-	}, nil
+	}
+	if err := client.loadRevocations(); err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	return client, nil
 }
 
 // CA returns Config.CA.

@@ -119,6 +119,7 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 		return nil, failure
 	}
 	brokerLatency := readClock() - start
+	client.applyRevocations(tickets.Revocations)
 	tlsConfig := client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	tlsConfig.ServerName = admission.FormatServerName(tickets.AdmissionHint, tlsConfig.ServerName)
 	tlsConfig.NextProtos = []string{frame.ALPN}

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -56,6 +58,8 @@ type monitor struct {
 type rotationAuthorities struct {
 	caPEM    string
 	verifier *pki.Verifier
+	// source is the certificate of that gateway.
+	source *x509.Certificate
 }
 
 // watch exists, with one goroutine, while an incarnation has silent sessions.
@@ -85,14 +89,23 @@ func newMonitor(options Options, verifier *pki.Verifier, brokers *brokerPool) *m
 	return &monitor{options: options, verifier: verifier, brokers: brokers, watches: map[uint64]*watch{}}
 }
 
-// setRotationAuthorities ignores a caPEM without certificates.
-func (monitor *monitor) setRotationAuthorities(caPEM []byte) {
-	if current := monitor.rotation.Load(); len(caPEM) == 0 || (current != nil && current.caPEM == string(caPEM)) {
+// setRotationAuthorities ignores a caPEM without certificates, and one from a removed gateway.
+func (monitor *monitor) setRotationAuthorities(caPEM []byte, gateway *tls.Conn) {
+	if current := monitor.getRotationAuthorities(); len(caPEM) == 0 || (current != nil && current.caPEM == string(caPEM)) {
 		return
 	}
-	if verifier, err := pki.NewVerifier(caPEM); err == nil {
-		monitor.rotation.Store(&rotationAuthorities{caPEM: string(caPEM), verifier: verifier})
+	source := gateway.ConnectionState().PeerCertificates[0]
+	if verifier, err := monitor.verifier.WithAuthorities(caPEM); err == nil && verifier.CheckRevocation(source) == nil {
+		monitor.rotation.Store(&rotationAuthorities{caPEM: string(caPEM), verifier: verifier, source: source})
 	}
+}
+
+// getRotationAuthorities returns nil if there are none, or if their gateway has been removed since.
+func (monitor *monitor) getRotationAuthorities() *rotationAuthorities {
+	if rotation := monitor.rotation.Load(); rotation != nil && monitor.verifier.CheckRevocation(rotation.source) == nil {
+		return rotation
+	}
+	return nil
 }
 
 // add is called by conn's receiving goroutine after silenceThreshold without a frame.
@@ -211,7 +224,7 @@ func (monitor *monitor) recordAnswer(state *evidence, incarnation uint64, receiv
 	}
 	if received.Verdict != nil {
 		verdict, err := monitor.verifier.VerifyVerdict(received.Verdict)
-		if rotation := monitor.rotation.Load(); err != nil && rotation != nil {
+		if rotation := monitor.getRotationAuthorities(); err != nil && rotation != nil {
 			verdict, err = rotation.verifier.VerifyVerdict(received.Verdict)
 		}
 		state.isDead = err == nil && verdict.Incarnation == incarnation

@@ -125,7 +125,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 			var witnesses ovgatev1.Witnesses
 			if err = proto.Unmarshal(received.Payload, &witnesses); err == nil {
 				conn.gatewayWitnesses = internEndpoints(witnesses.Endpoints)
-				conn.monitor.setRotationAuthorities(witnesses.VerdictCaPem)
+				conn.monitor.setRotationAuthorities(witnesses.VerdictCaPem, conn.tls)
 			}
 		}
 		if err != nil {

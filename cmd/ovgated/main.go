@@ -25,7 +25,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newInitCommand(), newCACommand(), newControlCommand(), newRestoreCommand(), newGatewayCommand(), newHostCommand())
+	root.AddCommand(newInitCommand(), newCACommand(), newControlCommand(), newRestoreCommand(), newCreateStoreCommand(), newGatewayCommand(), newHostCommand())
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -35,3 +35,24 @@ others copy the restored data.`,
 	daemon.BindConfig(command, &config, &config.Config)
 	return command
 }
+
+func newCreateStoreCommand() *cobra.Command {
+	config := control.DefaultConfig()
+	command := &cobra.Command{
+		Use:   "create-store",
+		Short: "Let a cluster start without any record",
+		Long: `Create an empty store. Control nodes do that by themselves only at a cluster's first start, and only
+if they can write to their credentials directories.
+
+After the loss of a store, prefer "ovgated restore": an empty store has no tenant, VM or removal, and
+accepts the first operator token again, even if it was deleted.
+
+Stop one control node, run this command with the settings of "ovgated control", and start it again.`,
+		Example: "  ovgated create-store --config /etc/ovgate/control.yaml",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return control.CreateStore(command.Context(), config) },
+	}
+	config.AddFlags(command.Flags())
+	daemon.BindConfig(command, &config, &config.Config)
+	return command
+}

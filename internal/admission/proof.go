@@ -3,6 +3,7 @@ package admission
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"regexp"
 )
 
 // ComputeAuthorityProof returns the code with which a broker proves, to the holder of a token,
@@ -13,4 +14,18 @@ func ComputeAuthorityProof(tokenHash, caPEM []byte) []byte {
 	mac.Write([]byte("ovgate authority proof\x00"))
 	mac.Write(caPEM)
 	return mac.Sum(nil)
+}
+
+var pinPattern = regexp.MustCompile(`^ovg_[A-Z2-7]+_([A-Z2-7]+)$`)
+
+// AppendAuthorityPin returns a token that names the cluster's CA. Whoever has a backup knows the token's
+// hash and can compute the proof, but cannot make the token's holder accept another CA.
+func AppendAuthorityPin(secret, pin string) string { return secret + "_" + pin }
+
+// ParseAuthorityPin returns the pin in token, or "" if it has none.
+func ParseAuthorityPin(token string) string {
+	if match := pinPattern.FindStringSubmatch(token); match != nil {
+		return match[1]
+	}
+	return ""
 }

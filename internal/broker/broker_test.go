@@ -77,7 +77,7 @@ func (f *fixture) commit(mutation directory.Mutation) {
 }
 
 func (f *fixture) createToken(name string, template *ovgatev1.Token) {
-	secret, stored := directory.NewToken(template)
+	secret, stored := directory.NewToken(template, "PIN")
 	f.secrets[name] = secret
 	f.commit(func(transaction *directory.Transaction) error { return transaction.CreateToken(stored) })
 }

@@ -49,6 +49,8 @@ type Gateway struct {
 	// Drain is the state of the gateway's node, or nil.
 	Drain *ovgatev1.Drain
 	Observation
+	// revisionLimit, unless zero, is the highest revision for which the report is evidence.
+	revisionLimit int64
 }
 
 // CheckAvailability evaluates the conditions that do not depend on the VM.
@@ -99,7 +101,7 @@ func (gateway *Gateway) checkCoverage(overlayRevision int64, host string, now ti
 		return reason
 	}
 	switch {
-	case gateway.Report.OverlayRevision < overlayRevision:
+	case gateway.Report.OverlayRevision < overlayRevision, gateway.revisionLimit != 0 && gateway.revisionLimit < overlayRevision:
 		return ReasonOverlayPending
 	case !gateway.HeardHosts[host]:
 		return ReasonHostUnheard

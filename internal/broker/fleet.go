@@ -46,6 +46,9 @@ type Fleet struct {
 	incarnations map[model.IncarnationID]*observedGateway
 	// firstReportAt is the time of the first report after maxReportAge without any.
 	firstReportAt, lastReportAt time.Time
+	// The store had openingRevision when this node opened it at openedAt.
+	openedAt        time.Time
+	openingRevision int64
 }
 
 type observedGateway struct {
@@ -98,6 +101,14 @@ func (fleet *Fleet) RecordReport(name string, report *ovgatev1.ReportGatewayRequ
 	return observed.heardHostsVersion
 }
 
+// RecordStoreOpening notes that this node opened the store at revision. The store may have rolled back,
+// so a higher revision from a feed that was last confirmed before now may belong to another history.
+func (fleet *Fleet) RecordStoreOpening(revision int64, now time.Time) {
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	fleet.openingRevision, fleet.openedAt = revision, now
+}
+
 // RemoveGateway forgets an incarnation for which isDead has begun to hold.
 func (fleet *Fleet) RemoveGateway(incarnation model.IncarnationID) {
 	fleet.mutex.Lock()
@@ -117,6 +128,9 @@ func (fleet *Fleet) ListGateways(state *directory.State) []Gateway {
 		gateway := Gateway{Record: record, Drain: state.Drains[record.Registration.Name]}
 		if observed := fleet.incarnations[incarnation]; observed != nil && observed.name == record.Registration.Name {
 			gateway.Observation = observed.Observation
+		}
+		if feedLag := time.Duration(gateway.Report.GetFeedLagMs()) * time.Millisecond; gateway.ReportedAt.Add(-feedLag).Before(fleet.openedAt) {
+			gateway.revisionLimit = fleet.openingRevision
 		}
 		gateways = append(gateways, gateway)
 	}

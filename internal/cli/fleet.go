@@ -82,14 +82,16 @@ lasts through restarts until 'gateway undrain'.`,
 // waitUntilDrained returns once every incarnation of the named gateway is drained or dead.
 func (app *application) waitUntilDrained(ctx context.Context, name string) error {
 	for lastProgress := ""; ; {
-		gateways, err := listGateways(ctx, app)
+		response, err := callAdmin(ctx, app, adminClient.ListGateways, &ovgatev1.ListGatewaysRequest{})
 		progress, sessionCount := "", uint32(0)
 		if connect.CodeOf(err) == connect.CodeUnavailable {
 			progress = "no broker answers; the drain stays in effect"
 		} else if err != nil {
 			return err
+		} else if response.Incomplete {
+			progress = "the control node has just started, and may not know every gateway process yet"
 		}
-		for _, gateway := range gateways {
+		for _, gateway := range response.GetGateways() {
 			if gateway.Name != name || gateway.State == "drained" || gateway.State == "dead" {
 				continue
 			}

@@ -37,21 +37,27 @@ It needs no broker. Copy DIR/nodes/NAME to the node. A running daemon reloads it
 }
 
 func (app *application) newRemoveNodeCommand() *cobra.Command {
-	return &cobra.Command{
+	var isForced bool
+	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Forget a node and revoke its certificates",
 		Long: `Forget a node, and revoke the certificates that were issued to it so far. A host must have no VM,
 and no longer counts in the majority for a verdict. A gateway must be drained or stopped. A control
-node must be stopped, and not a member of the embedded store. "ovgate node enroll" readmits the node.`,
-		Example:           "  ovgate node remove host-7",
+node must be stopped, and not a member of the embedded store. "ovgate node enroll" readmits the node.
+
+--force also removes a node that has never registered, a gateway with sessions, which are reset, and a
+host with VMs, which are unreachable until "ovgate vm place" names their host.`,
+		Example:           "  ovgate node remove host-7\n  ovgate node remove host-7 --force",
 		Args:              expectArguments("NAME"),
 		ValidArgsFunction: completeFirstName(app, listHosts),
 		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
-			response, err := callAdmin(ctx, app, adminClient.RemoveNode, &ovgatev1.RemoveNodeRequest{Name: arguments[0]})
+			response, err := callAdmin(ctx, app, adminClient.RemoveNode, &ovgatev1.RemoveNodeRequest{Name: arguments[0], Force: isForced})
 			if err != nil {
 				return err
 			}
 			return app.printResult(response, "removed node %s", arguments[0])
 		}),
 	}
+	command.Flags().BoolVar(&isForced, "force", false, "revoke the node at once, whatever VMs or sessions it has")
+	return command
 }

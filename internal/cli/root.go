@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -179,7 +180,11 @@ func (app *application) getClientOptions() client.Options {
 	var level slog.Level
 	mustSucceed(level.UnmarshalText([]byte(app.logLevel.value)))
 	logger := slog.New(slog.NewTextHandler(app.Err, &slog.HandlerOptions{Level: level}))
-	return client.Options{ConnectTimeout: app.connectTimeout, ClientTimeout: app.clientTimeout, Logger: logger, FreshBrokerConnection: app.opensOneSession}
+	options := client.Options{ConnectTimeout: app.connectTimeout, ClientTimeout: app.clientTimeout, Logger: logger, FreshBrokerConnection: app.opensOneSession}
+	if path, err := app.getConfigPath(); err == nil {
+		options.StateDirectory = filepath.Dir(path)
+	}
+	return options
 }
 
 // newClient also makes the file's tenant the default of --tenant.

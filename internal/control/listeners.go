@@ -71,7 +71,7 @@ func (both listeners) Close() error { return errors.Join(both.tcp.Close(), both.
 // servePublicAPI serves BrokerService and AdminService behind admission control, until ctx ends.
 func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	ticketBroker := broker.New(broker.Config{
-		Directory: n.mirror, Fleet: n.fleet, IssueTicket: n.mesh.IssueTicket, GetCA: n.credentials.CAPEM, GetVerdict: n.mesh.GetVerdict,
+		Directory: n.mirror, Fleet: n.fleet, IssueTicket: n.mesh.IssueTicket, GetCA: n.credentials.CAPEM, Sign: n.credentials.Sign, GetVerdict: n.mesh.GetVerdict,
 		TenantTicketRate: n.config.TenantTicketRate, Metrics: n.registry, Logger: n.logger,
 	})
 	// Session listings are rare, and a pooled connection could belong to a dead incarnation.
@@ -80,8 +80,8 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
 	}
 	adminServer := &admin.Server{
-		RequiredNodes: n.listRequiredNodes(), Sign: n.credentials.Sign,
-		Mesh: n.mesh, RebootQueries: &n.rebootQueries,
+		RequiredNodes: n.listRequiredNodes(), Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
+		Mesh: n.mesh, RebootQueries: &n.rebootQueries, KnowsAllGateways: n.knowsAllGateways,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
 	}

@@ -14,7 +14,6 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/feed"
-	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -35,7 +34,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			return
 		}
 	}
-	n.isRegistered.Store(true)
+	n.readyAt.Store(new(time.Now()))
 	n.hostGate.open()
 	n.logger.Info("control node ready")
 	var group sync.WaitGroup
@@ -46,7 +45,8 @@ func (n *node) runMaintenance(ctx context.Context) {
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
 	group.Go(func() {
 		repeatTask(ctx, janitorInterval, nil, func() {
-			if err := errors.Join(n.adoptRunningGateways(ctx), n.removeExpired(ctx), n.renewSignatures(ctx)); err != nil {
+			n.mesh.DiscoverGateways()
+			if err := errors.Join(n.adoptRunningGateways(ctx), n.adoptReports(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
 				n.logger.Debug("store maintenance postponed", "error", err)
 			}
 		})
@@ -147,19 +147,6 @@ func (n *node) storeLearnedVerdicts(ctx context.Context) {
 	}
 }
 
-// adoptRunningGateways stores the leases of the gateways that the mesh hears and the store lacks,
-// so that a restore from a backup never lets an address in use be leased again.
-func (n *node) adoptRunningGateways(ctx context.Context) error {
-	peers := slices.DeleteFunc(n.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(peer *mesh.Peer) bool { return !n.mesh.IsHeard(peer) })
-	n.mirror.Read(func(state *directory.State) {
-		peers = slices.DeleteFunc(peers, func(peer *mesh.Peer) bool { return state.Gateways[peer.Incarnation] != nil })
-	})
-	return n.mirror.Catalog.WriteEach(ctx, len(peers), func(transaction *directory.Transaction, index int) error {
-		transaction.AdoptGateway(peers[index].Registration, peers[index].GetSigned())
-		return nil
-	})
-}
-
 func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID, verdict *ovgatev1.Signed) error {
 	return n.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
 		transaction.RecordVerdict(incarnation, verdict)
@@ -174,6 +161,11 @@ func (n *node) removeExpired(ctx context.Context) error {
 		mutations = append(n.janitor.FindExpired(state, time.Now()), n.portJanitor.FindExpired(state, n.config.PublicQuarantine, time.Now())...)
 	})
 	n.janitorMutex.Unlock()
+	return n.writeMutations(ctx, mutations)
+}
+
+// writeMutations commits mutations, each of which makes at most one write.
+func (n *node) writeMutations(ctx context.Context, mutations []directory.Mutation) error {
 	return n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
 		return mutations[index](transaction)
 	})

@@ -108,6 +108,7 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_GATEWAY); err != nil {
 		return nil, err
 	}
+	service.creationGuard.hasGatewayReport.Store(true)
 	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())}, nil
 }
 

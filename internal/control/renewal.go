@@ -64,6 +64,27 @@ func (n *node) renewSignatures(ctx context.Context) error {
 	})
 }
 
+// storeRotation signs the trusted CAs while there are several, so that the tokens that name one of them can log in after its retirement.
+func (n *node) storeRotation(ctx context.Context) error {
+	pin, caPEM := n.credentials.GetIssuerPin(), n.credentials.GetRotationCAPEM()
+	if caPEM == nil {
+		return nil
+	}
+	var isStored bool
+	n.mirror.Read(func(state *directory.State) { isStored = state.HasRotation(pin, caPEM) })
+	if isStored {
+		return nil
+	}
+	signed, err := n.credentials.Sign(&ovgatev1.Authorities{CaPem: caPEM})
+	if err != nil {
+		return err
+	}
+	return n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
+		transaction.SetRotation(pin, caPEM, signed)
+		return nil
+	})
+}
+
 func (n *node) hasValidCertificate(signed *ovgatev1.Signed) bool {
 	_, err := n.credentials.CheckCertificate(signed.Certificate)
 	return err == nil

@@ -228,7 +228,7 @@ func TestFailoverRemovesWhatTheNewSnapshotLacks(t *testing.T) {
 	first, second := startControl(t, ovgatev1.Role_ROLE_GATEWAY), startControl(t, ovgatev1.Role_ROLE_GATEWAY)
 	second.lacksQuorum.Store(true)
 	first.hub.Publish(newNodeChange(ovgatev1.Role_ROLE_HOST, "kept"), newNodeChange(ovgatev1.Role_ROLE_HOST, "removed"), newOverlayChange(1, 10))
-	second.hub.Publish(newNodeChange(ovgatev1.Role_ROLE_HOST, "kept"), newOverlayChange(2, 20))
+	second.hub.Publish(newNodeChange(ovgatev1.Role_ROLE_HOST, "kept"), newOverlayChange(2, 5)) // The store has rolled back.
 	client := newTestClient(t, first, second)
 	learned := startReplica(t, client, nil)
 	learned.waitUntil(t, "the first snapshot", func() bool { return learned.OverlayRevision() == 10 })
@@ -247,7 +247,7 @@ func TestFailoverRemovesWhatTheNewSnapshotLacks(t *testing.T) {
 	learned.waitForEvent(t, "removal removed")
 	learned.waitForEvent(t, "overlay 1 deleted=true")
 	learned.waitUntil(t, "the second snapshot alone", func() bool {
-		return learned.OverlayRevision() == 20 && !slices.Contains(learned.events, "removal kept") && !slices.Contains(learned.events, "overlay 2 deleted=true")
+		return learned.OverlayRevision() == 5 && !slices.Contains(learned.events, "removal kept") && !slices.Contains(learned.events, "overlay 2 deleted=true")
 	})
 }
 

@@ -14,6 +14,12 @@ type streamReceiver struct {
 	maxOverlayRevision int64
 }
 
+// listedPublication is a publication with the last stream that had it.
+type listedPublication struct {
+	record       *ovgatev1.PublicationRecord
+	streamNumber uint64
+}
+
 func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
 	receiver.mutex.Lock()
 	defer receiver.mutex.Unlock()
@@ -42,10 +48,6 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 			receiver.deliverLocation(location, func() { receiver.gaps.markApplied(numbered.Sequence) })
 		}
 	}
-	if heartbeat := response.Heartbeat; heartbeat != nil {
-		receiver.confirmedAt.Store(max(receiver.confirmedAt.Load(), heartbeat.SentAtNs-heartbeat.StalenessNs))
-		receiver.controlOrigin.Store(heartbeat.ControlTimeUnixNs - int64(now))
-	}
 
 	receiver.mutex.Lock()
 	defer receiver.mutex.Unlock()
@@ -54,11 +56,16 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.removeAbsentRecords()
 	}
 	// A snapshot is not in revision order, so its revisions count only once it is complete.
-	if receiver.snapshotApplied && receiver.maxOverlayRevision > receiver.overlayRevision.Load() {
+	hasNewRevision := receiver.snapshotApplied && receiver.maxOverlayRevision != receiver.overlayRevision.Load()
+	if hasNewRevision {
 		receiver.overlayRevision.Store(receiver.maxOverlayRevision)
-		if receiver.handler.OverlayRevisionChanged != nil {
-			receiver.handler.OverlayRevisionChanged()
-		}
+	}
+	if heartbeat := response.Heartbeat; heartbeat != nil {
+		receiver.confirmedAt.Store(max(receiver.confirmedAt.Load(), heartbeat.SentAtNs-heartbeat.StalenessNs))
+		receiver.controlOrigin.Store(heartbeat.ControlTimeUnixNs - int64(now))
+	}
+	if hasNewRevision && receiver.handler.OverlayRevisionChanged != nil {
+		receiver.handler.OverlayRevisionChanged()
 	}
 	if response.SnapshotComplete && receiver.handler.SnapshotApplied != nil {
 		receiver.handler.SnapshotApplied()
@@ -90,7 +97,7 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		callHandler(receiver.handler.Overlay, body.Overlay)
 	case *ovgatev1.FeedRecord_Publication:
 		port := body.Publication.Publication.GetPublicPort()
-		receiver.publicPorts[port] = receiver.number
+		receiver.publicPorts[port] = listedPublication{record: body.Publication, streamNumber: receiver.number}
 		if body.Publication.Deleted {
 			delete(receiver.publicPorts, port)
 		}
@@ -107,8 +114,9 @@ func (receiver *streamReceiver) removeAbsentRecords() {
 			receiver.applyRecord(NewHostRemoval(name))
 		}
 	}
-	for port, number := range receiver.publicPorts {
-		if number != receiver.number {
+	for port, listed := range receiver.publicPorts {
+		if listed.streamNumber != receiver.number {
+			receiver.lostPorts.addPort(listed.record, receiver.readClock())
 			receiver.applyRecord(NewPublicationDeletion(port))
 		}
 	}

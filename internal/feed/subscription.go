@@ -53,7 +53,7 @@ type Handler struct {
 	// Location receives records in any order. A snapshot includes the deletions of the last hour.
 	Location func(model.Location)
 	Overlay  func(*ovgatev1.OverlayRecord)
-	// OverlayRevisionChanged follows each increase of Subscription.OverlayRevision.
+	// OverlayRevisionChanged follows each change of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
 	// Drain receives the state of every gateway node.
 	Drain       func(*ovgatev1.Drain)
@@ -78,7 +78,9 @@ type Subscription struct {
 	// Owned by Run: what the handler holds, so that a snapshot can remove what it lacks.
 	hosts       map[string]uint64 // value: the last stream that had the record
 	overlays    map[uint32]uint64
-	publicPorts map[uint32]uint64
+	publicPorts map[uint32]listedPublication
+
+	lostPorts lostPorts
 
 	// mutex serializes the handler and guards each stream's gapTracker.
 	mutex   sync.Mutex
@@ -92,7 +94,7 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 	}
 	subscription := &Subscription{
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
-		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, publicPorts: map[uint32]uint64{},
+		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, publicPorts: map[uint32]listedPublication{},
 	}
 	if handler.Location != nil {
 		subscription.timing = gatewayTiming
@@ -112,6 +114,7 @@ func (subscription *Subscription) GetControlTime() time.Time {
 }
 
 // OverlayRevision returns the store revision up to which the handler has applied every overlay.
+// It belongs to the history of the last complete snapshot, so it decreases if the store has rolled back.
 func (subscription *Subscription) OverlayRevision() int64 { return subscription.overlayRevision.Load() }
 
 // RefreshLocations looks up ids in the directory and delivers the answers like records of the feed.

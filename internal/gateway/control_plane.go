@@ -25,7 +25,8 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		},
 		Revocation: func(revocation *ovgatev1.Revocation) { inc.mesh.Revoke(revocation) },
 		HostRemoval: func(name string) {
-			if host := inc.mesh.GetHost(name); host != nil {
+			// A restored store lacks the hosts that registered later. A removed host that still runs has a revocation.
+			if host := inc.mesh.GetHost(name); host != nil && !inc.mesh.IsHeard(host) {
 				inc.mesh.RemovePeer(host.Incarnation)
 			}
 		},
@@ -57,6 +58,8 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		Ready:               status.isReady,
 		Draining:            status.isDraining(),
 		DrainRevision:       status.drain.GetRevision(),
+		Drain:               status.drain,
+		LostPorts:           inc.subscription.ListLostPorts(),
 		SessionCount:        uint32(status.sessionCount),
 		SessionCapacity:     uint32(inc.gate.capacity),
 		Overloaded:          status.isRefusing(),

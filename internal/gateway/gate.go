@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -77,10 +78,11 @@ func (g *gate) markTerminating() {
 	g.status.isTerminating = true
 }
 
+// applyDrain ignores an older decision, which comes from a store that has rolled back.
 func (g *gate) applyDrain(drain *ovgatev1.Drain) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if drain.Revision > g.status.drain.GetRevision() {
+	if !feed.IsOlderDrain(drain, g.status.drain) {
 		g.status.drain = drain
 	}
 }

@@ -29,7 +29,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 			inc.countStalledSessions()
 			drain := inc.gate.getStatus().drain
 			if drain.GetDraining() && drain.DeadlineUnixMs != 0 {
-				inc.resetFraction(deadline.getResetFraction(drain.Revision, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))
+				inc.resetFraction(deadline.getResetFraction(drain.DeadlineUnixMs, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))
 			}
 		}
 		inc.refreshHeardHosts()
@@ -47,15 +47,15 @@ func (inc *incarnation) countStalledSessions() {
 
 // drainDeadline spreads the resets of a drain, so that the clients do not all reconnect at once.
 type drainDeadline struct {
-	revision int64
-	period   time.Duration
+	unixMs int64
+	period time.Duration
 }
 
 // getResetFraction returns the share of the remaining sessions to reset in this maintenance interval.
 // The resets take the last half of a short deadline, and the last drainResetPeriod of a long one.
-func (deadline *drainDeadline) getResetFraction(revision int64, remaining time.Duration) float64 {
-	if revision != deadline.revision {
-		*deadline = drainDeadline{revision: revision, period: min(drainResetPeriod, remaining/2)}
+func (deadline *drainDeadline) getResetFraction(unixMs int64, remaining time.Duration) float64 {
+	if unixMs != deadline.unixMs {
+		*deadline = drainDeadline{unixMs: unixMs, period: min(drainResetPeriod, remaining/2)}
 	}
 	switch {
 	case remaining <= maintenanceInterval:

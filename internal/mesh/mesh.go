@@ -286,7 +286,7 @@ func (mesh *Mesh) deliverMessage(sender *Peer, message *ovgatev1.MeshMessage) {
 	if isFirst && mesh.callbacks.PeerHeard != nil {
 		mesh.callbacks.PeerHeard(sender)
 	}
-	if !mesh.handleLiveness(sender, message) && mesh.callbacks.Message != nil {
+	if !mesh.handleLiveness(sender, message) && !mesh.handleDiscovery(sender, message) && mesh.callbacks.Message != nil {
 		mesh.callbacks.Message(sender, message)
 	}
 }

@@ -43,7 +43,7 @@ func (mesh *Mesh) GetVerdict(incarnation model.IncarnationID) *ovgatev1.Signed {
 // AddVerdict verifies and applies a verdict from the feed, a handoff or a peer.
 func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 	unverified := &ovgatev1.Verdict{}
-	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.GetVerdict(model.IncarnationID(unverified.Incarnation)) != nil {
+	if proto.Unmarshal(signed.GetPayload(), unverified) == nil && mesh.hasValidVerdict(model.IncarnationID(unverified.Incarnation)) {
 		return nil
 	}
 	verdict, err := mesh.credentials.VerifyVerdict(signed)
@@ -51,6 +51,16 @@ func (mesh *Mesh) AddVerdict(signed *ovgatev1.Signed) error {
 		mesh.applyVerdict(verdict, signed, 0)
 	}
 	return err
+}
+
+// hasValidVerdict reports false once the signer of a verdict is removed or expired, because clients then refuse it.
+func (mesh *Mesh) hasValidVerdict(incarnation model.IncarnationID) bool {
+	signed := mesh.GetVerdict(incarnation)
+	if signed == nil {
+		return false
+	}
+	_, err := mesh.credentials.CheckCertificate(signed.Certificate)
+	return err == nil
 }
 
 // IssueVerdict declares the registered gateway incarnation dead, and tells every peer.
@@ -80,6 +90,8 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 		if subject != nil {
 			mesh.removeLocked(subject)
 		}
+	} else if stored := mesh.verdicts[incarnation]; stored != nil {
+		stored.signed = signed
 	}
 	mesh.mutex.Unlock()
 	if isNew && mesh.callbacks.Verdict != nil {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,7 @@ type keyMaterial struct {
 	files   Files
 	keyPair tls.Certificate
 	key     ed25519.PrivateKey
+	issuer  *x509.Certificate
 }
 
 // NewCredentials parses files and checks that the certificate is trusted.
@@ -47,9 +50,14 @@ func NewCredentials(files Files) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check %s against %s: %w", CertificateFile, CAFile, err)
 	}
+	authorities := parseCertificates(files.CA)
+	issuerIndex := slices.IndexFunc(authorities, func(authority *x509.Certificate) bool { return keyPair.Leaf.CheckSignatureFrom(authority) == nil })
+	if issuerIndex < 0 {
+		return nil, fmt.Errorf("%s lacks the CA that issued %s", CAFile, CertificateFile)
+	}
 	credentials := &Credentials{Identity: signer.Identity, Verifier: verifier}
 	// verifyCertificate accepts only Ed25519, and X509KeyPair has matched the key with the certificate.
-	credentials.current.Store(&keyMaterial{files: files, keyPair: keyPair, key: keyPair.PrivateKey.(ed25519.PrivateKey)})
+	credentials.current.Store(&keyMaterial{files: files, keyPair: keyPair, issuer: authorities[issuerIndex], key: keyPair.PrivateKey.(ed25519.PrivateKey)})
 	return credentials, nil
 }
 
@@ -67,6 +75,13 @@ func LoadCredentials(directory string, role ovgatev1.Role) (*Credentials, error)
 		return nil, fmt.Errorf("load credentials from %s: the certificate's role is %s, expected %s",
 			directory, wire.FormatRole(credentials.Role), wire.FormatRole(role))
 	}
+	if err := credentials.LoadRevocations(filepath.Join(directory, RevocationFile)); err != nil {
+		return nil, err
+	}
+	if credentials.CheckRevocation(credentials.current.Load().keyPair.Leaf) != nil {
+		// A removed node still starts, so that new credentials readmit it without a restart.
+		delete(credentials.revocations.issuedBefore, credentials.Name)
+	}
 	return credentials, nil
 }
 
@@ -79,11 +94,16 @@ func readFiles(directory string) (Files, error) {
 
 // Watch reloads directory whenever its files change, until ctx ends. Invalid files are logged
 // and leave the current credentials in use. onReload, which may be nil, follows each change.
+// Watch also saves each revocation in directory.
 func (credentials *Credentials) Watch(ctx context.Context, directory string, onReload func()) {
 	for ticks := time.Tick(reloadInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-credentials.revocations.changed:
+			if err := credentials.SaveRevocations(filepath.Join(directory, RevocationFile)); err != nil {
+				slog.Error("after a restart, this node will accept removed nodes until it reaches the control plane", "error", err)
+			}
 		case <-ticks:
 			previous := credentials.current.Load()
 			if err := credentials.Reload(directory); err != nil {

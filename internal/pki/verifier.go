@@ -12,14 +12,12 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wait"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // maxCachedSigners bounds the cache of verified certificates. A full cache is emptied.
 const maxCachedSigners = 16384
-
-// ErrRevoked reports the certificate of a removed node.
-var ErrRevoked = errors.New("it was revoked when the node was removed")
 
 // Identity is the subject of a node certificate.
 type Identity struct {
@@ -43,9 +41,7 @@ type Verifier struct {
 	// IsCacheDisabled makes every check verify the certificate's signature. Set it before the first.
 	IsCacheDisabled bool
 
-	revocationMutex sync.RWMutex
-	// revokedBefore holds, by node name, the issue time from which a certificate is valid again.
-	revokedBefore map[string]time.Time
+	revocations *revocationList
 }
 
 type trustStore struct {
@@ -64,13 +60,30 @@ type signer struct {
 
 // NewVerifier trusts every certificate in caPEM.
 func NewVerifier(caPEM []byte) (*Verifier, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, errors.New("parse CA: no PEM certificate found")
+	authorities := parseCertificates(caPEM)
+	if len(authorities) == 0 {
+		return nil, errNoAuthority
 	}
-	verifier := &Verifier{revokedBefore: map[string]time.Time{}}
+	return newVerifier(authorities), nil
+}
+
+func newVerifier(authorities []*x509.Certificate) *Verifier {
+	roots := x509.NewCertPool()
+	for _, authority := range authorities {
+		roots.AddCert(authority)
+	}
+	verifier := &Verifier{revocations: &revocationList{changed: wait.NewSignal(), issuedBefore: map[string]int64{}}}
 	verifier.trust.Store(&trustStore{roots: roots, signers: map[string]signer{}})
-	return verifier, nil
+	return verifier
+}
+
+// WithAuthorities returns a Verifier that trusts the certificates in caPEM, and shares the revocations of this one.
+func (verifier *Verifier) WithAuthorities(caPEM []byte) (*Verifier, error) {
+	derived, err := NewVerifier(caPEM)
+	if err == nil {
+		derived.revocations = verifier.revocations
+	}
+	return derived, err
 }
 
 // NewClientTLS returns the configuration for connections to nodes with the given role.
@@ -103,15 +116,6 @@ func (verifier *Verifier) verifyRole(der []byte, roles []ovgatev1.Role) (signer,
 	return found, err
 }
 
-// Revoke refuses the certificates that revocation names, for the lifetime of the Verifier.
-func (verifier *Verifier) Revoke(revocation *ovgatev1.Revocation) {
-	verifier.revocationMutex.Lock()
-	defer verifier.revocationMutex.Unlock()
-	if limit := time.Unix(revocation.IssuedBeforeUnix, 0); limit.After(verifier.revokedBefore[revocation.Name]) {
-		verifier.revokedBefore[revocation.Name] = limit
-	}
-}
-
 // CheckCertificate returns the issue time of a DER certificate, or the reason why it is not valid now.
 func (verifier *Verifier) CheckCertificate(der []byte) (issuedAt time.Time, err error) {
 	found, err := verifier.verifyCertificate(der)
@@ -123,10 +127,8 @@ func (verifier *Verifier) verifyCertificate(der []byte) (signer, error) {
 	if err != nil {
 		return signer{}, err
 	}
-	verifier.revocationMutex.RLock()
-	defer verifier.revocationMutex.RUnlock()
-	if found.issuedAt.Before(verifier.revokedBefore[found.Name]) {
-		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, ErrRevoked)
+	if err := verifier.revocations.checkIssueTime(found.Name, found.issuedAt); err != nil {
+		return signer{}, err
 	}
 	return found, nil
 }
@@ -143,7 +145,7 @@ func (verifier *Verifier) verifyIssuer(der []byte) (signer, error) {
 	if err != nil {
 		return signer{}, fmt.Errorf("verify certificate: %w", err)
 	}
-	found = signer{Identity: GetIdentity(certificate), issuedAt: certificate.NotBefore.Add(backdating), expiresAt: certificate.NotAfter}
+	found = signer{Identity: GetIdentity(certificate), issuedAt: getIssueTime(certificate), expiresAt: certificate.NotAfter}
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: trust.roots}); err != nil {
 		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, err)
 	}

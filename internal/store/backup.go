@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -96,7 +98,6 @@ func Restore(config Config, input io.Reader) (err error) {
 	if len(config.ExternalEndpoints) > 0 {
 		return fmt.Errorf("etcd endpoints %q are external; restore that cluster with etcdutl", config.ExternalEndpoints)
 	}
-	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if err := config.validateEmbedded(); err != nil {
 		return err
 	}
@@ -104,6 +105,45 @@ func Restore(config Config, input io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
+	if config.ReviseBackup != nil {
+		if records, err = reviseRecords(records, config.ReviseBackup); err != nil {
+			return err
+		}
+	}
+	return createEmbedded(config, revision, records)
+}
+
+func reviseRecords(records []backupRecord, revise func(map[string][]byte) error) (revised []backupRecord, err error) {
+	values := make(map[string][]byte, len(records))
+	for _, record := range records {
+		values[string(record.Key)] = record.Value
+	}
+	err = revise(values)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		revised = append(revised, backupRecord{Key: []byte(key), Value: values[key]})
+	}
+	return revised, err
+}
+
+// Create creates a store without records, regardless of config.CheckCreation. For embedded
+// members it works like Restore. It leaves the records of an external cluster as they are.
+func Create(ctx context.Context, config Config) error {
+	if len(config.ExternalEndpoints) > 0 {
+		config.CheckCreation = nil
+		opened, err := Open(ctx, config)
+		if err != nil {
+			return err
+		}
+		return opened.Close()
+	}
+	if err := config.validateEmbedded(); err != nil {
+		return err
+	}
+	return createEmbedded(config, 0, nil)
+}
+
+func createEmbedded(config Config, minimumRevision int64, records []backupRecord) (err error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	directory, err := openDataDirectory(config)
 	if err != nil {
 		return err
@@ -114,5 +154,5 @@ func Restore(config Config, input io.Reader) (err error) {
 	}
 	// Revisions must exceed those of every earlier cluster, also one that was restored from the same
 	// or a later backup. The clock gives that order, since no cluster commits a million times a second.
-	return directory.createCluster(max(revision, time.Now().UnixMicro()), records)
+	return directory.createCluster(max(minimumRevision, time.Now().UnixMicro()), records)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -118,9 +119,22 @@ type Config struct {
 	Logger *slog.Logger
 	// OnWait, if not nil, is called by Open whenever the reason why it waits changes.
 	OnWait func(reason string)
+	// CheckCreation, if not nil, returns the reason for which Open must wait rather than create a new store.
+	CheckCreation func() error
+	// CheckPeer, if not nil, returns the reason for which a control node's valid certificate is refused.
+	CheckPeer func(*x509.Certificate) error
+	// ReviseBackup, if not nil, may change the values, by key, that Restore is about to write.
+	ReviseBackup func(values map[string][]byte) error
 
 	// compactionRetention replaces defaultCompactionRetention in tests.
 	compactionRetention time.Duration
+}
+
+func (c Config) checkCreation() error {
+	if c.CheckCreation == nil {
+		return nil
+	}
+	return c.CheckCreation()
 }
 
 func (c Config) validateEmbedded() error {

@@ -17,7 +17,7 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 		// A request that ctx has canceled says nothing about a member named in AssumeLost.
 		plan := planWait("")
 		if ctx.Err() == nil {
-			statuses[n.config.Name] = n.storedStatus
+			statuses[n.config.Name] = n.getStoredStatus()
 			plan = planStart(n.config, statuses)
 		}
 		reason := plan.waitReason

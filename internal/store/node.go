@@ -104,6 +104,18 @@ func (n *node) loadStoredReplica() error {
 	return nil
 }
 
+// getStoredStatus returns the status of this member while its etcd is not running.
+func (n *node) getStoredStatus() memberStatus {
+	status := n.storedStatus
+	if status.State != stateEmpty {
+		return status
+	}
+	if err := n.config.checkCreation(); err != nil {
+		status.State, status.Objection = stateDamaged, err.Error()
+	}
+	return status
+}
+
 func (n *node) newStatus(state replicaState, log raftLog) memberStatus {
 	return memberStatus{
 		Name:        n.config.Name,
@@ -117,6 +129,14 @@ func (n *node) newStatus(state replicaState, log raftLog) memberStatus {
 
 // ServeHTTP never answers 403 or 410, which would make the sender's etcd stop.
 func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// The check is made for each request, because a connection can be older than a revocation.
+	if n.config.CheckPeer != nil {
+		if err := n.config.CheckPeer(request.TLS.PeerCertificates[0]); err != nil {
+			writer.Header().Set("Connection", "close")
+			http.Error(writer, err.Error(), http.StatusUnauthorized)
+			return
+		}
+	}
 	// This excludes a replaced machine, which has the same Raft ID as its replacement.
 	senderURL := request.Header.Get(senderURLHeader)
 	if senderURL != "" && !slices.ContainsFunc(n.config.listPeers(), func(peer Member) bool { return peer.formatURL() == senderURL }) {
@@ -174,7 +194,7 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 
 func (n *node) readStatus(etcd *etcdMember) (memberStatus, error) {
 	if etcd == nil {
-		return n.storedStatus, nil
+		return n.getStoredStatus(), nil
 	}
 	// Only a leader sends entries before it has written them, so this check
 	// must precede the read of the WAL.

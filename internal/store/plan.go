@@ -17,7 +17,7 @@ type replicaState string
 
 const (
 	stateEmpty   replicaState = "empty"   // no replica
-	stateDamaged replicaState = "damaged" // a replica that cannot be read
+	stateDamaged replicaState = "damaged" // a replica that cannot be read, or may have been lost
 	stateHasLog  replicaState = "has-log" // a replica; etcd is stopped or is not the leader
 	stateLeading replicaState = "leading" // etcd runs and considers itself the leader
 )
@@ -43,6 +43,9 @@ type memberStatus struct {
 	// CurrentTerm and LastEntry are set in stateHasLog only.
 	CurrentTerm uint64      `json:"current_term"`
 	LastEntry   logPosition `json:"last_entry"`
+	// Objection is the result of Config.CheckCreation on a member without a replica. Its State is
+	// then stateDamaged, which also stops the members that do not know this field.
+	Objection string `json:"objection,omitempty"`
 }
 
 type startAction int
@@ -82,6 +85,7 @@ func planWait(reason string) startPlan { return startPlan{action: actionWait, wa
 func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	var withData []memberStatus
 	var damagedNames []string
+	var objection string
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
 		switch status := statuses[name]; status.State {
 		case stateLeading:
@@ -92,7 +96,11 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 		case stateHasLog:
 			withData = append(withData, status)
 		case stateDamaged:
-			damagedNames = append(damagedNames, name)
+			if status.Objection == "" {
+				damagedNames = append(damagedNames, name)
+			} else if objection == "" || name == config.Name {
+				objection = fmt.Sprintf("every data directory is empty, and %s creates no store: %s", name, status.Objection)
+			}
 		}
 	}
 
@@ -120,6 +128,8 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	case len(damagedNames) > 0:
 		return planWait(fmt.Sprintf("no member has readable data, and the data directory of %s is damaged; restore a backup",
 			strings.Join(damagedNames, ", ")))
+	case objection != "":
+		return planWait(objection)
 	}
 	if creatorName := config.memberNames()[0]; creatorName != config.Name {
 		return planWait(fmt.Sprintf("waiting for %s to create the cluster", creatorName))

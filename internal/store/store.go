@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -44,6 +45,7 @@ var (
 	ErrAuthoritiesChanged = errors.New("the CA file has changed")
 
 	errSchemaVersionInvalid = errors.New("stored schema version is not a decimal number")
+	errExternalEmpty        = errors.New("the external etcd has no store")
 )
 
 // Store is an open connection to the replicated store. It is safe for concurrent use.
@@ -51,6 +53,10 @@ type Store struct {
 	client *clientv3.Client
 	logger *slog.Logger
 	node   *node // nil with an external cluster
+
+	openingRevision int64
+	// confirmedRevision is the result of a recent ConfirmQuorum.
+	confirmedRevision atomic.Int64
 
 	// lifetime ends with Close or a failure of the embedded member.
 	lifetime  context.Context
@@ -87,19 +93,24 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	for {
-		err := s.applySchemaVersion(ctx, config.SchemaVersion)
+		err := s.applySchemaVersion(ctx, config)
 		if err == nil || errors.Is(err, ErrSchemaTooNew) || errors.Is(err, errSchemaVersionInvalid) {
 			return err
 		}
-		if err := waiter.waitForRetry(ctx, "waiting for a quorum of the store's members", err); err != nil {
+		reason := "waiting for a quorum of the store's members"
+		if errors.Is(err, errExternalEmpty) {
+			reason = err.Error()
+		}
+		if err := waiter.waitForRetry(ctx, reason, err); err != nil {
 			return err
 		}
 	}
 }
 
-// applySchemaVersion raises the stored schema version to version, or fails if
+// applySchemaVersion raises the stored schema version to that of config, or fails if
 // it is higher. Success implies a linearizable read.
-func (s *Store) applySchemaVersion(ctx context.Context, version uint64) error {
+func (s *Store) applySchemaVersion(ctx context.Context, config Config) error {
+	version := config.SchemaVersion
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for {
@@ -107,6 +118,12 @@ func (s *Store) applySchemaVersion(ctx context.Context, version uint64) error {
 		if err != nil {
 			return fmt.Errorf("read key %s: %w", schemaVersionKey, err)
 		}
+		if len(response.Kvs) == 0 && s.node == nil {
+			if err := config.checkCreation(); err != nil {
+				return fmt.Errorf("%w: %w", errExternalEmpty, err)
+			}
+		}
+		s.openingRevision = response.Header.Revision
 		var storedVersion uint64
 		var modRevision int64
 		if len(response.Kvs) > 0 {
@@ -148,14 +165,25 @@ func (s *Store) Done() <-chan struct{} { return s.lifetime.Done() }
 func (s *Store) Err() error { return context.Cause(s.lifetime) }
 
 // ConfirmQuorum performs a linearizable read and returns its revision, which
-// includes every write that was confirmed before the call.
+// includes every write that was confirmed before the call. A revision below an
+// earlier one ends the Store: an external cluster has then been rolled back.
 func (s *Store) ConfirmQuorum(ctx context.Context) (revision int64, err error) {
+	earlierRevision := s.confirmedRevision.Load()
 	response, err := s.client.Get(ctx, schemaVersionKey, clientv3.WithCountOnly())
 	if err != nil {
 		return 0, fmt.Errorf("confirm store quorum: %w", err)
 	}
-	return response.Header.Revision, nil
+	revision = response.Header.Revision
+	if revision < earlierRevision {
+		s.terminate(fmt.Errorf("the store has rolled back from revision %d to %d", earlierRevision, revision))
+		return 0, s.Err()
+	}
+	s.confirmedRevision.Store(revision)
+	return revision, nil
 }
+
+// OpeningRevision returns the revision that Open found.
+func (s *Store) OpeningRevision() int64 { return s.openingRevision }
 
 // Close closes the client and stops the embedded member, which first hands
 // over its leadership. Further calls return the same result.

@@ -45,20 +45,25 @@ func (server *Server) UndrainGateway(ctx context.Context, request *ovgatev1.Undr
 // setDrain commits drain, and waits up to maxWait for the node's confirmation.
 func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWait time.Duration) error {
 	if err := server.writeTenant(ctx, "", drain.Gateway, func(transaction *directory.Transaction, _ string) error {
+		drain.DecidedUnixUs = time.Now().UnixMicro()
+		for _, gateway := range server.listIncarnations(transaction.State, drain.Gateway) {
+			drain.DecidedUnixUs = max(drain.DecidedUnixUs, gateway.Report.GetDrain().GetDecidedUnixUs()+1)
+		}
 		return transaction.SetDrain(drain)
 	}); err != nil {
 		return err
 	}
 	for commitTime := time.Now(); ; {
+		knowsAllGateways := server.KnowsAllGateways()
 		var current *ovgatev1.Drain
 		var gateways []broker.Gateway
 		server.Mirror.Read(func(state *directory.State) {
-			current, gateways = state.Drains[drain.Gateway], server.Fleet.ListGateways(state)
+			current, gateways = state.Drains[drain.Gateway], server.listIncarnations(state, drain.Gateway)
 		})
 		if current.GetDraining() != drain.Draining {
 			return directory.NewError(connect.CodeAborted, "another request has changed the drain state of gateway %q", drain.Gateway)
 		}
-		if isDrainConfirmed(current, gateways) || time.Since(commitTime) >= maxWait {
+		if (knowsAllGateways && isDrainConfirmed(current, gateways)) || time.Since(commitTime) >= maxWait {
 			return nil
 		}
 		if !wait.Sleep(ctx, drainPollInterval) {
@@ -67,10 +72,16 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 	}
 }
 
-// isDrainConfirmed reports whether each live incarnation of the node has applied drain. One that
+// isDrainConfirmed reports whether each of gateways has applied drain. One that
 // registers later finds it in its first snapshot, before which it accepts no session.
 func isDrainConfirmed(drain *ovgatev1.Drain, gateways []broker.Gateway) bool {
 	return !slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool {
-		return gateway.Record.Registration.Name == drain.GetGateway() && gateway.Report.GetDrainRevision() < drain.GetRevision()
+		// The revision alone could be that of another decision, from before a rollback of the store.
+		return gateway.Report.GetDrainRevision() != drain.GetRevision() || (drain.GetDraining() && !gateway.Report.GetDraining())
 	})
+}
+
+// listIncarnations returns the live incarnations of the named gateway node.
+func (server *Server) listIncarnations(state *directory.State, name string) []broker.Gateway {
+	return slices.DeleteFunc(server.Fleet.ListGateways(state), func(gateway broker.Gateway) bool { return gateway.Record.Registration.Name != name })
 }

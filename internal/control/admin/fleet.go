@@ -18,6 +18,7 @@ import (
 
 // ListGateways implements AdminService.
 func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysRequest) (*ovgatev1.ListGatewaysResponse, error) {
+	response := &ovgatev1.ListGatewaysResponse{Incomplete: !server.KnowsAllGateways()}
 	var gateways []broker.Gateway
 	server.Mirror.Read(func(state *directory.State) {
 		gateways = server.Fleet.ListGateways(state)
@@ -37,7 +38,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 	slices.SortFunc(gateways, func(a, b broker.Gateway) int {
 		return cmp.Or(cmp.Compare(a.Record.Registration.Name, b.Record.Registration.Name), cmp.Compare(a.Record.Generation, b.Record.Generation))
 	})
-	response, now := &ovgatev1.ListGatewaysResponse{}, time.Now()
+	now := time.Now()
 	for _, gateway := range gateways {
 		registration, report := gateway.Record.Registration, gateway.Report
 		row := &ovgatev1.Gateway{

@@ -2,13 +2,13 @@ package admin
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -19,42 +19,42 @@ func (server *Server) RemoveNode(ctx context.Context, request *ovgatev1.RemoveNo
 		return nil, directory.NewError(connect.CodeFailedPrecondition,
 			"control node %q is a member of the store, or received this request: stop it and take it out of --members first", request.Name)
 	}
-	verdicts, err := server.signRetirements(request.Name)
-	if err != nil {
+	if err := directory.ValidateName("node", request.Name); err != nil {
 		return nil, err
 	}
 	limit := time.Now().Truncate(time.Second).Add(time.Second)
-	err = server.writeTenant(ctx, "", request.Name, func(transaction *directory.Transaction, _ string) error {
-		for incarnation, verdict := range verdicts {
-			transaction.RecordVerdict(incarnation, verdict)
+	if err := server.Mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
+		err := server.endIncarnations(transaction, request)
+		if err == nil && !request.Force {
+			err = transaction.CheckRemoval(request.Name)
 		}
-		return transaction.RemoveNode(&ovgatev1.Revocation{Name: request.Name, IssuedBeforeUnix: limit.Unix()})
-	})
-	if err != nil {
+		if err == nil {
+			transaction.RemoveNode(request.Name, limit.Unix())
+		}
+		return err
+	}); err != nil {
 		return nil, err
 	}
+	server.logChange(ctx, slog.String("tenant", ""), slog.String("name", request.Name), slog.Bool("force", request.Force))
 	// A certificate's times are whole seconds, and one that is issued after the reply must be valid.
 	time.Sleep(time.Until(limit))
 	return &ovgatev1.RemoveNodeResponse{}, nil
 }
 
-// signRetirements returns verdicts on the incarnations of a gateway node, if all are drained. They
-// must not be known before the revocation, or the node would register a new incarnation.
-func (server *Server) signRetirements(name string) (map[model.IncarnationID]*ovgatev1.Signed, error) {
-	var gateways []broker.Gateway
-	server.Mirror.Read(func(state *directory.State) { gateways = server.Fleet.ListGateways(state) })
-	gateways = slices.DeleteFunc(gateways, func(gateway broker.Gateway) bool { return gateway.Record.Registration.Name != name })
-	if slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return gateway.GetState(time.Now()) != "drained" }) {
-		return nil, nil
-	}
-	verdicts := map[model.IncarnationID]*ovgatev1.Signed{}
-	for _, gateway := range gateways {
-		registration := gateway.Record.Registration
-		signed, err := server.Sign(&ovgatev1.Verdict{Incarnation: registration.Incarnation, Gateway: name, IngressAddress: registration.IngressAddress, Retired: true})
-		if err != nil {
-			return nil, err
+// endIncarnations stores verdicts on the drained incarnations of a gateway node, or with request.Force on
+// all. They must not be known before the revocation, or the node would register a new incarnation.
+func (server *Server) endIncarnations(transaction *directory.Transaction, request *ovgatev1.RemoveNodeRequest) error {
+	for _, gateway := range server.listIncarnations(transaction.State, request.Name) {
+		isDrained := gateway.GetState(time.Now()) == "drained"
+		if !isDrained && !request.Force {
+			continue
 		}
-		verdicts[model.IncarnationID(registration.Incarnation)] = signed
+		registration := gateway.Record.Registration
+		verdict, err := server.Sign(&ovgatev1.Verdict{Incarnation: registration.Incarnation, Gateway: request.Name, IngressAddress: registration.IngressAddress, Retired: isDrained})
+		if err != nil {
+			return err
+		}
+		transaction.RecordVerdict(model.IncarnationID(registration.Incarnation), verdict)
 	}
-	return verdicts, nil
+	return nil
 }

@@ -58,11 +58,15 @@ type Server struct {
 	Fleet         *broker.Fleet
 	IngressRanges []netip.Prefix
 	Sign          directory.SignFunc
+	// GetAuthorityPin returns the digest of the CA that new tokens name.
+	GetAuthorityPin func() string
 	// RequiredNodes names the control nodes that cannot be removed.
 	RequiredNodes     []string
 	PublicationPolicy directory.PublicationPolicy
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
+	// KnowsAllGateways reports whether the store has every running incarnation.
+	KnowsAllGateways func() bool
 	// GatewayClient reaches GatewayService over mutual TLS.
 	GatewayClient *http.Client
 	// Mesh sends the queries whose replies reach RebootQueries.

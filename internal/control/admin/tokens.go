@@ -32,7 +32,7 @@ func (server *Server) CreateToken(ctx context.Context, request *ovgatev1.CreateT
 		(template.ExpiresAt == nil || template.ExpiresAt.AsTime().After(limit.AsTime())) {
 		template.ExpiresAt = limit
 	}
-	secret, stored := directory.NewToken(template)
+	secret, stored := directory.NewToken(template, server.GetAuthorityPin())
 	err = server.writeTenant(ctx, template.Tenant, stored.Token.Name, func(transaction *directory.Transaction, _ string) error {
 		return transaction.CreateToken(stored)
 	})
@@ -63,6 +63,9 @@ func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteT
 // GetIdentity implements AdminService.
 func (server *Server) GetIdentity(ctx context.Context, _ *ovgatev1.GetIdentityRequest) (*ovgatev1.GetIdentityResponse, error) {
 	response := &ovgatev1.GetIdentityResponse{Token: getCaller(ctx).Token}
-	server.Mirror.Read(func(state *directory.State) { response.Brokers = state.ListBrokers() })
+	server.Mirror.Read(func(state *directory.State) {
+		response.Brokers = state.ListBrokers()
+		response.Revocations = state.ListServerRevocations()
+	})
 	return response, nil
 }

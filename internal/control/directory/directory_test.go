@@ -163,7 +163,7 @@ func TestHighestLocationWinsInAnyOrder(t *testing.T) {
 func drawMutation(property *rapid.T, state *State) Mutation {
 	drawName := func() string { return rapid.SampledFrom([]string{"a", "b"}).Draw(property, "name") }
 	tenant, name, other := drawName(), drawName(), drawName()
-	_, token := NewToken(&ovgatev1.Token{Tenant: tenant, Role: RoleMember})
+	_, token := NewToken(&ovgatev1.Token{Tenant: tenant, Role: RoleMember}, "PIN")
 	vm, _ := state.ResolveVM(Caller{&ovgatev1.Token{}}, tenant, name)
 	return rapid.SampledFrom([]Mutation{
 		func(transaction *Transaction) error { return transaction.CreateTenant(tenant) },
@@ -226,8 +226,8 @@ func TestIndexesEqualThoseOfARebuiltState(t *testing.T) {
 
 func TestBootstrapTokenStaysRevoked(t *testing.T) {
 	transaction := NewState().Begin()
-	secret, first := NewToken(&ovgatev1.Token{Role: RoleOperator})
-	_, second := NewToken(&ovgatev1.Token{Role: RoleOperator})
+	secret, first := NewToken(&ovgatev1.Token{Role: RoleOperator}, "PIN")
+	_, second := NewToken(&ovgatev1.Token{Role: RoleOperator}, "PIN")
 	deleteFirst := func(transaction *Transaction) error { return transaction.DeleteToken("", first.Token.Name) }
 	requireCode(t, "bootstrap", transaction.Bootstrap(first), success)
 	requireCode(t, "delete the only operator token", transaction.Apply(deleteFirst), connect.CodeFailedPrecondition)

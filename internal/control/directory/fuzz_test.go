@@ -26,7 +26,7 @@ func FuzzParsePrefix(f *testing.F) {
 
 func FuzzAuthenticate(f *testing.F) {
 	state := NewState()
-	secret, stored := NewToken(&ovgatev1.Token{Role: RoleOperator})
+	secret, stored := NewToken(&ovgatev1.Token{Role: RoleOperator}, "PIN")
 	if err := state.Begin().CreateToken(stored); err != nil {
 		f.Fatal(err)
 	}

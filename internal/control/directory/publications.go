@@ -102,17 +102,57 @@ func (transaction *Transaction) PublishService(tenant, name string, request *ovg
 	if err != nil {
 		return nil, err
 	}
-	if owner := transaction.GetPublishedService(publication.DnsName); owner != nil && owner != service {
-		return nil, NewError(connect.CodeAlreadyExists, "DNS name %q belongs to another service", publication.DnsName)
+	if err := transaction.checkDNSName(service, publication.DnsName); err != nil {
+		return nil, err
 	}
 	currentPort := service.Publication.GetPublicPort()
 	if publication.PublicPort = cmp.Or(request.GetPublicPort(), currentPort); currentPort == 0 || publication.PublicPort != currentPort {
-		if publication.PublicPort, err = transaction.selectPublicPort(service.Tenant, publication.PublicPort, policy); err != nil {
+		if publication.PublicPort, err = transaction.selectPublicPort(service, publication.PublicPort, policy); err != nil {
 			return nil, err
+		}
+		if transaction.publications.released[publication.PublicPort] != nil {
+			transaction.setRecord(formatPortKey(releasedPortKey, publication.PublicPort), nil)
 		}
 		transaction.releasePublicPort(service)
 	}
 	return transaction.setPublication(service, publication)
+}
+
+// checkDNSName keeps SERVICE.TENANT.ZONE unambiguous: a name belongs to the tenant with the narrowest domain above it.
+func (state *State) checkDNSName(service *ovgatev1.Service, dnsName string) error {
+	if owner := state.GetPublishedService(dnsName); owner == service {
+		return nil
+	} else if owner != nil {
+		return NewError(connect.CodeAlreadyExists, "DNS name %q belongs to another service", dnsName)
+	}
+	for tenant := range state.Tenants {
+		// Of two tenants whose names differ only in case, the one with public ports has the domain.
+		isOwner := len(tenant) > len(service.Tenant) || (strings.EqualFold(tenant, service.Tenant) && state.publications.countPorts(tenant) > 0)
+		if isOwner && isInOtherDomain(service, tenant) {
+			return NewError(connect.CodeAlreadyExists, "DNS name %q is in the domain of another tenant: choose another name for the service or its tenant", dnsName)
+		}
+	}
+	return nil
+}
+
+// isInOtherDomain reports whether the DNS name of service is below the domain of otherTenant, and not in a narrower one of its own tenant.
+func isInOtherDomain(service *ovgatev1.Service, otherTenant string) bool {
+	name := service.Name + "." + service.Tenant
+	if otherTenant == service.Tenant || len(otherTenant) < len(service.Tenant) || len(otherTenant) >= len(name) {
+		return false
+	}
+	return strings.EqualFold(name[len(name)-len(otherTenant)-1:], "."+otherTenant)
+}
+
+// checkDomainUnused fails if another tenant has published a name in the domain that a new tenant would get.
+func (state *State) checkDomainUnused(tenant string) error {
+	for _, service := range state.publications.byPort {
+		if isInOtherDomain(service, tenant) {
+			return NewError(connect.CodeAlreadyExists, "tenant %q has published %q in the DNS domain of tenant %q: choose another name, or unpublish that service",
+				service.Tenant, service.Publication.DnsName, tenant)
+		}
+	}
+	return nil
 }
 
 func newPublication(request *ovgatev1.Publication, dnsName string) (*ovgatev1.Publication, error) {
@@ -140,9 +180,11 @@ func newPublication(request *ovgatev1.Publication, dnsName string) (*ovgatev1.Pu
 }
 
 // selectPublicPort validates requested, or finds a free port if it is zero.
-func (state *State) selectPublicPort(tenant string, requested uint32, policy PublicationPolicy) (uint32, error) {
-	index := state.publications
-	switch {
+func (state *State) selectPublicPort(service *ovgatev1.Service, requested uint32, policy PublicationPolicy) (uint32, error) {
+	index, tenant := state.publications, service.Tenant
+	switch released := index.released[requested]; {
+	case released.GetLost() && released.Tenant == tenant && released.Service == service.Name:
+		return requested, nil
 	case index.countPorts(tenant) >= policy.TenantPortLimit:
 		return 0, NewError(connect.CodeResourceExhausted, "tenant %q has %d public ports in use or in quarantine, which is its limit", tenant, policy.TenantPortLimit)
 	case requested == 0:
@@ -181,8 +223,21 @@ func (transaction *Transaction) setPublication(service *ovgatev1.Service, public
 
 func (transaction *Transaction) releasePublicPort(service *ovgatev1.Service) {
 	if port := service.Publication.GetPublicPort(); port != 0 {
-		released := &ovgatev1.ReleasedPort{Port: port, Tenant: service.Tenant, Service: service.Name}
-		transaction.setRecord(formatPortKey(releasedPortKey, port), &ovgatev1.Record{Body: &ovgatev1.Record_ReleasedPort{ReleasedPort: released}})
+		transaction.setReleasedPort(&ovgatev1.ReleasedPort{Port: port, Tenant: service.Tenant, Service: service.Name})
+	}
+}
+
+func (transaction *Transaction) setReleasedPort(released *ovgatev1.ReleasedPort) {
+	transaction.setRecord(formatPortKey(releasedPortKey, released.Port), &ovgatev1.Record{Body: &ovgatev1.Record_ReleasedPort{ReleasedPort: released}})
+}
+
+// NewPortQuarantine returns a mutation that starts the quarantine of a port that a gateway reports as lost, if it is free.
+func NewPortQuarantine(lost *ovgatev1.ReleasedPort) Mutation {
+	return func(transaction *Transaction) error {
+		if transaction.publications.isFree(lost.Port) {
+			transaction.setReleasedPort(lost)
+		}
+		return nil
 	}
 }
 

@@ -15,7 +15,7 @@ func TestOneTenantCannotFillTheStore(t *testing.T) {
 	transaction := newTenantTransaction(t, "10.0.0.0/24")
 	requireCode(t, "create tenant", transaction.CreateTenant("blue"), success)
 	createLargeToken := func(tenant string) (string, error) {
-		_, stored := NewToken(&ovgatev1.Token{Tenant: tenant, Role: RoleMember, Vms: slices.Repeat([]string{strings.Repeat("v", 63)}, maxListLength)})
+		_, stored := NewToken(&ovgatev1.Token{Tenant: tenant, Role: RoleMember, Vms: slices.Repeat([]string{strings.Repeat("v", 63)}, maxListLength)}, "PIN")
 		return stored.Token.Name, transaction.CreateToken(stored)
 	}
 	first, err := createLargeToken("red")

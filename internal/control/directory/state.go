@@ -75,6 +75,10 @@ type State struct {
 	quotaUsage      map[string]int // bytes by tenant
 	tokensByHint    map[string]*ovgatev1.StoredToken
 	publications    publicationIndex
+	vmSpellings     spellingIndex
+
+	serverRevocations map[string]*ovgatev1.Revocation // by node name
+	rotations         map[string]*ovgatev1.Signed     // by signature
 }
 
 // NewState returns a State without records.
@@ -100,6 +104,10 @@ func NewState() *State {
 		quotaUsage:      map[string]int{},
 		tokensByHint:    map[string]*ovgatev1.StoredToken{},
 		publications:    newPublicationIndex(),
+		vmSpellings:     spellingIndex{},
+
+		serverRevocations: map[string]*ovgatev1.Revocation{},
+		rotations:         map[string]*ovgatev1.Signed{},
 	}
 }
 
@@ -163,6 +171,12 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		updateIndex(nodes, body.Node.Registration.GetName(), body.Node, add)
 	case *ovgatev1.Record_Gateway:
 		updateIndex(state.Gateways, model.IncarnationID(body.Gateway.Registration.GetIncarnation()), body.Gateway, add)
+	case *ovgatev1.Record_Revocation:
+		if !body.Revocation.HostOnly {
+			updateIndex(state.serverRevocations, body.Revocation.Name, body.Revocation, add)
+		}
+	case *ovgatev1.Record_Authorities:
+		updateIndex(state.rotations, string(body.Authorities.Signature), body.Authorities, add)
 	case *ovgatev1.Record_Drain:
 		delete(state.Drains, body.Drain.Gateway)
 		if add {
@@ -174,6 +188,7 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 	updateIndex(state.VMs, GetVMID(vm.Location), vm, add)
 	state.vmsByName.updateName(vm.Tenant, vm.Name, vm, add)
+	state.vmSpellings.updateSpelling(vm.Tenant, vm.Name, add)
 	updateIndex(state.vmsByAddress, overlayAddress{vm.Vni, vm.Address}, vm, add)
 	if vm.ProviderId != "" {
 		updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
@@ -184,7 +199,7 @@ func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 // getDrain returns the entry's drain record with its revision.
 func (entry Entry) getDrain() *ovgatev1.Drain {
 	drain := entry.Record.GetDrain()
-	return &ovgatev1.Drain{Gateway: drain.Gateway, Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, Revision: entry.Revision}
+	return &ovgatev1.Drain{Gateway: drain.Gateway, Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs: drain.DecidedUnixUs, Revision: entry.Revision}
 }
 
 // GetVMID returns the VM ID of a location that has been validated.

@@ -14,6 +14,9 @@ func (transaction *Transaction) CreateTenant(name string) error {
 	if transaction.Tenants[name] != nil {
 		return NewError(connect.CodeAlreadyExists, "tenant %q already exists", name)
 	}
+	if err := transaction.checkDomainUnused(name); err != nil {
+		return err
+	}
 	transaction.setRecord(tenantKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: &ovgatev1.Tenant{Name: name}}})
 	return nil
 }

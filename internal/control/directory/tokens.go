@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
 )
 
 // The roles of a token. Each includes the rights of those before it.
@@ -30,8 +31,8 @@ var roles = []string{RoleMember, RoleAdmin, RoleOperator}
 
 // NewToken returns a random secret and its record, which has the other fields of template.
 // The secret has 130 random bits, so a fast hash protects it.
-func NewToken(template *ovgatev1.Token) (secret string, stored *ovgatev1.StoredToken) {
-	secret = secretPrefix + rand.Text()
+func NewToken(template *ovgatev1.Token, authorityPin string) (secret string, stored *ovgatev1.StoredToken) {
+	secret = admission.AppendAuthorityPin(secretPrefix+rand.Text(), authorityPin)
 	hash := sha256.Sum256([]byte(secret))
 	token := proto.CloneOf(template)
 	token.Name = hex.EncodeToString(hash[:tokenNameSize])

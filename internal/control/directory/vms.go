@@ -14,6 +14,9 @@ import (
 
 // ResolveVM returns the named VM of tenant, if caller may see it. An empty tenant matches every tenant.
 func (state *State) ResolveVM(caller Caller, tenant, name string) (*ovgatev1.StoredVM, error) {
+	if spellings := state.vmSpellings.listSpellings(tenant, name); len(spellings) == 1 && caller.AllowsVM(spellings[0]) {
+		name = spellings[0]
+	}
 	if !caller.AllowsVM(name) {
 		return nil, newNotFoundError("VM", name)
 	}
@@ -64,8 +67,8 @@ func (transaction *Transaction) CreateVM(request *ovgatev1.VM) (vm *ovgatev1.Sto
 	if transaction.Tombstones[id] != nil {
 		return nil, false, NewError(connect.CodeFailedPrecondition, "VM ID %s was deleted, and IDs are never reused", id)
 	}
-	if transaction.vmsByName[request.Name][overlay.Tenant] != nil {
-		return nil, false, NewError(connect.CodeAlreadyExists, "VM %q already exists in tenant %q", request.Name, overlay.Tenant)
+	if spellings := transaction.vmSpellings.listSpellings(overlay.Tenant, request.Name); len(spellings) > 0 {
+		return nil, false, NewError(connect.CodeAlreadyExists, "VM %q already exists in tenant %q: choose a name that differs in more than case", spellings[0], overlay.Tenant)
 	}
 	address, err := transaction.selectVMAddress(overlay, request.Address)
 	if err != nil {

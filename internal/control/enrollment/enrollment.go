@@ -62,7 +62,7 @@ func Initialize(config Config) (operatorToken string, err error) {
 	if err != nil {
 		return "", err
 	}
-	secret, stored := directory.NewToken(&ovgatev1.Token{User: "bootstrap", Role: directory.RoleOperator})
+	secret, stored := directory.NewToken(&ovgatev1.Token{User: "bootstrap", Role: directory.RoleOperator}, authority.Pin())
 	encoded, err := protojson.Marshal(stored)
 	if err != nil {
 		return "", fmt.Errorf("encode the operator token: %w", err)
@@ -168,4 +168,10 @@ func LoadBootstrapToken(credentialsDirectory string) (*ovgatev1.StoredToken, err
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	return stored, nil
+}
+
+// GetStoreMarkerPath returns the file with which a control node records that its cluster has a store.
+// The token identifies the cluster, since the credentials of another may replace these.
+func GetStoreMarkerPath(credentialsDirectory string, bootstrap *ovgatev1.StoredToken) string {
+	return filepath.Join(credentialsDirectory, "store-exists-"+bootstrap.Token.GetName())
 }

@@ -87,6 +87,7 @@ func (mirror *Mirror) Run(ctx context.Context, source *store.Store) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	mirror.store.Store(source)
+	mirror.setRevision(0) // That of an earlier store may belong to another history.
 	var group sync.WaitGroup
 	group.Go(func() {
 		defer cancel()
@@ -138,9 +139,13 @@ func (mirror *Mirror) applyUpdate(update store.Update) {
 	if changes := mirror.decodeChanges(update.Changes); len(changes) > 0 || update.Reset {
 		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset))
 	}
+	mirror.setRevision(update.Revision)
+}
+
+func (mirror *Mirror) setRevision(revision int64) {
 	mirror.progressMutex.Lock()
 	defer mirror.progressMutex.Unlock()
-	mirror.revision = update.Revision
+	mirror.revision = revision
 	close(mirror.revisionAdvanced)
 	mirror.revisionAdvanced = make(chan struct{})
 }

@@ -23,7 +23,7 @@ func (c *Cluster) installCredentials() (operatorToken string, err error) {
 	if shared := c.state.Config.CredentialsDirectory; shared == "" {
 		err = CreateCredentials(directory, c.state.Config)
 	} else {
-		err = errors.Join(os.Remove(directory), os.Symlink(shared, directory))
+		err = errors.Join(os.Remove(directory), os.Symlink(shared, directory), c.removeStoreMarkers(shared))
 	}
 	if err != nil {
 		return "", err
@@ -33,4 +33,19 @@ func (c *Cluster) installCredentials() (operatorToken string, err error) {
 		return "", fmt.Errorf("read the credentials, which `ovgate-sim credentials` creates: %w", err)
 	}
 	return strings.TrimSpace(string(token)), nil
+}
+
+// removeStoreMarkers lets the local control nodes create a store with the credentials of an earlier run.
+func (c *Cluster) removeStoreMarkers(clusterDirectory string) error {
+	for _, name := range c.LocalNames(RoleControl) {
+		directory := enrollment.CredentialsDirectory(clusterDirectory, name)
+		bootstrap, err := enrollment.LoadBootstrapToken(directory)
+		if err != nil {
+			return fmt.Errorf("read the credentials, which `ovgate-sim credentials` creates: %w", err)
+		}
+		if err := os.RemoveAll(enrollment.GetStoreMarkerPath(directory, bootstrap)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

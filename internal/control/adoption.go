@@ -1,0 +1,59 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/mesh"
+)
+
+// A store that comes from a backup or an old disk lacks facts on which running gateways still act.
+// The functions of this file copy them back.
+
+// discoveryPeriod covers the first two rounds of gateway discovery after the node has become ready.
+const discoveryPeriod = janitorInterval + janitorInterval/2
+
+// adoptRunningGateways stores the leases of the gateways that the mesh knows and the store lacks, so
+// that their addresses are not leased again and a drain waits for their sessions.
+func (n *node) adoptRunningGateways(ctx context.Context) error {
+	peers := n.listUnstoredGateways()
+	return n.mirror.Catalog.WriteEach(ctx, len(peers), func(transaction *directory.Transaction, index int) error {
+		transaction.AdoptGateway(peers[index].Registration, peers[index].GetSigned())
+		return nil
+	})
+}
+
+func (n *node) listUnstoredGateways() []*mesh.Peer {
+	peers := n.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY)
+	n.mirror.Read(func(state *directory.State) {
+		peers = slices.DeleteFunc(peers, func(peer *mesh.Peer) bool { return state.Gateways[peer.Incarnation] != nil })
+	})
+	return peers
+}
+
+// knowsAllGateways reports whether the store has every incarnation that other nodes hear.
+func (n *node) knowsAllGateways() bool {
+	readyAt := n.readyAt.Load()
+	return readyAt != nil && time.Since(*readyAt) >= discoveryPeriod && len(n.listUnstoredGateways()) == 0
+}
+
+// adoptReports stores the drains and the public ports that only the gateways' reports have.
+func (n *node) adoptReports(ctx context.Context) error {
+	var mutations []directory.Mutation
+	n.mirror.Read(func(state *directory.State) {
+		for _, gateway := range n.fleet.ListGateways(state) {
+			if name := gateway.Record.Registration.Name; state.HasDivergentDrain(name, gateway.Report) {
+				mutations = append(mutations, func(transaction *directory.Transaction) error {
+					return transaction.ReconcileDrain(name, gateway.Report)
+				})
+			}
+			for _, port := range gateway.Report.GetLostPorts() {
+				mutations = append(mutations, directory.NewPortQuarantine(port))
+			}
+		}
+	})
+	return n.writeMutations(ctx, mutations)
+}

@@ -1,0 +1,52 @@
+package mesh
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// discoveryPeerCount is the number of hosts, and of gateways, that one round of discovery asks.
+const discoveryPeerCount = 4
+
+// DiscoverGateways asks random hosts and gateways for the gateways that they hear and this node does
+// not know. Each answer adds a peer. A restored store lacks the incarnations that started after its
+// backup, and one that is cut off from the control nodes cannot introduce itself.
+func (mesh *Mesh) DiscoverGateways() {
+	query := &ovgatev1.GatewayQuery{}
+	gateways := mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY)
+	for _, gateway := range gateways {
+		query.KnownIncarnations = append(query.KnownIncarnations, uint64(gateway.Incarnation))
+	}
+	for _, peers := range [][]*Peer{gateways, mesh.ListPeers(ovgatev1.Role_ROLE_HOST)} {
+		for _, index := range rand.Perm(len(peers))[:min(len(peers), discoveryPeerCount)] {
+			mesh.Send(peers[index], &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GatewayQuery{GatewayQuery: query}})
+		}
+	}
+}
+
+// handleDiscovery reports whether message belongs to the discovery of gateways.
+func (mesh *Mesh) handleDiscovery(sender *Peer, message *ovgatev1.MeshMessage) bool {
+	switch body := message.Body.(type) {
+	case *ovgatev1.MeshMessage_GatewayQuery:
+		for _, gateway := range mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+			if mesh.IsHeard(gateway) && !slices.Contains(body.GatewayQuery.KnownIncarnations, uint64(gateway.Incarnation)) {
+				mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HeardGateway{HeardGateway: gateway.GetSigned()}})
+			}
+		}
+	case *ovgatev1.MeshMessage_HeardGateway:
+		// The registration of a host could be a replay, and would replace its silent successor.
+		registration, err := mesh.credentials.VerifyRegistration(body.HeardGateway)
+		if err == nil && registration.Role == ovgatev1.Role_ROLE_GATEWAY {
+			_, err = mesh.AddRegistration(body.HeardGateway)
+		}
+		if err != nil {
+			slog.Debug("discovered gateway refused", "sender", sender.Name, "error", err)
+		}
+	default:
+		return false
+	}
+	return true
+}
