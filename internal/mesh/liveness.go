@@ -52,7 +52,7 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 		mesh.answerSilenceQuery(sender, body.SilenceQuery)
 	case *ovgatev1.MeshMessage_SilenceConfirmation:
 		confirmation := body.SilenceConfirmation
-		mesh.recordAnswer(sender, liveness.Answer{Subject: model.IncarnationID(confirmation.Incarnation), AskedAt: time.Duration(confirmation.AskedAtNs)})
+		mesh.recordAnswer(sender, liveness.Answer{Subject: model.IncarnationID(confirmation.Incarnation), AskedAt: time.Duration(confirmation.AskedAtNs), IsConfirmation: true})
 	case *ovgatev1.MeshMessage_SilenceObjection:
 		objection := body.SilenceObjection
 		mesh.recordAnswer(sender, liveness.Answer{
