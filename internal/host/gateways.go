@@ -24,8 +24,9 @@ type gatewayRecords struct {
 	// listed holds, for each incarnation in the feed, the value of snapshotCount when it last appeared.
 	listed        map[model.IncarnationID]uint64
 	snapshotCount uint64
-	// addressQueries has its own mutex, and needs no other.
+	// addressQueries and mtus are safe for use without Agent.mutex.
 	addressQueries *addressQueries
+	mtus           *pathMTUs
 }
 
 type verdictRecord struct {
@@ -39,6 +40,7 @@ func newGatewayRecords() gatewayRecords {
 		verdicts:       map[model.IncarnationID]verdictRecord{},
 		listed:         map[model.IncarnationID]uint64{},
 		addressQueries: &addressQueries{byAddress: map[netip.Addr]*addressQuery{}},
+		mtus:           &pathMTUs{},
 	}
 }
 

@@ -172,6 +172,9 @@ func (cluster *testCluster) startGateway(name string, address netip.Addr) *testG
 }
 
 func (gateway *testGateway) handleDatagram(_ netip.AddrPort, datagram []byte) {
+	if _, isProbe := tunnel.ParseProbe(datagram); isProbe {
+		return
+	}
 	var received tunnelPacket
 	payload, err := tunnel.Parse(datagram, &received.header)
 	if err != nil || len(payload) > 1500-tunnel.Overhead {

@@ -29,7 +29,9 @@ type outboundBatch struct {
 	// hasPayload describes the last tracked segment. Only the first one with payload in a run is tracked.
 	hasPayload bool
 	// isCaching is set if the segments of liveKey are copied for retransmission.
-	isCaching              bool
+	isCaching bool
+	// isRetransmission is set from the tracking of a retransmitted segment until it is sent.
+	isRetransmission       bool
 	packetCount, byteCount int
 	// hasSent is set once any batch has sent a packet.
 	hasSent bool
@@ -74,15 +76,21 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 		return "dead_gateway"
 	}
 	batch.selectGateway(&outbound)
-	switch {
-	case batch.gateway == nil:
+	if batch.gateway == nil {
 		return "no_gateway"
-	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > agent.innerMTU):
-		batch.sendSegments(&outbound, offload.SegmentSize)
-	case len(outbound.Data) > agent.innerMTU:
+	}
+	gatewayPort := outbound.GetDestinationPort()
+	if batch.isRetransmission && tunnel.Overhead+len(outbound.Data) > tunnel.MinMTU {
+		agent.requestMTUCheck(batch.gateway, gatewayPort)
+	}
+	batch.isRetransmission = false
+	switch mtu := batch.getInnerMTU(gatewayPort); {
+	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > mtu):
+		batch.sendSegments(&outbound, mtu, offload.SegmentSize)
+	case len(outbound.Data) > mtu:
 		return "too_large"
 	default:
-		copy(batch.reservePacket(outbound.GetDestinationPort(), len(outbound.Data)), outbound.Data)
+		copy(batch.reservePacket(gatewayPort, len(outbound.Data)), outbound.Data)
 		if outbound.TCP != nil && batch.isCaching {
 			attached.cacheSegment(batch.liveKey, outbound.Data)
 		}
@@ -119,25 +127,24 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	incarnation, isDead := batch.attached.connections.TrackOutbound(key, flags)
 	if !isDead {
 		batch.liveIncarnation = incarnation
-		batch.liveKey, batch.isCaching = key, batch.attached.shouldCacheLocked(key, outbound)
+		batch.liveKey = key
+		batch.isCaching, batch.isRetransmission = batch.attached.shouldCacheLocked(key, outbound)
 	}
 	return isDead
 }
 
-// sendSegments splits a TCP packet to fit the tunnel and offeredSize, unless that is 0, and computes the checksums.
-func (batch *outboundBatch) sendSegments(outbound *packet.Packet, offeredSize int) {
-	headerSize := outbound.GetHeaderSize()
-	payloadSize, segmentSize := len(outbound.Data)-headerSize, batch.attached.agent.innerMTU-headerSize
+// sendSegments splits a TCP packet to fit mtu and offeredSize, unless that is 0, and computes the checksums.
+func (batch *outboundBatch) sendSegments(outbound *packet.Packet, mtu, offeredSize int) {
+	segmentSize := mtu - outbound.GetHeaderSize()
 	if offeredSize > 0 {
 		segmentSize = min(segmentSize, max(offeredSize, minSegmentSize))
 	}
-	for offset := 0; offset == 0 || offset < payloadSize; offset += segmentSize {
-		segment := batch.reservePacket(outbound.TCP.DestinationPort(), headerSize+min(segmentSize, payloadSize-offset))
-		outbound.WriteSegment(segment, offset)
+	reserve := func(size int) []byte { return batch.reservePacket(outbound.TCP.DestinationPort(), size) }
+	outbound.WriteSegments(segmentSize, reserve, func(segment []byte) {
 		if batch.isCaching {
 			batch.attached.cacheSegment(batch.liveKey, segment)
 		}
-	}
+	})
 }
 
 // reservePacket queues a datagram for the current gateway, stamped from the port, and returns the room for its inner packet.

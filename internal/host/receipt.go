@@ -26,6 +26,10 @@ func (batch *inboundBatch) handleProbe(source netip.AddrPort, datagram []byte) (
 	if !slices.Contains(gateway.DataEndpoints, source) {
 		return "unregistered_endpoint" // Hosts forward data packets, but no probes.
 	}
+	batch.agent.applyPathMTU(source, &probe)
+	if int(probe.Size) > tunnel.HeaderSize+batch.agent.innerMTU {
+		return "too_large"
+	}
 	probe.IsReceipt = true
 	batch.receipts = append(batch.receipts, receipt{source, probe})
 	return ""
@@ -38,7 +42,7 @@ func (batch *inboundBatch) sendReceipts() {
 	sender := batch.agent.acquireSender()
 	for _, pending := range batch.receipts {
 		pending.BusyTime = batch.receiver.GetBusyTime()
-		pending.Encode(sender.Reserve(pending.destination, int(pending.Size)))
+		sender.QueueProbe(pending.destination, &pending.Probe)
 	}
 	batch.agent.releaseSender(sender)
 	batch.receipts = batch.receipts[:0]

@@ -33,8 +33,9 @@ type retransmitter struct {
 
 func (agent *Agent) getUptime() time.Duration { return time.Since(agent.startTime) }
 
-// shouldCacheLocked takes the first segment of a run from one connection, and reports whether to copy the run.
-func (attached *attachment) shouldCacheLocked(key conntrack.Key, outbound *packet.Packet) bool {
+// shouldCacheLocked takes the first segment of a run from one connection, and reports whether to copy
+// the run, and whether the guest has sent that segment before.
+func (attached *attachment) shouldCacheLocked(key conntrack.Key, outbound *packet.Packet) (shouldCache, isRetransmission bool) {
 	start, end := outbound.GetSequenceRange()
 	r, now := &attached.retransmitter, attached.agent.getUptime()
 	if outbound.TCP.Flags().Contains(header.TCPFlagRst) {
@@ -45,7 +46,7 @@ func (attached *attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	if retransmissionDelay >= minGuestTimeout {
 		r.lossUntil = now + lossPeriod
 	}
-	return isTracked && now < max(r.lossUntil, time.Duration(attached.agent.lossUntil.Load()))
+	return isTracked && now < max(r.lossUntil, time.Duration(attached.agent.lossUntil.Load())), retransmissionDelay > 0
 }
 
 // cacheSegment takes a packet of the connection key as it enters the tunnel.
@@ -117,7 +118,7 @@ func (attached *attachment) importSegments(segments [][]byte) {
 	defer attached.mutex.Unlock()
 	for _, data := range segments {
 		var outbound packet.Packet
-		if packet.Parse(data, &outbound) != nil || outbound.TCP == nil || outbound.Source != attached.address || len(data) > attached.agent.innerMTU {
+		if packet.Parse(data, &outbound) != nil || outbound.TCP == nil || outbound.Source != attached.address {
 			attached.agent.metrics.countDrops("malformed_packet", 1)
 			continue
 		}
@@ -138,8 +139,10 @@ func (attached *attachment) retransmitSegments(run func(*retransmitter, snoop.Se
 // queueCopyLocked is a snoop.SendFunc for a caller that holds attachment.mutex.
 func (batch *outboundBatch) queueCopyLocked(key conntrack.Key, data []byte) {
 	attached := batch.attached
-	if batch.gateway = attached.agent.mesh.GetPeer(attached.connections.GetIncarnation(key)); batch.gateway != nil {
-		copy(batch.reservePacket(key.GatewayPort, len(data)), data)
+	batch.gateway = attached.agent.mesh.GetPeer(attached.connections.GetIncarnation(key))
+	var outbound packet.Packet
+	if batch.gateway != nil && packet.Parse(data, &outbound) == nil {
+		outbound.WriteWithin(batch.getInnerMTU(key.GatewayPort), func(size int) []byte { return batch.reservePacket(key.GatewayPort, size) })
 	}
 }
 

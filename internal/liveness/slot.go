@@ -17,6 +17,16 @@ func getSlotOffset(id model.IncarnationID, wallTime, interval time.Duration) tim
 	return ((wallTime-start)%interval + interval) % interval
 }
 
+// GetNextSlotDelay returns the time from now until the start of the next slot.
+func GetNextSlotDelay(now time.Time) time.Duration {
+	return observerTick - getSlotOffset(0, time.Duration(now.UnixNano()), observerTick)
+}
+
+// IsHostSlot reports whether the host incarnation id receives its heartbeats at the time now.
+func IsHostSlot(id model.IncarnationID, now time.Time) bool {
+	return getSlotOffset(id, time.Duration(now.UnixNano()), HostInterval) < observerTick
+}
+
 // GetTickDelay returns the time from wallTime until the incarnation self must call Tick, which is
 // at the start of a slot.
 func (monitor *Monitor) GetTickDelay(self model.IncarnationID, wallTime time.Duration) time.Duration {

@@ -11,6 +11,29 @@ const MaxHeaderSize = header.IPv4MaximumHeaderSize + header.TCPHeaderMaximumSize
 
 const maxPacketSize = 1<<16 - 1
 
+// WriteSegments cuts a TCP packet into packets with at most segmentSize bytes of payload. It fills
+// the room that reserve returns for each, and then passes it to handleSegment, unless that is nil.
+func (packet *Packet) WriteSegments(segmentSize int, reserve func(size int) []byte, handleSegment func([]byte)) {
+	headerSize := packet.GetHeaderSize()
+	payloadSize := len(packet.Data) - headerSize
+	for offset := 0; offset == 0 || offset < payloadSize; offset += segmentSize {
+		segment := reserve(headerSize + min(segmentSize, payloadSize-offset))
+		packet.WriteSegment(segment, offset)
+		if handleSegment != nil {
+			handleSegment(segment)
+		}
+	}
+}
+
+// WriteWithin copies a packet to the room that reserve returns, in several segments if it is TCP and exceeds mtu.
+func (packet *Packet) WriteWithin(mtu int, reserve func(size int) []byte) {
+	if packet.TCP == nil || len(packet.Data) <= mtu {
+		copy(reserve(len(packet.Data)), packet.Data)
+		return
+	}
+	packet.WriteSegments(mtu-packet.GetHeaderSize(), reserve, nil)
+}
+
 // WriteSegment fills output with the TCP packet that carries the payload of packet from offset on.
 // The length of output selects the payload's size. The checksums are complete.
 func (packet *Packet) WriteSegment(output []byte, offset int) {

@@ -70,7 +70,7 @@ func (c *Conn) Open(config Config, owner Owner) {
 	*c = Conn{owner: owner, state: stateSynSent, isPaused: true, endpoints: newEndpoints(config.Local, config.Remote)}
 	c.timestamps.offset = config.TimestampOffset
 	initial := seqnum.Value(config.InitialSequence)
-	c.send = sender{unacknowledged: initial, next: initial + 1, mss: int32(config.MTU - baseHeaderSize)}
+	c.send = sender{unacknowledged: initial, next: initial + 1, offeredMSS: header.TCPMaximumMSS, mss: int32(config.MTU - baseHeaderSize)}
 }
 
 // Write queues a copy of data.

@@ -57,7 +57,8 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	}
 	options := header.ParseSynOptions(in.options, true)
 	c.hasSACK = options.SACKPermitted
-	send.mss = max(minMSS, min(send.mss, int32(options.MSS)))
+	send.offeredMSS = max(minMSS, options.MSS)
+	send.mss = min(send.mss, int32(send.offeredMSS))
 	if options.TS {
 		c.timestamps.isEnabled, c.timestamps.recent = true, options.TSVal
 		send.mss -= timestampOptionSize
@@ -72,4 +73,13 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	c.guard.Open(in.sequence, in.options, int(send.mss), now)
 	c.state = stateSynchronized
 	c.owner.OnConnected()
+}
+
+// SetMTU limits the size of the packets that the connection emits from now on, retransmissions
+// included. Before the handshake it also sets the MSS that the SYN offers.
+func (c *Conn) SetMTU(mtu int) {
+	c.send.mss = min(int32(mtu-baseHeaderSize), int32(c.send.offeredMSS))
+	if c.timestamps.isEnabled {
+		c.send.mss -= timestampOptionSize
+	}
 }

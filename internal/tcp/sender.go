@@ -24,8 +24,9 @@ type sender struct {
 	window, maxWindow uint32
 	windowSequence    seqnum.Value
 	windowScale       uint8
-	// mss is the payload size of a full segment.
-	mss int32
+	// mss is the payload size of a full segment, and offeredMSS the guest's limit on it with the options.
+	offeredMSS uint16
+	mss        int32
 
 	isFinQueued, hasSentFin, isFinAcknowledged bool
 

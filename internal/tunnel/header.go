@@ -28,8 +28,12 @@ const (
 	HeaderSize = baseHeaderSize + optionSize
 	// ControlHeaderSize is the size of a control message's Geneve header.
 	ControlHeaderSize = baseHeaderSize
+	// OuterHeaderSize is the size of the IPv4 and UDP headers before a datagram.
+	OuterHeaderSize = 20 + 8
+	// MinMTU is the size of an outer IP packet that every IPv4 path is assumed to carry (RFC 791).
+	MinMTU = 576
 	// Overhead is the underlay MTU minus the largest inner IP packet.
-	Overhead = 20 + 8 + HeaderSize
+	Overhead = OuterHeaderSize + HeaderSize
 	// MaxHopCount is the number of times that old hosts may forward one packet.
 	MaxHopCount = 8
 

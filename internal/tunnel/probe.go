@@ -3,6 +3,7 @@ package tunnel
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -10,6 +11,20 @@ import (
 
 // ProbeSize is the size of a Probe without padding.
 const ProbeSize = 40
+
+// ProbePurpose tells the gateway what to do with a receipt.
+type ProbePurpose uint8
+
+const (
+	// PurposeWindow is that of a path's ordinary probes.
+	PurposeWindow ProbePurpose = iota
+	// PurposeMTU is that of a padded probe, which tests whether the path carries its size.
+	PurposeMTU
+	// PurposeMTUCheck marks a receipt without a request, with which an agent asks for such a test.
+	PurposeMTUCheck
+	// PurposeCoverage is that of the periodic test whether a host answers on the data ports.
+	PurposeCoverage
+)
 
 const (
 	protocolProbe = 0x88B6
@@ -28,10 +43,13 @@ const (
 //	32  size (2)
 //	34  kind (1): 1 for a request, 2 for a receipt
 //	35  busy time in milliseconds (1)
-//	36  reserved (4)
+//	36  path MTU (2)
+//	38  purpose (1)
+//	39  reserved (1)
 //	40  zeros up to size, then optional padding
 type Probe struct {
 	IsReceipt   bool
+	Purpose     ProbePurpose
 	Incarnation model.IncarnationID
 	// Position and SentAt have a meaning only for the gateway.
 	Position uint64
@@ -40,6 +58,8 @@ type Probe struct {
 	Size uint16
 	// BusyTime is, in a receipt, the time since the agent's socket was empty. It is at most 255 ms.
 	BusyTime time.Duration
+	// PathMTU is the size of the largest outer IP packet that the agent may send on this path, or zero.
+	PathMTU uint16
 }
 
 // Encode overwrites buffer[:probe.Size].
@@ -51,6 +71,8 @@ func (probe *Probe) Encode(buffer []byte) {
 	binary.BigEndian.PutUint64(buffer[24:], uint64(probe.SentAt))
 	binary.BigEndian.PutUint16(buffer[32:], probe.Size)
 	buffer[35] = byte(min(probe.BusyTime.Milliseconds(), math.MaxUint8))
+	binary.BigEndian.PutUint16(buffer[36:], probe.PathMTU)
+	buffer[38] = byte(probe.Purpose)
 	buffer[34] = kindRequest
 	if probe.IsReceipt {
 		buffer[34] = kindReceipt
@@ -70,7 +92,22 @@ func ParseProbe(datagram []byte) (probe Probe, isProbe bool) {
 		SentAt:      time.Duration(binary.BigEndian.Uint64(datagram[24:])),
 		Size:        binary.BigEndian.Uint16(datagram[32:]),
 		BusyTime:    time.Duration(datagram[35]) * time.Millisecond,
+		PathMTU:     binary.BigEndian.Uint16(datagram[36:]),
+		Purpose:     ProbePurpose(datagram[38]),
 	}
 	isKnownKind := kind == kindRequest || kind == kindReceipt
 	return probe, isKnownKind && probe.Size >= ProbeSize && int(probe.Size) <= len(datagram)
+}
+
+// QueueProbe adds probe behind the queued datagrams. A padded one leaves at once as a message of its
+// own, because the kernel refuses a whole message if its segments exceed the interface's MTU.
+func (sender *Sender) QueueProbe(destination netip.AddrPort, probe *Probe) {
+	isPadded := probe.Size > ProbeSize
+	if isPadded {
+		sender.Flush()
+	}
+	probe.Encode(sender.Reserve(destination, int(probe.Size)))
+	if isPadded {
+		sender.Flush()
+	}
 }

@@ -75,7 +75,8 @@ func (socket *Socket) bindEndpoint(endpoint netip.AddrPort) (err error) {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize),
 		unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1),
 		// Setting the DF bit avoids fragmentation (RFC 8926, section 4.4.1) and the allocation of an IP ID.
-		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO),
+		// This mode ignores ICMP "fragmentation needed", which may be forged or outdated: probes find the MTU.
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
 		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)
 	if err != nil {

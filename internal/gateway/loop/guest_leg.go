@@ -90,6 +90,7 @@ func (leg *guestLeg) HasUrgentOutput() bool {
 
 func (leg *guestLeg) Transmit(allowance tcp.Allowance) tcp.Status {
 	if leg.conn != nil {
+		leg.conn.SetMTU(leg.route.path.GetMTU() - tunnel.Overhead)
 		return leg.conn.Transmit(allowance)
 	}
 	if leg.isTickleDue && allowance.DataSize > 0 {

@@ -33,18 +33,28 @@ func (loop *Loop) getPath(endpoint netip.AddrPort) *hostPath {
 		loop.pathSweepCount = 2 * len(loop.paths)
 	}
 	p = &hostPath{loop: loop, endpoint: endpoint, routes: map[*route]struct{}{}}
-	p.Path = loop.scheduler.NewPath(p)
+	p.Path = loop.scheduler.NewPath(p, path.MTURange{Min: tunnel.MinMTU, Max: loop.config.MTU})
 	loop.paths[endpoint] = p
 	return p
 }
 
 func (p *hostPath) SendProbe(position uint64) bool {
+	return p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeWindow, Position: position, Size: tunnel.ProbeSize})
+}
+
+func (p *hostPath) SendMTUProbe(size int) bool {
+	return p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeMTU, Size: uint16(size - tunnel.OuterHeaderSize)})
+}
+
+func (p *hostPath) sendProbe(probe tunnel.Probe) bool {
 	loop := p.loop
 	if !loop.config.Gateway.ExpectsReceipts(p.endpoint) {
 		return false
 	}
-	probe := tunnel.Probe{Incarnation: loop.config.Incarnation, Position: position, SentAt: loop.now, Size: tunnel.ProbeSize}
-	probe.Encode(loop.sender.Reserve(p.endpoint, tunnel.ProbeSize))
+	probe.Incarnation = loop.config.Incarnation
+	probe.SentAt = loop.now
+	probe.PathMTU = uint16(p.GetMTU())
+	loop.sender.QueueProbe(p.endpoint, &probe)
 	loop.counters.pathProbes++
 	return true
 }
@@ -79,7 +89,11 @@ func (loop *Loop) handleReceipt(source netip.AddrPort, datagram []byte) {
 		loop.config.Metrics.CountDrop("wrong_incarnation")
 	case p == nil:
 		loop.config.Metrics.CountDrop("unregistered_source")
-	default:
+	case probe.Purpose == tunnel.PurposeMTU:
+		p.HandleMTUReceipt(tunnel.OuterHeaderSize+int(probe.Size), probe.SentAt)
+	case probe.Purpose == tunnel.PurposeMTUCheck:
+		p.CheckMTU()
+	case probe.Purpose == tunnel.PurposeWindow:
 		p.HandleReceipt(path.Receipt{Position: probe.Position, SentAt: probe.SentAt, BusyTime: probe.BusyTime + loop.receiver.GetBusyTime()})
 	}
 }

@@ -199,6 +199,7 @@ func (flow *Flow) HandleData() {
 
 // HandleTimeout takes an expiry of the connection's retransmission timer. Submit must follow.
 func (flow *Flow) HandleTimeout() {
+	flow.checkMTU()
 	flow.vm.shrinkWindow(int(flow.dataCost))
 	if flow.vm.probingFlow == flow {
 		flow.vm.probingFlow = nil
@@ -209,6 +210,7 @@ func (flow *Flow) HandleTimeout() {
 // together, the guest has a long queue or is unreachable, and one connection's probe suffices to find
 // out. An answer to later data shows that the connection's own data has left the queues (RFC 8985).
 func (flow *Flow) AllowProbe() bool {
+	flow.checkMTU()
 	vm := flow.vm
 	// Beside a backlog, a needless probe would delay other connections' data.
 	mayBeDelayedAck := vm.hasBacklog() && flow.getTime()-flow.latestSentAt < shortAckDelay+vm.path.smoothedRoundTrip

@@ -7,10 +7,13 @@ type Effects interface {
 	// SendProbe queues a probe behind the path's packets. The agent returns position and the current
 	// time in a Receipt. It reports false, and sends nothing, if the agent has no receipts.
 	SendProbe(position uint64) bool
+	// SendMTUProbe is SendProbe for an outer IP packet of size bytes, whose answer goes to HandleMTUReceipt.
+	SendMTUProbe(size int) bool
 	// OnSilence is called when the path becomes silent, and then in each silenceReportInterval.
 	// duration is the age of the first unanswered probe.
 	OnSilence(duration time.Duration)
-	// OnRecovery reports the end of a silence in which packets were lost, and not only delayed.
+	// OnRecovery reports the end of a silence in which packets were lost, and not only delayed,
+	// or a reduction of the MTU.
 	OnRecovery()
 }
 
@@ -19,6 +22,7 @@ type Path struct {
 	scheduler *Scheduler
 	effects   Effects
 	window    window
+	mtu       mtuSearch
 	prober
 	tenants map[string]*tenant
 	turns   roundRobin[*tenant]
@@ -39,8 +43,9 @@ func (t *tenant) isReady() bool {
 }
 
 // NewPath returns a Path, which is live until it is known to be silent.
-func (scheduler *Scheduler) NewPath(effects Effects) *Path {
-	return &Path{scheduler: scheduler, effects: effects, window: window{size: initialWindow}, tenants: map[string]*tenant{}}
+func (scheduler *Scheduler) NewPath(effects Effects, mtu MTURange) *Path {
+	search := mtuSearch{MTURange: mtu, size: mtu.Max}
+	return &Path{mtu: search, scheduler: scheduler, effects: effects, window: window{size: initialWindow}, tenants: map[string]*tenant{}}
 }
 
 // getSpace returns the cost that the path may send now, which is negative after a turn that exceeded it.

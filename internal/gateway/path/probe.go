@@ -59,6 +59,7 @@ func (path *Path) RequestProbe() {
 // probeIfDue follows each transmission. A path with little traffic needs few probes, because
 // the guests' ACKs also show what has been delivered.
 func (path *Path) probeIfDue() {
+	path.raiseMTUIfDue()
 	spacing := path.window.size / 2
 	if !path.turns.isEmpty() {
 		spacing /= 2
@@ -141,6 +142,7 @@ func (path *Path) HandleReceipt(receipt Receipt) {
 	path.minRoundTrip = min(path.minRoundTrip, sample)
 	path.smoothedRoundTrip += (sample - path.smoothedRoundTrip) / 4
 	path.applyReceipt(receipt, min(roundTrip-path.minRoundTrip, receipt.BusyTime))
+	path.advanceMTUSearch(receipt)
 }
 
 func (path *Path) applyReceipt(receipt Receipt, queueingDelay time.Duration) {

@@ -65,6 +65,7 @@ func NewVM(tenantName string, path *Path) *VM {
 func (vm *VM) MoveTo(path *Path) {
 	vm.Close()
 	vm.attach(path)
+	path.CheckMTU() // A move begins with a pause, so the result precedes the resume.
 	if path.turns.isEmpty() {
 		// A window that has grown while this loop was alone is too large for a resume, at which all loops start together.
 		path.window.size = initialWindow
@@ -82,6 +83,7 @@ func (vm *VM) attach(path *Path) {
 	vm.path, vm.attached = path, &attachment{vm: vm, tenant: owner}
 	vm.window = max(vm.window, initialVMWindow)
 	if path.smoothedRoundTrip == 0 {
+		path.CheckMTU()
 		path.RequestProbe() // Measures the round trip before there is a queue.
 	}
 }

@@ -11,10 +11,10 @@ import (
 
 const (
 	operationSize = 1 + len(tuple{})
-	// maxUpdateOperationCount keeps an update within an MTU of 1,280 bytes.
-	maxUpdateOperationCount = 112
+	// maxUpdateOperationCount keeps an update within the 900 bytes that every control message may take, with its headers.
+	maxUpdateOperationCount = 80
 	// windowOperationCount bounds the unacknowledged operations, so that a snapshot fits the backup's socket buffer.
-	windowOperationCount = 16 * maxUpdateOperationCount
+	windowOperationCount = 22 * maxUpdateOperationCount
 	// maxQueueSize is several times the largest snapshot. A stream that exceeds it starts again.
 	maxQueueSize          = 4 << 20
 	retransmissionTimeout = 40 * time.Millisecond
