@@ -181,8 +181,9 @@ func TestLocationReportsReachTheFeed(t *testing.T) {
 	_, vm := cluster.createTenant(0, "red", "web", "member")
 	id, err := model.ParseVMID(vm.Id)
 	requireSuccess(t, err)
-	newLocation := func(id model.VMID, epoch model.Epoch) model.Location {
-		return model.Location{VM: id, Epoch: epoch, State: model.StateRunning, Host: model.Host{Name: "host-0", Endpoint: netip.MustParseAddrPort("127.0.0.1:6081")}}
+	self := model.Host{Name: "host-0", Endpoint: netip.MustParseAddrPort(host.registration.Endpoint)}
+	newClaim := func(id model.VMID, epoch model.Epoch) model.Claim {
+		return model.Claim{Location: model.Location{VM: id, Epoch: epoch, State: model.StateRunning, Host: self}}
 	}
 	waitForLocation := func(isExpected func(model.Location) bool) {
 		waitUntil(t, "the location", func() error {
@@ -196,7 +197,7 @@ func TestLocationReportsReachTheFeed(t *testing.T) {
 	for epoch := range model.Epoch(30) {
 		reporter := cluster.newNode(ovgatev1.Role_ROLE_HOST, "host-0", "127.0.0.1:6081") // Each selects a random control node.
 		group.Go(func() error {
-			_, _, err := reporter.ReportLocations(t.Context(), []model.Location{newLocation(id, 30-epoch)})
+			_, err := reporter.ReportLocations(t.Context(), []model.Claim{newClaim(id, 30-epoch)})
 			return err
 		})
 	}
@@ -208,9 +209,9 @@ func TestLocationReportsReachTheFeed(t *testing.T) {
 	}
 
 	requireSuccess(t, getError(cluster.newOperator(2).DeleteVMs(t.Context(), &ovgatev1.DeleteVMsRequest{Ids: []string{vm.Id}})))
-	newer, unknown, err := host.ReportLocations(t.Context(), []model.Location{newLocation(id, 99), newLocation(unregistered, 1)})
-	if err != nil || len(newer) != 1 || newer[0].State != model.StateDeleted || len(unknown) != 1 || unknown[0] != unregistered {
-		t.Fatalf("report returned %v, %v, %v, expected the deletion and the unregistered VM", newer, unknown, err)
+	answers, err := host.ReportLocations(t.Context(), []model.Claim{newClaim(id, 99), newClaim(unregistered, 1)})
+	if err != nil || answers[id].Location.State != model.StateDeleted || answers[id].NeedsRepeat || answers[unregistered].Location.State != 0 || !answers[unregistered].NeedsRepeat {
+		t.Fatalf("report returned %v, %v, expected the deletion and the unregistered VM", answers, err)
 	}
 	waitForLocation(func(location model.Location) bool { return location.State == model.StateDeleted })
 }

@@ -7,6 +7,7 @@ package feed
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -107,25 +108,48 @@ func (client *Client) ReportVerdict(ctx context.Context, verdict *ovgatev1.Signe
 	})
 }
 
-// ReportLocations stores locations. It returns the directory's location of each VM whose report
-// was outdated, and the VMs that are not registered, which the caller should report again later.
-func (client *Client) ReportLocations(ctx context.Context, locations []model.Location) (newer []model.Location, unknown []model.VMID, err error) {
+// ReportAnswer is what the directory says about one claim. It is zero if the directory has only stored the claim.
+type ReportAnswer struct {
+	// Location is the directory's, if it has not accepted the claim.
+	Location model.Location
+	// NeedsRepeat is set for a VM that is not registered, and for a claim that a later grant may justify.
+	NeedsRepeat bool
+	Grants      []model.Grant
+}
+
+// ReportLocations sends claims, each about another VM, and returns the answers by VM.
+func (client *Client) ReportLocations(ctx context.Context, claims []model.Claim) (answers map[model.VMID]ReportAnswer, err error) {
 	request := &ovgatev1.ReportLocationsRequest{}
-	for _, location := range locations {
-		request.Locations = append(request.Locations, wire.EncodeLocation(location))
+	for _, claim := range claims {
+		request.Locations = append(request.Locations, wire.EncodeClaim(claim))
 	}
 	err = client.callWithFailover(ctx, "report locations", func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
 		response, err := node.ReportLocations(ctx, request)
-		if err != nil {
-			return err
+		if err == nil {
+			answers, err = decodeReportAnswers(response)
 		}
-		if newer, err = DecodeEach(response.Newer, wire.DecodeLocation); err != nil {
-			return err
-		}
-		unknown, err = DecodeEach(response.UnknownVmIds, model.DecodeVMID)
 		return err
 	})
-	return newer, unknown, err
+	return answers, err
+}
+
+func decodeReportAnswers(response *ovgatev1.ReportLocationsResponse) (map[model.VMID]ReportAnswer, error) {
+	locations, locationErr := DecodeEach(response.Newer, wire.DecodeLocation)
+	repeatedIDs, idErr := DecodeEach(response.UnknownVmIds, model.DecodeVMID)
+	grants, grantErr := DecodeEach(response.Grants, wire.DecodeGrant)
+	answers := map[model.VMID]ReportAnswer{}
+	for _, location := range locations {
+		answers[location.VM] = ReportAnswer{Location: location}
+	}
+	for _, id := range repeatedIDs {
+		answers[id] = ReportAnswer{Location: answers[id].Location, NeedsRepeat: true}
+	}
+	for _, grant := range grants {
+		answer := answers[grant.VM]
+		answer.Grants = append(answer.Grants, grant)
+		answers[grant.VM] = answer
+	}
+	return answers, errors.Join(locationErr, idErr, grantErr)
 }
 
 // LookupLocations returns the directory's locations. It omits an unknown VM, and one that no host

@@ -10,6 +10,7 @@
 //	follower.go  the same events, derived from a QEMU process
 //	followers.go the commands that name QEMU processes, and their files
 //	location.go  messages to and from gateways
+//	ownership.go what the gateways and the directory say about this host's VMs
 //	directory.go registration and reports to the control plane
 //	gateways.go  registrations and verdicts
 //	reset.go     tickles and resets
@@ -56,7 +57,9 @@ type Agent struct {
 	metrics      *metrics
 	socket       *tunnel.Socket
 	mesh         *mesh.Mesh
+	controls     *feed.Client
 	subscription *feed.Subscription
+	answers      answerWaiters
 	state        *statefile.File
 	deletions    deletionFiles
 	followers    *followerSet
@@ -108,6 +111,7 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		announcerSignal: wait.NewSignal(),
 		reporterSignal:  wait.NewSignal(),
 		resetterSignal:  wait.NewSignal(),
+		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},
 		handoffs:        map[model.VMID][]byte{},
 		attachments:     map[model.VMID]*attachment{},
 		buffers:         packetBuffers{queues: map[model.VMID]*packetQueue{}},
@@ -133,7 +137,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	}
 	agent.closers = append(agent.closers, agent.socket.Close)
 	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
-	agent.table = placement.NewTable(agent.self)
+	agent.table = placement.NewTable(agent.self, credentials.SignGrant)
 	agent.followers = &followerSet{
 		agent: agent, ctx: ctx, directory: filepath.Join(config.DataDirectory, recordDirectoryName), ingressRanges: config.parseIngressRanges(), byID: map[model.VMID]*follower{},
 	}
@@ -152,13 +156,13 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	if options.DialContext == nil {
 		options.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: endpoint.Addr().AsSlice()}}).DialContext
 	}
-	controls := feed.NewClient(feed.ClientConfig{
+	agent.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
 		DialContext: options.DialContext,
 		Logger:      agent.logger,
 	})
-	agent.subscription = feed.NewSubscription(controls, agent.newFeedHandler(), nil)
+	agent.subscription = feed.NewSubscription(agent.controls, agent.newFeedHandler(), nil)
 
 	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, agent.CheckReady)
 	if err != nil {
@@ -174,7 +178,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		}
 	}
 	agent.goroutines.Go(agent.receivePackets)
-	agent.goroutines.Go(func() { agent.followDirectory(ctx, controls) })
+	agent.goroutines.Go(func() { agent.followDirectory(ctx) })
 	agent.goroutines.Go(func() { credentials.Watch(ctx, config.Credentials, agent.renewRegistration) })
 	for _, run := range []func(context.Context){agent.mesh.Run, agent.runAnnouncer, agent.runResetter, agent.deliverResets, agent.runSweeper, agent.runStateWriter} {
 		agent.goroutines.Go(func() { run(ctx) })

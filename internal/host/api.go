@@ -31,13 +31,15 @@ type API interface {
 	// Attach states that a VM runs here, and returns its epoch. epoch is 0 for a new VM. After an
 	// agent restart, the hypervisor attaches each running VM with the last epoch that it was given,
 	// plus 2 if a Pause of that VM has had no answer, because the exited agent may have announced it.
+	// It fails if the VM belongs to another host. The port then stays connected, so that an operator's
+	// placement takes effect at once, until Delete or Prepare.
 	Attach(ctx context.Context, vm VM, epoch model.Epoch, port Port) (model.Epoch, error)
 	// Offer returns the opaque description of a running VM for Prepare.
 	Offer(ctx context.Context, id model.VMID) (offer []byte, err error)
 	// Prepare makes the destination buffer the VM's packets, and returns the destination for Pause.
 	Prepare(ctx context.Context, offer []byte) (model.Host, error)
 	// Pause disconnects the port of a stopped guest and starts forwarding. It returns the opaque
-	// handoff for Resume or Abort, and the epoch for Detach.
+	// handoff for Resume or Abort, and the epoch for Detach. It fails if the VM's epoch is not that of the last Offer.
 	Pause(ctx context.Context, id model.VMID, destination model.Host) (handoff []byte, epoch model.Epoch, err error)
 	// Resume connects the VM on the destination, right before the guest runs, and returns its epoch.
 	Resume(ctx context.Context, handoff []byte, port Port) (model.Epoch, error)
@@ -47,7 +49,7 @@ type API interface {
 	Cancel(ctx context.Context, id model.VMID) error
 	// Detach tells the source that the destination has resumed the VM. It does nothing if the VM has returned since.
 	Detach(ctx context.Context, id model.VMID, epoch model.Epoch) error
-	// Delete states that the VM was destroyed here.
+	// Delete states that the VM was destroyed here. It fails if the VM belongs to another host.
 	Delete(ctx context.Context, id model.VMID) error
 	GetStatus(ctx context.Context) (Status, error)
 }
@@ -107,7 +109,7 @@ type Status struct {
 type VMStatus struct {
 	// Location is the last one that this host issued. Only its VM is set if the host has issued none.
 	Location model.Location
-	// Role is running, paused, forwarding, prepared or deleted.
+	// Role is running, paused, forwarding, prepared or deleted, or unplaced for an attached VM that belongs to another host.
 	Role            string
 	ConnectionCount int
 	// AwaitedGateways names the live gateways that have not acknowledged Location.

@@ -10,12 +10,17 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
-// deletionDirectoryName includes the version of the format: an empty file, named by the VM's ID, for
-// each deletion that the directory has not confirmed. It is synced before Delete returns.
+// deletionDirectoryName includes the version of the format: a file, named by the VM's ID, for
+// each deletion that the directory has not confirmed. It is synced before Delete returns. It holds the
+// report, whose grants the directory may need, or else is empty.
 //
 // A hypervisor repeats the attachments after a restart, but not the deletions. A deletion is the one
 // location that an old disk may state, because nothing supersedes it.
@@ -38,15 +43,35 @@ func (agent *Agent) loadDeletions(dataDirectory string) error {
 		if strings.HasPrefix(entry.Name(), ".") {
 			continue // The temporary file of an interrupted write.
 		}
-		id, err := model.ParseVMID(entry.Name())
-		if err == nil {
-			agent.updateTable(func(now time.Time) { err = agent.table.Delete(now, id) })
-		}
+		path := filepath.Join(agent.deletions.directory, entry.Name())
+		report, err := readDeletion(path)
 		if err != nil {
-			agent.logger.Warn("deletion file ignored", "path", filepath.Join(agent.deletions.directory, entry.Name()), "error", err)
+			agent.logger.Warn("deletion file ignored", "path", path, "error", err)
+			continue
 		}
+		agent.updateTable(func(now time.Time) { agent.table.RepeatDeletion(now, report) })
 	}
 	return nil
+}
+
+func readDeletion(path string) (model.Claim, error) {
+	id, idErr := model.ParseVMID(filepath.Base(path))
+	content, readErr := os.ReadFile(path)
+	message := &ovgatev1.Location{}
+	if err := errors.Join(idErr, readErr, proto.Unmarshal(content, message)); err != nil {
+		return model.Claim{}, err
+	}
+	message.VmId = id[:]
+	message.State = ovgatev1.State_STATE_DELETED
+	return wire.DecodeClaim("", message)
+}
+
+// getDeletionReport returns the unconfirmed deletion of id, if there is one.
+func (agent *Agent) getDeletionReport(id model.VMID) (model.Claim, bool) {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	report := agent.table.GetReport(id)
+	return report, report.Location.State == model.StateDeleted
 }
 
 // saveDeletion follows the table's deletion of id, so that a refused one never reaches the disk.
@@ -54,22 +79,30 @@ func (agent *Agent) saveDeletion(id model.VMID) error {
 	files := &agent.deletions
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
-	if entry, _ := agent.getVM(id); !entry.Unreported {
+	report, isUnconfirmed := agent.getDeletionReport(id)
+	if !isUnconfirmed {
 		return nil
 	}
-	if err := atomicfile.WriteBytes(filepath.Join(files.directory, id.String()), nil, 0o600); err != nil {
+	content, err := proto.Marshal(wire.EncodeClaim(report))
+	if err == nil {
+		err = atomicfile.WriteBytes(filepath.Join(files.directory, id.String()), content, 0o600)
+	}
+	if err != nil {
 		agent.metrics.stateErrors.Inc()
 		return fmt.Errorf("the deletion of VM %s is announced but not saved; repeat the call, which succeeds once data-dir or the control plane has it: %w", id, err)
 	}
 	return nil
 }
 
-// removeDeletion follows the table's confirmation of the deletion of id. The removal is not
+// removeDeletion removes the file once the deletion of id is confirmed or taken back. The removal is not
 // synced, because a repeated deletion is harmless.
 func (agent *Agent) removeDeletion(id model.VMID) {
 	files := &agent.deletions
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
+	if _, isUnconfirmed := agent.getDeletionReport(id); isUnconfirmed {
+		return
+	}
 	if err := os.RemoveAll(filepath.Join(files.directory, id.String())); err != nil {
 		agent.logger.Warn("deletion file not removed; the deletion is reported again after a restart", "vm", id, "error", err)
 		agent.metrics.stateErrors.Inc()

@@ -10,12 +10,12 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-func requireDeletionReports(t *testing.T, agent *Agent, vm VM, expectedCount int) []model.Location {
+func requireDeletionReports(t *testing.T, agent *Agent, vm VM, expectedCount int) []model.Claim {
 	t.Helper()
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
 	reports := agent.table.ListReports()
-	if len(reports) != expectedCount || expectedCount > 0 && (reports[0].VM != vm.ID || reports[0].State != model.StateDeleted) {
+	if len(reports) != expectedCount || expectedCount > 0 && (reports[0].Location.VM != vm.ID || reports[0].Location.State != model.StateDeleted) {
 		t.Fatalf("the reports are %v, expected %d deletions of VM %s", reports, expectedCount, vm.ID)
 	}
 	return reports
@@ -33,7 +33,7 @@ func TestUnconfirmedDeletionSurvivesRestart(t *testing.T) {
 	attachVM(t, agent, deleted, 1, guest)
 	requireSuccess(t, agent.Delete(t.Context(), deleted.ID))
 
-	var reports []model.Location
+	var reports []model.Claim
 	for range 2 {
 		requireSuccess(t, agent.Close())
 		agent = cluster.startAgent(&config)
@@ -48,7 +48,7 @@ func TestUnconfirmedDeletionSurvivesRestart(t *testing.T) {
 	gateway.greet(agent)
 	waitUntil(t, "the gateway knows the deletion", func() bool { return gateway.getLocation(deleted.ID).State == model.StateDeleted })
 
-	agent.confirmReports(reports, nil)
+	agent.applyAnswers(reports, nil)
 	requireSuccess(t, agent.Delete(t.Context(), deleted.ID))
 	requireSuccess(t, agent.Close())
 	requireDeletionReports(t, cluster.startAgent(&config), deleted, 0)

@@ -9,29 +9,32 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
+	// maxReportSize bounds the number of claims and grants in one request, unless one claim has more.
 	maxReportSize = 1024
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
-	// unknownVMRetryDelay separates the reports of a VM that is not yet in the directory.
-	unknownVMRetryDelay = 2 * time.Second
+	// repeatDelay separates the reports that the directory asks for again.
+	repeatDelay = 2 * time.Second
 )
 
 // followDirectory keeps the agent's connection to the control plane until ctx ends.
-func (agent *Agent) followDirectory(ctx context.Context, controls *feed.Client) {
-	defer controls.Close()
+func (agent *Agent) followDirectory(ctx context.Context) {
+	defer agent.controls.Close()
 	var subscriber sync.WaitGroup
 	defer subscriber.Wait()
 	subscriber.Go(func() { agent.subscription.Run(ctx) })
 
 	agent.needsRegistration.Store(true)
-	reporter := reporter{agent: agent, controls: controls, retryAt: map[model.Location]time.Time{}}
+	reporter := reporter{agent: agent, retryAt: map[model.Location]time.Time{}}
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		next, err := reporter.sendReports(ctx)
+		agent.answers.setDirectoryUnavailable(err != nil)
 		if err == nil {
 			delay = 0
 			agent.reporterSignal.WaitUntil(ctx, next)
@@ -50,15 +53,16 @@ func (agent *Agent) renewRegistration() {
 	if err := agent.mesh.RenewRegistration(); err != nil {
 		agent.logger.Error("registration not renewed", "error", err)
 	}
+	// The answers replace the placements that were signed under an earlier CA.
+	agent.updateTable(func(time.Time) { agent.table.RepeatReports() })
 	agent.needsRegistration.Store(true)
 	agent.reporterSignal.Notify()
 }
 
 // reporter has one request in flight. The locations that are issued meanwhile form the next one.
 type reporter struct {
-	agent    *Agent
-	controls *feed.Client
-	// retryAt holds the reports whose VM the directory did not know.
+	agent *Agent
+	// retryAt holds the reports that the directory has asked for again.
 	retryAt map[model.Location]time.Time
 }
 
@@ -66,7 +70,7 @@ type reporter struct {
 func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err error) {
 	agent := reporter.agent
 	if agent.needsRegistration.Swap(false) {
-		if err := reporter.controls.RegisterHost(ctx, agent.mesh.GetRegistration()); err != nil {
+		if err := agent.controls.RegisterHost(ctx, agent.mesh.GetRegistration()); err != nil {
 			agent.needsRegistration.Store(true)
 			return next, err
 		}
@@ -76,11 +80,13 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	agent.mutex.Lock()
 	reports := agent.table.ListReports()
 	agent.mutex.Unlock()
-	reports = slices.DeleteFunc(reports, func(report model.Location) bool { return !reporter.retryAt[report].IsZero() })
-	for batch := range slices.Chunk(reports, maxReportSize) {
-		if err := reporter.reportBatch(ctx, batch); err != nil {
+	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return !reporter.retryAt[report.Location].IsZero() })
+	for len(reports) > 0 {
+		count := countBatch(reports)
+		if err := reporter.reportBatch(ctx, reports[:count]); err != nil {
 			return next, err
 		}
+		reports = reports[count:]
 	}
 	if len(reporter.retryAt) > 0 {
 		next = slices.MinFunc(slices.Collect(maps.Values(reporter.retryAt)), time.Time.Compare)
@@ -88,30 +94,55 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	return next, nil
 }
 
-func (reporter *reporter) reportBatch(ctx context.Context, reports []model.Location) error {
-	newer, unknown, err := reporter.controls.ReportLocations(ctx, reports)
+// countBatch returns how many of reports go into the next request.
+func countBatch(reports []model.Claim) int {
+	size := 0
+	for index, report := range reports {
+		size += 1 + len(report.Grants)
+		if size > maxReportSize {
+			return max(index, 1)
+		}
+	}
+	return len(reports)
+}
+
+func (reporter *reporter) reportBatch(ctx context.Context, reports []model.Claim) error {
+	answers, err := reporter.agent.controls.ReportLocations(ctx, reports)
 	if err != nil {
 		return err
 	}
-	retryAt := time.Now().Add(unknownVMRetryDelay)
-	var confirmed []model.Location
 	for _, report := range reports {
-		// A VM that has left is reported by its new host, and the directory stores every deletion.
-		if report.State == model.StateRunning && slices.Contains(unknown, report.VM) {
-			reporter.retryAt[report] = retryAt
-		} else {
-			confirmed = append(confirmed, report)
+		if !isFinalAnswer(report.Location, answers[report.Location.VM]) {
+			reporter.retryAt[report.Location] = time.Now().Add(repeatDelay)
 		}
 	}
-	reporter.agent.confirmReports(confirmed, newer)
+	reporter.agent.applyAnswers(reports, answers)
 	return nil
 }
 
-func (agent *Agent) confirmReports(confirmed, newer []model.Location) {
-	agent.updateTable(func(now time.Time) { agent.table.ConfirmReports(now, confirmed, newer) })
-	for _, report := range confirmed {
-		if report.State == model.StateDeleted {
-			agent.removeDeletion(report.VM)
+// isFinalAnswer reports whether reported needs no repeat. An unregistered VM that has left is reported
+// by its new host, and one that was deleted has nothing to report.
+func isFinalAnswer(reported model.Location, answer feed.ReportAnswer) bool {
+	isUnregistered := answer.Location.State == 0
+	return !answer.NeedsRepeat || (isUnregistered && reported.State != model.StateRunning)
+}
+
+func (agent *Agent) applyAnswers(reports []model.Claim, answers map[model.VMID]feed.ReportAnswer) {
+	agent.updateTable(func(now time.Time) {
+		for _, report := range reports {
+			received := answers[report.Location.VM]
+			answer := placement.Answer{Location: received.Location, Grants: received.Grants}
+			if received.Location.State == 0 {
+				answer.Location = report.Location
+				answer.IsUnknown = received.NeedsRepeat
+			}
+			agent.table.HandleDirectoryAnswer(now, report.Location, answer, isFinalAnswer(report.Location, received))
+		}
+	})
+	agent.answers.notifyWaiters()
+	for _, report := range reports {
+		if report.Location.State == model.StateDeleted {
+			agent.removeDeletion(report.Location.VM)
 		}
 	}
 }

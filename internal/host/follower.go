@@ -28,11 +28,6 @@ import (
 // Whatever it has announced, and in whichever order, the destination's location outranks it.
 const reservedEpochGap = 1000
 
-const (
-	confirmationTimeout      = time.Second
-	confirmationPollInterval = 5 * time.Millisecond
-)
-
 // follower derives the hypervisor's events from one QEMU process.
 type follower struct {
 	agent   *Agent
@@ -135,12 +130,12 @@ func (f *follower) activateLocked(trigger string) error {
 		return nil
 	}
 	if _, err := f.agent.connectVM("activate_"+trigger, f.vm, f.port, f.connections, func(now time.Time) error {
-		defer f.agent.table.Reserve(f.vm.ID, model.Epoch(f.record.ReservedEpoch))
-		if entry.Role == placement.RoleRunning {
-			return f.agent.table.Attach(now, f.vm.ID, epoch)
+		// No migration leads to epoch 1, so only the attach command stands behind it.
+		if entry.Role == placement.RoleRunning || epoch == 1 {
+			return cmp.Or(f.agent.table.Attach(now, f.vm.ID, epoch), f.reserveLocked(now))
 		}
 		// Sessions may be waiting, and Resume repeats its announcement quickly.
-		return f.agent.table.Resume(now, f.vm.ID, epoch)
+		return cmp.Or(f.agent.table.Resume(now, placement.Transfer{VM: f.vm.ID, Epoch: epoch}), f.reserveLocked(now))
 	}); err != nil {
 		return err
 	}
@@ -202,7 +197,7 @@ func (f *follower) watchFramesLocked() error {
 // getLastEpochLocked returns the greatest epoch that this host has used or reserved for the VM.
 func (f *follower) getLastEpochLocked() model.Epoch {
 	entry, _ := f.agent.getVM(f.vm.ID)
-	return max(entry.Location.Epoch, model.Epoch(f.record.Epoch), model.Epoch(f.record.ReservedEpoch))
+	return max(entry.Location.Epoch, entry.GrantedEpoch, model.Epoch(f.record.Epoch), model.Epoch(f.record.ReservedEpoch))
 }
 
 // changeRecordLocked saves a changed copy of the record, and then adopts it.
@@ -213,18 +208,14 @@ func (f *follower) changeRecordLocked(change func(record *ovgatev1.QEMURecord)) 
 		return err
 	}
 	f.record = record
-	f.agent.updateTable(func(time.Time) { f.agent.table.Reserve(f.vm.ID, model.Epoch(record.ReservedEpoch)) })
-	return nil
+	var err error
+	f.agent.updateTable(func(now time.Time) { err = f.reserveLocked(now) })
+	return err
 }
 
-// waitForConfirmation gives the gateways and the directory time to correct the VM's epoch, which is
-// too low after the loss of the follower's file. It takes no time once they have all answered.
-func (f *follower) waitForConfirmation() {
-	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); wait.Sleep(f.ctx, confirmationPollInterval) {
-		if entry, _ := f.agent.getVM(f.vm.ID); !entry.Unreported && len(entry.Awaited) == 0 || f.ctx.Err() != nil {
-			return
-		}
-	}
+// reserveLocked gives the table the outstanding offer, or its end. The caller also holds Agent.mutex.
+func (f *follower) reserveLocked(now time.Time) error {
+	return f.agent.table.Reserve(now, f.vm.ID, decodeHost(f.record.Destination), model.Epoch(f.record.ReservedEpoch))
 }
 
 // offerLocked replaces any earlier offer with one whose epoch outranks it.
@@ -233,17 +224,25 @@ func (f *follower) offerLocked(destination model.Host) ([]byte, error) {
 	if entry.Role == placement.RoleForwarding && !entry.Prepared {
 		return nil, fmt.Errorf("offer VM %s: it has moved to host %s: %w", f.vm.ID, entry.Location.Host.Name, ErrConflict)
 	}
+	var err error
+	f.agent.updateTable(func(time.Time) { err = f.agent.table.CheckDeparture("offer", f.vm.ID) })
+	if err != nil {
+		return nil, err
+	}
 	connections := f.connections.Encode()
 	if attached != nil {
 		connections = attached.encodeConnections()
 	}
-	message := f.agent.newTransfer(f.vm, max(entry.Location.Epoch, model.Epoch(f.record.Epoch))+1, destination, connections)
-	message.ReservedEpoch = uint64(f.getLastEpochLocked() + reservedEpochGap)
+	reservedEpoch := uint64(f.getLastEpochLocked() + reservedEpochGap)
 	if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) {
-		record.ReceivedOffer, record.Destination, record.ReservedEpoch = nil, message.Destination, message.ReservedEpoch
+		record.ReceivedOffer = nil
+		record.Destination = encodeHost(destination)
+		record.ReservedEpoch = reservedEpoch
 	}); err != nil {
 		return nil, err
 	}
+	message := f.agent.newTransfer(f.vm, max(entry.Location.Epoch, model.Epoch(f.record.Epoch))+1, destination, connections)
+	message.ReservedEpoch = reservedEpoch
 	return proto.Marshal(message)
 }
 

@@ -21,6 +21,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -228,48 +229,56 @@ func (set *followerSet) findFollower(text string) (*follower, error) {
 	return set.byID[id], nil
 }
 
-// deleteVM is Agent.Delete, and ends the VM's follower if it has one.
-func (set *followerSet) deleteVM(ctx context.Context, id model.VMID) error {
+// runDeletion runs deleteVM, and ends the VM's follower if that has ended the VM's stay.
+func (set *followerSet) runDeletion(id model.VMID, deleteVM func() (hasLeft bool, err error)) error {
 	return set.runCommand(func() error {
-		if err := set.agent.Delete(ctx, id); err != nil || set.byID[id] == nil {
+		hasLeft, err := deleteVM()
+		if !hasLeft || set.byID[id] == nil {
 			return err
 		}
-		return set.removeFollower(set.byID[id])
+		return errors.Join(err, set.removeFollower(set.byID[id]))
 	})
 }
 
-func (set *followerSet) AttachQEMU(_ context.Context, request *ovgatev1.AttachQEMURequest) (*ovgatev1.AttachQEMUResponse, error) {
-	return respond(&ovgatev1.AttachQEMUResponse{}, set.runCommand(func() error {
-		vm, err := decodeVM(request.Vm)
-		if err != nil {
-			return err
-		}
-		f, err := set.findLiveFollower(vm.ID)
-		switch entry, _ := set.agent.getVM(vm.ID); {
-		case err != nil:
-			return err
-		case f != nil && f.vm == vm && proto.Equal(f.getRecord().Process, request.Process):
-			return nil
-		case f != nil:
-			return fmt.Errorf("attach VM %s: it is attached with other parameters, to process %d: %w", vm.ID, f.getRecord().Process.Pid, ErrConflict)
-		case entry.Location.Epoch != 0 || entry.Prepared:
-			return fmt.Errorf("attach VM %s: its role here is %s, and a VM that is started again needs a new ID: %w", vm.ID, entry.Role, ErrConflict)
-		}
-		// A VM that has a greater epoch on this host learns it from the gateways or the directory.
-		if f, err = set.addFollower(&ovgatev1.QEMURecord{Vm: encodeVM(vm), Process: request.Process, Epoch: 1}); err != nil {
-			return err
-		}
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return f.activateLocked("attach")
-	}))
+func (set *followerSet) AttachQEMU(ctx context.Context, request *ovgatev1.AttachQEMURequest) (*ovgatev1.AttachQEMUResponse, error) {
+	vm, err := decodeVM(request.Vm)
+	if err == nil {
+		err = set.runCommand(func() error { return set.attachProcess(vm, request.Process) })
+	}
+	if err == nil {
+		err = set.agent.confirmEvent(ctx, "attach", vm.ID)
+	}
+	return respond(&ovgatev1.AttachQEMUResponse{}, err)
 }
 
-func (set *followerSet) OfferQEMU(_ context.Context, request *ovgatev1.OfferQEMURequest) (*ovgatev1.OfferQEMUResponse, error) {
+func (set *followerSet) attachProcess(vm VM, process *ovgatev1.QEMUProcess) error {
+	f, err := set.findLiveFollower(vm.ID)
+	switch entry, _ := set.agent.getVM(vm.ID); {
+	case err != nil:
+		return err
+	case f != nil && f.vm == vm && proto.Equal(f.getRecord().Process, process):
+		return nil
+	case f != nil:
+		return fmt.Errorf("attach VM %s: it is attached with other parameters, to process %d: %w", vm.ID, f.getRecord().Process.Pid, ErrConflict)
+	case entry.Location.Epoch != 0 || entry.Prepared:
+		return fmt.Errorf("attach VM %s: its role here is %s, and a VM that is started again needs a new ID; if it has migrated here without an offer, "+
+			"run 'ovgate vm place %s --host %s' and repeat this command: %w", vm.ID, entry.Role, vm.ID, set.agent.self.Name, ErrConflict)
+	}
+	// A VM that has a greater epoch on this host learns it from the gateways or the directory.
+	if f, err = set.addFollower(&ovgatev1.QEMURecord{Vm: encodeVM(vm), Process: process, Epoch: 1}); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.activateLocked("attach")
+}
+
+func (set *followerSet) OfferQEMU(ctx context.Context, request *ovgatev1.OfferQEMURequest) (*ovgatev1.OfferQEMUResponse, error) {
 	response, destination := &ovgatev1.OfferQEMUResponse{}, decodeHost(request.Destination)
 	f, err := set.findFollower(request.VmId)
 	if err = cmp.Or(err, set.agent.validateDestination(destination)); err == nil {
-		f.waitForConfirmation()
+		// The answers correct the VM's epoch, which is too low after the loss of the follower's file.
+		set.agent.waitForAnswers(ctx, f.vm.ID, func(placement.Entry) bool { return false })
 		err = f.runCommand(func() (err error) {
 			response.Offer, err = f.offerLocked(destination)
 			return err

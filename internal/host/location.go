@@ -34,7 +34,7 @@ func (agent *Agent) updateTable(apply func(now time.Time)) {
 
 func (agent *Agent) sendUpdates(updates []placement.Update) {
 	for _, update := range updates {
-		message := &ovgatev1.LocationUpdate{Location: wire.EncodeLocation(update.Location), Cause: update.Cause}
+		message := &ovgatev1.LocationUpdate{Location: wire.EncodeClaim(update.Claim), Cause: update.Cause, RequestsGrants: update.RequestsGrants}
 		agent.mesh.Send(agent.mesh.GetPeer(update.Gateway), &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationUpdate{LocationUpdate: message}})
 		agent.metrics.countUpdate(update.Cause)
 	}
@@ -61,11 +61,14 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		agent.answerRebootQuery(sender, query)
 		return
 	}
+	if query := message.GetInventoryQuery(); query != nil && sender.Role == ovgatev1.Role_ROLE_CONTROL {
+		agent.answerInventoryQuery(sender, query)
+		return
+	}
 	if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
 		switch body := message.Body.(type) {
 		case *ovgatev1.MeshMessage_LocationAck:
-			if location, err := wire.DecodeLocation(body.LocationAck.Location); err == nil {
-				agent.updateTable(func(now time.Time) { agent.table.HandleAck(now, sender.Incarnation, location) })
+			if agent.handleLocationAck(sender, body.LocationAck) == nil {
 				return
 			}
 		case *ovgatev1.MeshMessage_AddressReply:

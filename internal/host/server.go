@@ -163,13 +163,13 @@ func (s service) Attach(ctx context.Context, request *ovgatev1.AttachRequest) (*
 	return respond(&ovgatev1.AttachResponse{Epoch: uint64(epoch)}, err)
 }
 
-func (s service) Offer(ctx context.Context, request *ovgatev1.OfferRequest) (*ovgatev1.OfferResponse, error) {
+func (s service) Offer(_ context.Context, request *ovgatev1.OfferRequest) (*ovgatev1.OfferResponse, error) {
 	id, err := parseVMID(request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	offer, err := s.agent.Offer(ctx, id)
-	return respond(&ovgatev1.OfferResponse{Offer: offer}, err)
+	offer, epoch, err := s.agent.offerVM(id, model.Epoch(request.ExpectedEpoch))
+	return respond(&ovgatev1.OfferResponse{Offer: offer, Epoch: uint64(epoch)}, err)
 }
 
 func (s service) Prepare(ctx context.Context, request *ovgatev1.PrepareRequest) (*ovgatev1.PrepareResponse, error) {
@@ -177,12 +177,12 @@ func (s service) Prepare(ctx context.Context, request *ovgatev1.PrepareRequest) 
 	return respond(&ovgatev1.PrepareResponse{Destination: encodeHost(destination)}, err)
 }
 
-func (s service) Pause(ctx context.Context, request *ovgatev1.PauseRequest) (*ovgatev1.PauseResponse, error) {
+func (s service) Pause(_ context.Context, request *ovgatev1.PauseRequest) (*ovgatev1.PauseResponse, error) {
 	id, err := parseVMID(request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	handoff, epoch, err := s.agent.Pause(ctx, id, decodeHost(request.Destination))
+	handoff, epoch, err := s.agent.pauseVM(id, decodeHost(request.Destination), model.Epoch(request.ExpectedEpoch))
 	return respond(&ovgatev1.PauseResponse{Handoff: handoff, Epoch: uint64(epoch)}, err)
 }
 
@@ -203,12 +203,12 @@ func serveHandoff(ctx context.Context, request *ovgatev1.ResumeRequest, apply fu
 	return respond(&ovgatev1.AttachResponse{Epoch: uint64(epoch)}, err)
 }
 
-func (s service) Cancel(ctx context.Context, request *ovgatev1.CancelRequest) (*ovgatev1.CancelResponse, error) {
+func (s service) Cancel(_ context.Context, request *ovgatev1.CancelRequest) (*ovgatev1.CancelResponse, error) {
 	id, err := parseVMID(request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	return respond(&ovgatev1.CancelResponse{}, s.agent.Cancel(ctx, id))
+	return respond(&ovgatev1.CancelResponse{}, s.agent.cancelMigration(id, model.Epoch(request.ExpectedEpoch)))
 }
 
 func (s service) Detach(ctx context.Context, request *ovgatev1.DetachRequest) (*ovgatev1.DetachResponse, error) {
@@ -224,7 +224,7 @@ func (s service) Delete(ctx context.Context, request *ovgatev1.DeleteRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return respond(&ovgatev1.DeleteResponse{}, s.agent.followers.deleteVM(ctx, id))
+	return respond(&ovgatev1.DeleteResponse{}, s.agent.deleteVM(ctx, id, model.Epoch(request.ExpectedEpoch)))
 }
 
 func (s service) GetStatus(context.Context, *ovgatev1.GetStatusRequest) (*ovgatev1.HostStatus, error) {

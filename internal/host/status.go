@@ -28,9 +28,12 @@ func (agent *Agent) buildStatus() Status {
 	for _, entry := range agent.table.ListEntries(slices.Collect(maps.Keys(qemuStates))...) {
 		vm := VMStatus{Location: entry.Location, Role: entry.Role.String(), AwaitedGateways: agent.listGatewayNames(entry.Awaited), QEMUState: qemuStates[entry.VM]}
 		vm.Location.VM = entry.VM
-		if entry.Prepared {
+		switch {
+		case entry.Prepared:
 			vm.Role = "prepared"
-		} else if entry.Role == placement.RoleNone && vm.QEMUState == "" {
+		case entry.Unplaced:
+			vm.Role = "unplaced"
+		case entry.Role == placement.RoleNone && vm.QEMUState == "":
 			continue
 		}
 		if attached := agent.attachments[entry.VM]; attached != nil {

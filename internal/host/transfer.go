@@ -7,7 +7,9 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // transferVersion changes only when an older agent could not ignore the change.
@@ -15,9 +17,9 @@ const transferVersion = 1
 
 // transfer is a decoded offer or handoff.
 type transfer struct {
-	vm     VM
-	epoch  model.Epoch
-	source model.Host
+	vm        VM
+	ownership placement.Transfer
+	source    model.Host
 	// destination is zero in an offer.
 	destination model.Host
 	connections conntrack.Table
@@ -29,10 +31,18 @@ func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.H
 }
 
 func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) *ovgatev1.Transfer {
+	agent.mutex.Lock()
+	ownership := agent.table.GetTransfer(vm.ID, epoch)
+	agent.mutex.Unlock()
+	if !destination.Endpoint.IsValid() {
+		ownership.Grants = nil
+	}
 	return &ovgatev1.Transfer{
 		Version:            transferVersion,
 		Vm:                 encodeVM(vm),
 		Epoch:              uint64(epoch),
+		Generation:         uint64(ownership.Generation),
+		Grants:             wire.EncodeGrants(ownership.Grants...),
 		Source:             encodeHost(agent.self),
 		SourceRegistration: agent.mesh.GetRegistration(),
 		Destination:        encodeHost(destination),
@@ -54,7 +64,12 @@ func decodeTransfer(data []byte) (*transfer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode offer or handoff: %w", err)
 	}
-	decoded := &transfer{vm: vm, epoch: model.Epoch(message.Epoch), source: decodeHost(message.Source), destination: decodeHost(message.Destination), message: message}
+	grants, err := wire.DecodeGrants(vm.ID, message.Grants)
+	if err != nil {
+		return nil, fmt.Errorf("decode offer or handoff: %w: %w", err, ErrInvalid)
+	}
+	ownership := placement.Transfer{VM: vm.ID, Generation: model.Generation(message.Generation), Epoch: model.Epoch(message.Epoch), Grants: grants}
+	decoded := &transfer{vm: vm, ownership: ownership, source: decodeHost(message.Source), destination: decodeHost(message.Destination), message: message}
 	addConnections := decoded.connections.Decode
 	if message.ReservedEpoch != 0 {
 		// The guest of a QEMU process runs on after its offer, which the destination also keeps in a file.

@@ -17,6 +17,7 @@ type virtualMachine struct {
 	owner, destination  *machine
 	epoch               model.Epoch
 	isPaused, isDeleted bool
+	handoff             placement.Transfer
 	// probes holds the requests about the VM that gateways send at the end of the step.
 	probes []func()
 }
@@ -94,7 +95,7 @@ func (s *simulation) sendUnknownVM(host, gateway *process, id model.VMID) {
 // startHost starts an agent without any location, and attaches the VMs that run on its machine.
 func (s *simulation) startHost(m *machine) {
 	p := s.startProcess(m)
-	p.placement = placement.NewTable(m.getHost())
+	p.placement = placement.NewTable(m.getHost(), func(grant model.Grant) (model.Grant, error) { return grant, nil })
 	for _, vm := range s.vms {
 		if vm.owner == m && !vm.isPaused && !vm.isDeleted {
 			s.requireSuccess(p.placement.Attach(s.getTime(), vm.id, vm.epoch))
@@ -104,11 +105,12 @@ func (s *simulation) startHost(m *machine) {
 
 func (s *simulation) flushUpdates(host *process) {
 	for _, update := range host.placement.TakeUpdates() {
-		s.require(s.isTrue(update.Location), "%s states %v, which was never true", host.name, update.Location)
+		location := update.Claim.Location
+		s.require(s.isTrue(location), "%s states %v, which was never true", host.name, location)
 		gateway := s.getProcess(update.Gateway)
 		s.sendControlMessage(host, gateway, func() {
-			newest := s.applyAtGateway(gateway, update.Location.VM, func() { gateway.locator.ApplyFromHost(host.name, update.Location, s.now) })
-			s.sendControlMessage(gateway, host, func() { host.placement.HandleAck(s.getTime(), gateway.id, newest) })
+			newest := s.applyAtGateway(gateway, location.VM, func() { gateway.locator.ApplyFromHost(host.name, location, s.now) })
+			s.sendControlMessage(gateway, host, func() { host.placement.HandleAck(s.getTime(), gateway.id, placement.Answer{Location: newest}) })
 		})
 	}
 }
@@ -159,20 +161,21 @@ func (s *simulation) advanceMigration(vm *virtualMachine) {
 	switch {
 	case vm.destination == nil:
 		vm.destination = destination
-		s.requireSuccess(target.placement.Prepare(now, vm.id, vm.epoch+1))
+		s.requireSuccess(target.placement.Prepare(now, placement.Transfer{VM: vm.id, Epoch: vm.epoch + 1}))
 	case isAbort:
 		// The destination of an uncommitted migration may miss its cancellation.
 		if s.random.IntN(2) == 0 {
-			s.requireSuccess(target.placement.Cancel(now, vm.id))
+			s.requireSuccess(target.placement.Cancel(now, vm.id, 0))
 		}
 		if vm.isPaused {
-			s.requireSuccess(source.placement.Abort(now, vm.id, vm.epoch))
+			s.requireSuccess(source.placement.Abort(now, vm.handoff))
 			vm.epoch++
 			s.recordLocation(vm, model.StateRunning, vm.owner)
 		}
 		vm.destination, vm.isPaused = nil, false
 	case !vm.isPaused:
-		s.requireSuccess(source.placement.Pause(now, vm.id, destination.getHost()))
+		s.requireSuccess(source.placement.Pause(now, vm.id, destination.getHost(), 0))
+		vm.handoff = source.placement.GetTransfer(vm.id, vm.epoch+1)
 		vm.epoch, vm.isPaused = vm.epoch+1, true
 		s.recordLocation(vm, model.StatePaused, destination)
 		if s.mayKillGateways && s.random.IntN(32) == 0 {
@@ -183,7 +186,7 @@ func (s *simulation) advanceMigration(vm *virtualMachine) {
 			s.startHost(vm.owner)
 		}
 	default:
-		s.requireSuccess(target.placement.Resume(now, vm.id, vm.epoch))
+		s.requireSuccess(target.placement.Resume(now, vm.handoff))
 		for _, peer := range s.listPeers(source) {
 			s.addPeer(target, peer)
 		}
@@ -199,7 +202,7 @@ func (s *simulation) advanceMigration(vm *virtualMachine) {
 func (s *simulation) deleteVM(vm *virtualMachine) {
 	if vm.destination == nil && s.isRunning(vm.owner.process) {
 		vm.isDeleted = true
-		s.requireSuccess(vm.owner.process.placement.Delete(s.getTime(), vm.id))
+		s.requireSuccess(vm.owner.process.placement.Delete(s.getTime(), vm.id, 0, model.Location{}))
 		// The provider also tells the control plane, since the agent's report may be lost in a restart.
 		s.schedule(s.drawDuration(time.Second), func() { s.store.state.Begin().DeleteVM("", vm.id) })
 	}

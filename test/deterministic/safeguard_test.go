@@ -23,7 +23,7 @@ var safeguards = map[string][3]string{
 	"directory's epoch rule": {"control/directory/vms.go", "current := model.Location{Epoch: model.Epoch(stored.GetEpoch()), ", "current := model.Location{"},
 	"conditional cleanup":    {"host/placement/table.go", "record.role == RolePaused && record.location.Epoch == epoch {", "record.role != RoleNone {"},
 	"forwarding loop":        {"host/placement/route.go", "case epoch < record.location.Epoch:", "case record.role != RoleNone:"},
-	"stale acknowledgment":   {"host/placement/announce.go", "record != nil && !record.location.Supersedes(location) {", "record != nil {"},
+	"stale acknowledgment":   {"host/placement/answer.go", "case !record.location.Supersedes(answer.Location):", "case true:"},
 	"majority of hosts":      {"liveness/quorum.go", "votes.hosts.isMajority()", "votes.hosts.isAtLeastHalf()"},
 	"support of the hosts":   {"liveness/quorum.go", " && votes.supportsHostMajority()", ""},
 	"a host's objection":     {"liveness/suspicion.go", "if answer.IsObjection {", "if false {"},

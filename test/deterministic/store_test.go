@@ -10,6 +10,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
@@ -130,7 +131,8 @@ func (s *simulation) sendDirectoryRecord(control, gateway *process, id model.VMI
 }
 
 func (s *simulation) sendReports(host *process) {
-	for _, report := range host.placement.ListReports() {
+	for _, claim := range host.placement.ListReports() {
+		report := claim.Location
 		s.require(s.isTrue(report), "%s reports %v, which was never true", host.name, report)
 		control := s.drawControl()
 		s.send(host, control, func() {
@@ -146,7 +148,9 @@ func (s *simulation) sendReports(host *process) {
 					s.sendDirectoryRecord(control, gateway.process, report.VM)
 				}
 			}
-			s.send(control, host, func() { host.placement.ConfirmReports(s.getTime(), []model.Location{report}, []model.Location{newest}) })
+			s.send(control, host, func() {
+				host.placement.HandleDirectoryAnswer(s.getTime(), report, placement.Answer{Location: newest}, true)
+			})
 		})
 	}
 }

@@ -20,9 +20,11 @@ const (
 
 // Update is a LocationUpdate to send to a gateway.
 type Update struct {
-	Gateway  model.IncarnationID
-	Location model.Location
-	Cause    ovgatev1.LocationCause
+	Gateway model.IncarnationID
+	// Claim has at most one grant, which keeps the datagram below any path's MTU.
+	Claim          model.Claim
+	Cause          ovgatev1.LocationCause
+	RequestsGrants bool
 }
 
 // TakeUpdates returns and clears the updates that the events since the last call produced.
@@ -32,35 +34,78 @@ func (table *Table) TakeUpdates() []Update {
 	return updates
 }
 
-func (table *Table) issueLocation(now time.Time, record *record, role Role, location model.Location) {
-	table.setLocation(now, record, role, location)
-	table.startAnnouncing(now, record, table.gateways)
+// issueLocation announces a new location. A host that has just granted the VM adds the end of the chain:
+// that grant, and the placement or grant that it rests on. A resume thus carries no grant, and costs a
+// gateway only comparisons. Any gateway that needs more gets the whole chain with the first repeat.
+func (table *Table) issueLocation(now time.Time, record *record, role Role, epoch model.Epoch, host model.Host) {
+	table.setLocation(now, record, role, epoch, host)
+	var grants []model.Grant
+	if record.chain.GetGrantFrom(table.self.Name).Epoch >= epoch {
+		grants = record.chain[max(len(record.chain)-2, 0):]
+	}
+	table.startAnnouncing(now, record, table.gateways, grants)
 }
 
-func (table *Table) setLocation(now time.Time, record *record, role Role, location model.Location) {
-	record.role, record.location = role, location
-	record.expectedEpoch, record.refusedEpoch, record.redirectedAt = 0, 0, nil
+// statesByRole holds the state of the location that a host states in each role.
+var statesByRole = [...]model.State{
+	RoleRunning: model.StateRunning, RolePaused: model.StatePaused, RoleForwarding: model.StatePaused, RoleDeleted: model.StateDeleted,
+}
+
+func (table *Table) setLocation(now time.Time, record *record, role Role, epoch model.Epoch, host model.Host) {
+	record.role = role
+	record.location = model.Location{VM: record.id, Generation: record.generation, Epoch: epoch, State: statesByRole[role], Host: host}
+	record.preparedEpoch = 0
+	record.refusedEpoch = 0
+	record.isAccepted = false
+	record.hasDirectoryAnswer = false
+	record.grantsRequestedAt = now
+	record.redirectedAt = nil
+	record.awaited = nil
 	record.expiresAt = now.Add(retentionPeriod)
 	table.records[record.id] = record
-	table.unreported[record.id] = location
+	table.unreported[record.id] = record
 	table.issuedCount++
-	record.awaited = nil
 }
 
-func (table *Table) startAnnouncing(now time.Time, record *record, gateways []model.IncarnationID) {
+func (table *Table) startAnnouncing(now time.Time, record *record, gateways []model.IncarnationID, grants []model.Grant) {
 	record.awaited = append(record.awaited, gateways...)
 	record.announcedAt, record.repeatAt = now, now.Add(minRepeatInterval)
-	table.sendAnnouncements(record, gateways)
+	table.sendAnnouncements(record, gateways, grants)
 	if !record.scheduled {
 		record.scheduled = true
 		table.announcing = append(table.announcing, record)
 	}
 }
 
-func (table *Table) sendAnnouncements(record *record, gateways []model.IncarnationID) {
+func (table *Table) sendAnnouncements(record *record, gateways []model.IncarnationID, grants []model.Grant) {
 	for _, gateway := range gateways {
-		table.outbox = append(table.outbox, Update{gateway, record.location, ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT})
+		table.sendUpdates(record, Update{Gateway: gateway, Cause: ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT, RequestsGrants: len(record.chain) == 0}, grants)
 	}
+}
+
+// answerGateway sends the location to gateway, with the chain unless the gateway has acknowledged it.
+func (table *Table) answerGateway(record *record, gateway model.IncarnationID, cause ovgatev1.LocationCause) {
+	var grants []model.Grant
+	if slices.Contains(record.awaited, gateway) {
+		grants = record.chain
+	}
+	table.sendUpdates(record, Update{Gateway: gateway, Cause: cause}, grants)
+}
+
+// sendUpdates sends update with the record's claim: once with each of grants, or else once without a grant.
+func (table *Table) sendUpdates(record *record, update Update, grants []model.Grant) {
+	update.Claim = table.newClaim(record, nil)
+	if len(grants) == 0 {
+		table.outbox = append(table.outbox, update)
+	}
+	for index := range grants {
+		update.Claim.Grants = grants[index : index+1]
+		table.outbox = append(table.outbox, update)
+	}
+}
+
+func (table *Table) newClaim(record *record, grants []model.Grant) model.Claim {
+	return model.Claim{Sender: table.self.Name, Location: record.location, IsUnconfirmed: record.isUnconfirmed, Grants: grants}
 }
 
 // RepeatAnnouncements sends the repeats that are due, and returns the time of the next one, or
@@ -72,7 +117,7 @@ func (table *Table) RepeatAnnouncements(now time.Time) (next time.Time) {
 	})
 	for _, record := range table.announcing {
 		if !now.Before(record.repeatAt) {
-			table.sendAnnouncements(record, record.awaited)
+			table.sendAnnouncements(record, record.awaited, record.chain)
 			record.repeatAt = now.Add(min(2*now.Sub(record.announcedAt), maxRepeatInterval))
 		}
 		if next.IsZero() || record.repeatAt.Before(next) {
@@ -90,8 +135,9 @@ func (table *Table) AddGateway(now time.Time, gateway model.IncarnationID) {
 	table.gateways = append(table.gateways, gateway)
 	for _, id := range sortIDs(table.records) {
 		record := table.records[id]
-		if _, unreported := table.unreported[id]; unreported && record.role != RoleNone || record.role == RolePaused || record.role == RoleForwarding {
-			table.startAnnouncing(now, record, []model.IncarnationID{gateway})
+		isLeaving := record.role == RolePaused || record.role == RoleForwarding || record.reservedEpoch != 0
+		if record.role != RoleNone && (isLeaving || table.unreported[id] != nil) {
+			table.startAnnouncing(now, record, []model.IncarnationID{gateway}, record.chain)
 		}
 	}
 }
@@ -108,51 +154,29 @@ func removeGateway(gateways []model.IncarnationID, gateway model.IncarnationID) 
 	return slices.DeleteFunc(gateways, func(other model.IncarnationID) bool { return other == gateway })
 }
 
-// HandleAck processes a gateway's LocationAck, which holds the newest location that it knows.
-func (table *Table) HandleAck(now time.Time, gateway model.IncarnationID, location model.Location) {
-	table.learnLocation(now, location)
-	if record := table.records[location.VM]; record != nil && !record.location.Supersedes(location) {
-		record.awaited = removeGateway(record.awaited, gateway)
-	}
-}
-
-// learnLocation processes a location that a gateway or the directory knows. It never overrides one
-// that runs on another host, so an attachment of a VM that has left cannot take its sessions.
-func (table *Table) learnLocation(now time.Time, location model.Location) {
-	record := table.records[location.VM]
-	if record == nil || location.State == model.StateDeleted || !location.Supersedes(record.location) {
-		return
-	}
-	switch {
-	case record.role == RolePaused:
-		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
-	case record.reservedEpoch != 0 && location.Epoch >= record.reservedEpoch && location.State == model.StatePaused:
-		// The VM has left unnoticed, and the pause is a later owner's.
-	case record.role == RoleRunning && location.State == model.StatePaused:
-		// An earlier process of this agent announced a pause, and exited before the hypervisor received
-		// the handoff. The hypervisor has since attached the VM at the earlier epoch, which is an abort.
-		table.runVM(now, record, location.Epoch+1)
-	case record.role == RoleRunning && location.Host == table.self:
-		// The hypervisor attached the VM with an outdated epoch.
-		table.runVM(now, record, location.Epoch)
-	}
-}
-
-// ListReports returns the locations that the directory has not confirmed.
-func (table *Table) ListReports() []model.Location {
-	ids := sortIDs(table.unreported)
-	reports := make([]model.Location, len(ids))
-	for index := range reports {
-		reports[index] = table.unreported[ids[index]]
+// ListReports returns the claims that the directory has not confirmed, each with its whole chain.
+func (table *Table) ListReports() []model.Claim {
+	var reports []model.Claim
+	for _, id := range sortIDs(table.unreported) {
+		reports = append(reports, table.GetReport(id))
 	}
 	return reports
+}
+
+// GetReport returns the element of ListReports for the VM id, or the zero Claim.
+func (table *Table) GetReport(id model.VMID) model.Claim {
+	record := table.unreported[id]
+	if record == nil {
+		return model.Claim{}
+	}
+	return table.newClaim(record, record.chain)
 }
 
 // RepeatReports makes the location of every running VM a report again.
 func (table *Table) RepeatReports() {
 	for id, record := range table.records {
 		if record.role == RoleRunning {
-			table.unreported[id] = record.location
+			table.unreported[id] = record
 		}
 	}
 }
@@ -160,20 +184,8 @@ func (table *Table) RepeatReports() {
 // GetIssuedCount returns the number of locations that the Table has issued. When it changes, there is a new report.
 func (table *Table) GetIssuedCount() uint64 { return table.issuedCount }
 
-// ConfirmReports records that the directory has stored reports, except where it has the given newer locations.
-func (table *Table) ConfirmReports(now time.Time, reports, newer []model.Location) {
-	for _, report := range reports {
-		if table.unreported[report.VM] == report {
-			delete(table.unreported, report.VM)
-		}
-	}
-	for _, location := range newer {
-		table.learnLocation(now, location)
-	}
-}
-
 // sortIDs returns the keys of entries in order, which keeps the Table deterministic.
-func sortIDs[Value *record | model.Location](entries map[model.VMID]Value) []model.VMID {
+func sortIDs(entries map[model.VMID]*record) []model.VMID {
 	return slices.SortedFunc(maps.Keys(entries), compareIDs)
 }
 

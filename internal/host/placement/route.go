@@ -38,7 +38,7 @@ func (table *Table) RoutePacket(now time.Time, id model.VMID, epoch model.Epoch,
 		return ActionUnknown, model.Location{}
 	case record.role == RoleRunning:
 		return ActionDeliver, record.location
-	case record.expectedEpoch != 0 && epoch >= record.expectedEpoch:
+	case record.preparedEpoch != 0 && epoch >= record.preparedEpoch:
 		return ActionBuffer, model.Location{}
 	case record.role == RoleDeleted:
 		table.redirectGateway(now, record, gateway)
@@ -58,7 +58,7 @@ func (table *Table) redirectGateway(now time.Time, record *record, gateway model
 		record.redirectedAt = map[model.IncarnationID]time.Time{}
 	}
 	record.redirectedAt[gateway] = now
-	table.outbox = append(table.outbox, Update{gateway, record.location, ovgatev1.LocationCause_LOCATION_CAUSE_REDIRECT})
+	table.answerGateway(record, gateway, ovgatev1.LocationCause_LOCATION_CAUSE_REDIRECT)
 }
 
 // HandleProbe answers a gateway's LocationProbe. If it returns false, the caller sends UnknownVM.
@@ -68,10 +68,10 @@ func (table *Table) HandleProbe(gateway model.IncarnationID, id model.VMID) (kno
 	cause := ovgatev1.LocationCause_LOCATION_CAUSE_PROBE_REPLY
 	switch record.role {
 	case RoleNone:
-		return record.expectedEpoch != 0
+		return record.preparedEpoch != 0
 	case RolePaused, RoleForwarding:
 		cause = ovgatev1.LocationCause_LOCATION_CAUSE_REDIRECT
 	}
-	table.outbox = append(table.outbox, Update{gateway, record.location, cause})
+	table.answerGateway(record, gateway, cause)
 	return true
 }

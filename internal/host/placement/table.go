@@ -11,9 +11,13 @@
 // A preparation is independent of the role, because a VM may return to a host that still forwards for it.
 // A Table starts empty in every process: each location that it states derives from a hypervisor's event.
 // Only a deletion, which is final, may be an event that an earlier process received.
+//
+// table.go has the hypervisor's events, announce.go what the host tells the gateways and the directory,
+// answer.go what it concludes from their answers, and route.go the decisions about packets.
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -59,13 +63,30 @@ type record struct {
 	role Role
 	// location is the last one that this host issued. It is zero for RoleNone.
 	location model.Location
-	// expectedEpoch is nonzero while the host is prepared to receive the VM.
-	expectedEpoch model.Epoch
+	// generation and chain are those of location, or of the preparation.
+	generation model.Generation
+	chain      model.Chain
+	// eventEpoch is the epoch after the hypervisor's last event. An answer may have changed that of location since.
+	eventEpoch model.Epoch
+	// offeredEpoch is the eventEpoch at the last offer of this stay, or 0.
+	offeredEpoch model.Epoch
+	// preparedEpoch is nonzero while the host is prepared to receive the VM.
+	preparedEpoch model.Epoch
 	refusedEpoch  model.Epoch
 	// reservedEpoch is nonzero while another host may run the VM from that epoch on, without a Pause here.
 	reservedEpoch model.Epoch
 	// expiresAt is the earliest time at which the record or its preparation may be removed.
 	expiresAt time.Time
+
+	// isUnconfirmed is set from an Attach until a gateway or the directory accepts a location.
+	isUnconfirmed bool
+	// isAccepted is set once a gateway or the directory has accepted location.
+	isAccepted bool
+	// hasDirectoryAnswer is set once the directory has given any answer to the report of location.
+	hasDirectoryAnswer bool
+	// conflict is the newest known location that contradicts this host's ownership, or zero.
+	conflict          model.Location
+	grantsRequestedAt time.Time
 
 	// awaited lists the live gateways that have not acknowledged location.
 	awaited []model.IncarnationID
@@ -76,20 +97,33 @@ type record struct {
 	redirectedAt map[model.IncarnationID]time.Time
 }
 
+// SignFunc returns grant with this host's proof.
+type SignFunc func(grant model.Grant) (model.Grant, error)
+
 // Table is the state machine of one host agent. It is not safe for concurrent use.
 type Table struct {
 	self        model.Host
+	sign        SignFunc
 	records     map[model.VMID]*record
 	gateways    []model.IncarnationID
 	announcing  []*record
-	unreported  map[model.VMID]model.Location
+	unreported  map[model.VMID]*record
 	outbox      []Update
 	issuedCount uint64
 }
 
+// Transfer is what an offer or a handoff says about the VM's ownership.
+type Transfer struct {
+	VM         model.VMID
+	Generation model.Generation
+	// Epoch is the one at which the VM runs on the destination.
+	Epoch  model.Epoch
+	Grants []model.Grant
+}
+
 // NewTable returns the empty Table of the host self.
-func NewTable(self model.Host) *Table {
-	return &Table{self: self, records: map[model.VMID]*record{}, unreported: map[model.VMID]model.Location{}}
+func NewTable(self model.Host, sign SignFunc) *Table {
+	return &Table{self: self, sign: sign, records: map[model.VMID]*record{}, unreported: map[model.VMID]*record{}}
 }
 
 // getRecord returns the record of id, or a new one that is not yet in the table.
@@ -101,8 +135,51 @@ func (table *Table) getRecord(id model.VMID) *record {
 }
 
 func (record *record) newConflict(event string, epoch model.Epoch) error {
-	return fmt.Errorf("%s VM %s at epoch %d: its role is %s at epoch %d: %w",
+	return fmt.Errorf("%s VM %s at epoch %d: its role is %s at epoch %d; see 'ovgated host status': %w",
 		event, record.id, epoch, record.role, record.location.Epoch, ErrConflict)
+}
+
+// checkEpoch refuses an event that was meant for another epoch. An expectedEpoch of 0 matches any.
+func (record *record) checkEpoch(event string, expectedEpoch model.Epoch) error {
+	if expectedEpoch == 0 || expectedEpoch == record.eventEpoch || expectedEpoch == record.location.Epoch {
+		return nil
+	}
+	return newEpochError(event, record.location, expectedEpoch)
+}
+
+func newEpochError(event string, location model.Location, expectedEpoch model.Epoch) error {
+	return fmt.Errorf("%s VM %s: it is at epoch %d, expected %d; drop this call if it is a late one, or else start again from the current epoch: %w",
+		event, location.VM, location.Epoch, expectedEpoch, ErrConflict)
+}
+
+// addTransfer adopts the generation and the grants of transfer. Only gateways and the directory verify grants.
+func (record *record) addTransfer(transfer Transfer) {
+	record.setGeneration(max(record.generation, transfer.Generation))
+	record.addGrants(transfer.Grants)
+}
+
+func (record *record) setGeneration(generation model.Generation) {
+	if generation != record.generation {
+		record.generation = generation
+		record.chain = nil
+	}
+}
+
+func (record *record) addGrants(grants []model.Grant) {
+	for _, grant := range grants {
+		if grant.Generation == record.generation {
+			record.chain = record.chain.Add(grant)
+		}
+	}
+}
+
+// isOutdated reports whether this host has issued or prepared a later epoch than that of transfer.
+func (record *record) isOutdated(transfer Transfer) bool {
+	if transfer.Generation > record.generation {
+		return false
+	}
+	isIssued := record.location.Generation == record.generation && transfer.Epoch <= record.location.Epoch
+	return isIssued || transfer.Epoch < record.preparedEpoch
 }
 
 // Attach records that the VM runs here at epoch, which is 0 for a new VM.
@@ -114,85 +191,163 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	record, epoch := table.getRecord(id), max(epoch, 1)
 	switch {
 	case record.role == RoleRunning && epoch <= record.location.Epoch:
+		record.eventEpoch = max(record.eventEpoch, epoch)
 		return nil
 	case record.role == RoleDeleted, epoch <= record.location.Epoch:
 		return record.newConflict("attach", epoch)
 	}
-	table.setLocation(now, record, RoleRunning, model.Location{VM: id, Epoch: epoch, State: model.StateRunning, Host: table.self})
+	if record.role != RoleRunning && record.role != RolePaused {
+		record.isUnconfirmed = true
+	}
+	record.eventEpoch = epoch
+	table.setLocation(now, record, RoleRunning, epoch, table.self)
 	if !isNew {
-		table.startAnnouncing(now, record, table.gateways)
+		table.startAnnouncing(now, record, table.gateways, nil)
 		record.repeatAt = now.Add(maxRepeatInterval)
 	}
 	return nil
 }
 
-// Prepare records that the VM may resume here at epoch.
-func (table *Table) Prepare(now time.Time, id model.VMID, epoch model.Epoch) error {
+// Offer begins a migration of the running VM, and returns its epoch.
+func (table *Table) Offer(id model.VMID, expectedEpoch model.Epoch) (model.Epoch, error) {
 	record := table.getRecord(id)
-	if record.role == RoleRunning || record.role == RoleDeleted || epoch <= record.location.Epoch || epoch < record.expectedEpoch {
-		return record.newConflict("prepare", epoch)
+	if record.role != RoleRunning {
+		return 0, fmt.Errorf("offer VM %s: %w", id, ErrNotFound)
+	}
+	if err := cmp.Or(record.checkEpoch("offer", expectedEpoch), table.CheckDeparture("offer", id)); err != nil {
+		return 0, err
+	}
+	record.offeredEpoch = record.eventEpoch
+	return record.location.Epoch, nil
+}
+
+// CheckDeparture fails if no gateway would follow the VM from this host to another.
+func (table *Table) CheckDeparture(event string, id model.VMID) error {
+	record := table.getRecord(id)
+	switch {
+	case record.isUnplaced():
+		return table.CheckOwnership(event, id)
+	case record.location.Epoch > model.MaxEpoch:
+		return fmt.Errorf("%s VM %s: its epoch is %d, expected at most %d; reset it with 'ovgate vm place %s --host %s': %w",
+			event, id, record.location.Epoch, model.MaxEpoch, id, table.self.Name, ErrConflict)
+	}
+	return nil
+}
+
+// Prepare records that the VM may resume here at the epoch of offer.
+func (table *Table) Prepare(now time.Time, offer Transfer) error {
+	record := table.getRecord(offer.VM)
+	if record.role == RoleRunning || record.role == RoleDeleted || record.isOutdated(offer) {
+		return record.newConflict("prepare", offer.Epoch)
 	}
 	if record.role == RolePaused {
 		// Only a later owner offers a later epoch, so the earlier migration is complete.
 		record.role = RoleForwarding
 	}
-	record.expectedEpoch, record.refusedEpoch, record.expiresAt = epoch, 0, now.Add(preparationTimeout)
-	table.records[id] = record
+	record.addTransfer(offer)
+	record.preparedEpoch = offer.Epoch
+	record.refusedEpoch = 0
+	record.expiresAt = now.Add(preparationTimeout)
+	table.records[offer.VM] = record
 	return nil
 }
 
-// Pause hands the running VM to destination, at the next epoch.
-func (table *Table) Pause(now time.Time, id model.VMID, destination model.Host) error {
+// Pause hands the running VM to destination, at the next epoch. An expectedEpoch of 0 stands for the
+// epoch of the last offer, so that a Pause which the hypervisor has given up cannot follow its Attach.
+func (table *Table) Pause(now time.Time, id model.VMID, destination model.Host, expectedEpoch model.Epoch) error {
 	record := table.getRecord(id)
+	isRepeated := record.role == RolePaused && record.location.Host == destination
 	switch {
 	case record.role == RoleNone:
 		return fmt.Errorf("pause VM %s: %w", id, ErrNotFound)
-	case record.role == RolePaused && record.location.Host == destination:
+	case isRepeated && (expectedEpoch == 0 || expectedEpoch == record.offeredEpoch || expectedEpoch == record.location.Epoch-1):
 		return nil
 	case record.role != RoleRunning:
-		return record.newConflict("pause", record.location.Epoch)
+		return record.newConflict("pause", cmp.Or(expectedEpoch, record.location.Epoch))
 	}
-	table.issueLocation(now, record, RolePaused, model.Location{VM: id, Epoch: record.location.Epoch + 1, State: model.StatePaused, Host: destination})
+	if err := cmp.Or(record.checkEpoch("pause", cmp.Or(expectedEpoch, record.offeredEpoch)), table.CheckDeparture("pause", id)); err != nil {
+		return err
+	}
+	epoch := record.location.Epoch + 1
+	if _, err := table.signGrant(record, destination, max(epoch, record.reservedEpoch)); err != nil {
+		return err
+	}
+	record.eventEpoch = epoch
+	table.issueLocation(now, record, RolePaused, epoch, destination)
 	return nil
+}
+
+// signGrant adds a grant for destination to the chain, and reports whether that lacked it.
+func (table *Table) signGrant(record *record, destination model.Host, epoch model.Epoch) (isNew bool, err error) {
+	grant := model.Grant{VM: record.id, Generation: record.generation, Epoch: epoch, From: table.self.Name, To: destination.Name}
+	if record.chain.Covers(grant) {
+		return false, nil
+	}
+	if grant, err = table.sign(grant); err != nil {
+		return false, fmt.Errorf("grant VM %s to host %s: %w", record.id, destination.Name, err)
+	}
+	record.chain = record.chain.Add(grant)
+	return true, nil
+}
+
+// GetTransfer returns the VM's generation and chain, for a destination that runs it at epoch.
+func (table *Table) GetTransfer(id model.VMID, epoch model.Epoch) Transfer {
+	record := table.getRecord(id)
+	return Transfer{VM: id, Generation: record.generation, Epoch: epoch, Grants: record.chain}
 }
 
 // Resume records that the VM runs here, at the epoch of its handoff.
-func (table *Table) Resume(now time.Time, id model.VMID, epoch model.Epoch) error {
-	record := table.getRecord(id)
+func (table *Table) Resume(now time.Time, handoff Transfer) error {
+	record := table.getRecord(handoff.VM)
 	switch {
-	case record.role == RoleRunning && epoch == record.location.Epoch:
+	case record.role == RoleRunning && handoff.Epoch == record.eventEpoch:
 		return nil
-	case epoch == record.refusedEpoch:
-		return fmt.Errorf("resume VM %s at epoch %d: the handoff was cancelled: %w", id, epoch, ErrConflict)
-	case record.role == RoleRunning, record.role == RoleDeleted, epoch <= record.location.Epoch, epoch < record.expectedEpoch:
-		return record.newConflict("resume", epoch)
+	case handoff.Epoch == record.refusedEpoch:
+		return fmt.Errorf("resume VM %s at epoch %d: the handoff was cancelled; abort the migration on the source: %w", handoff.VM, handoff.Epoch, ErrConflict)
+	case record.role == RoleRunning, record.role == RoleDeleted, record.isOutdated(handoff):
+		return record.newConflict("resume", handoff.Epoch)
 	}
-	table.runVM(now, record, epoch)
+	record.offeredEpoch = 0
+	table.runHandoff(now, record, handoff, handoff.Epoch)
 	return nil
 }
 
-// Abort takes back the handoff with the given epoch, so that the VM runs here at the next one.
-func (table *Table) Abort(now time.Time, id model.VMID, epoch model.Epoch) error {
-	record := table.getRecord(id)
+// Abort takes back handoff, so that the VM runs here at the epoch after it.
+func (table *Table) Abort(now time.Time, handoff Transfer) error {
+	record := table.getRecord(handoff.VM)
 	switch {
-	case record.role == RoleRunning && record.location.Epoch == epoch+1:
+	case record.role == RoleRunning && record.eventEpoch == handoff.Epoch+1:
 		return nil
-	case record.role == RolePaused && record.location.Epoch == epoch, record.role == RoleNone && record.expectedEpoch == 0:
-		table.runVM(now, record, epoch+1)
+	case record.role == RolePaused && record.location.Epoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
+		table.runHandoff(now, record, handoff, handoff.Epoch+1)
 		return nil
 	}
-	return record.newConflict("abort the migration of", epoch)
+	return record.newConflict("abort the migration of", handoff.Epoch)
 }
 
-// Cancel ends the preparation, and refuses its handoff until the next Prepare.
-func (table *Table) Cancel(now time.Time, id model.VMID) error {
+func (table *Table) runHandoff(now time.Time, record *record, handoff Transfer, epoch model.Epoch) {
+	record.addTransfer(handoff)
+	record.eventEpoch = epoch
+	record.isUnconfirmed = false
+	record.conflict = model.Location{}
+	table.runVM(now, record, epoch)
+}
+
+// Cancel ends the preparation, and refuses its handoff until the next Prepare. expectedEpoch is that
+// of the source at the offer, or 0.
+func (table *Table) Cancel(now time.Time, id model.VMID, expectedEpoch model.Epoch) error {
 	record := table.getRecord(id)
-	if record.role == RoleRunning || record.role == RolePaused {
+	switch {
+	case record.role == RoleRunning, record.role == RolePaused:
 		return record.newConflict("cancel the migration of", record.location.Epoch)
+	case record.preparedEpoch == 0:
+		return nil
+	case expectedEpoch != 0 && expectedEpoch != record.preparedEpoch-1:
+		return newEpochError("cancel the migration of", model.Location{VM: id, Epoch: record.preparedEpoch - 1}, expectedEpoch)
 	}
-	if record.expectedEpoch != 0 {
-		record.refusedEpoch, record.expectedEpoch, record.expiresAt = record.expectedEpoch, 0, now.Add(retentionPeriod)
-	}
+	record.refusedEpoch = record.preparedEpoch
+	record.preparedEpoch = 0
+	record.expiresAt = now.Add(retentionPeriod)
 	return nil
 }
 
@@ -203,42 +358,93 @@ func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
 	}
 }
 
-// Delete records that the VM was destroyed here. It refuses a VM that is known to run on another
-// host. It accepts an unknown VM, which a hypervisor may destroy while the agent restarts.
-func (table *Table) Delete(now time.Time, id model.VMID) error {
+// Delete records that the VM was destroyed here, unless it belongs to another host.
+//
+// A hypervisor may destroy a VM that is not attached, after the exit of its process or while the agent
+// restarts. Only known, the newest location that the gateways and the directory have, then tells the owner.
+func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
 	record := table.getRecord(id)
-	switch {
-	case record.role == RoleDeleted:
-		return nil
-	case record.role == RoleForwarding, record.expectedEpoch != 0, record.refusedEpoch != 0:
-		return record.newConflict("delete", record.location.Epoch)
+	if known.State != 0 {
+		table.learnLocation(now, record, known)
 	}
-	table.issueLocation(now, record, RoleDeleted, model.Location{VM: id, Epoch: record.location.Epoch, State: model.StateDeleted, Host: table.self})
+	switch {
+	case record.role == RoleDeleted, record.role == RoleNone && known.State == model.StateDeleted:
+		return nil
+	case record.preparedEpoch != 0:
+		return fmt.Errorf("delete VM %s: this host is only the destination of its migration; delete it on the source: %w", id, ErrConflict)
+	case record.role == RoleForwarding:
+		return newDeletionRefusal(record.location)
+	case record.role != RoleNone:
+		if err := record.checkEpoch("delete", expectedEpoch); err != nil {
+			return err
+		}
+		table.issueLocation(now, record, RoleDeleted, record.location.Epoch, table.self)
+		return nil
+	case known.State == 0:
+		return fmt.Errorf("delete VM %s: no other node has a location for it either; compare the ID with 'ovgate vm list': %w", id, ErrNotFound)
+	case known.GetOwner() != table.self.Name:
+		return newDeletionRefusal(known)
+	case expectedEpoch != 0 && expectedEpoch != known.Epoch:
+		return newEpochError("delete", known, expectedEpoch)
+	}
+	table.RepeatDeletion(now, model.Claim{Location: known})
 	return nil
 }
 
-// Reserve records that the epochs from epoch on belong to the destination of an offer. 0 ends that.
-func (table *Table) Reserve(id model.VMID, epoch model.Epoch) {
-	table.getRecord(id).reservedEpoch = epoch
+// RepeatDeletion states the deletion of a VM that is not attached, with the generation, epoch and grants of claim.
+func (table *Table) RepeatDeletion(now time.Time, claim model.Claim) {
+	record := table.getRecord(claim.Location.VM)
+	record.addTransfer(Transfer{Generation: claim.Location.Generation, Grants: claim.Grants})
+	record.isUnconfirmed = claim.IsUnconfirmed
+	record.conflict = model.Location{}
+	table.issueLocation(now, record, RoleDeleted, claim.Location.Epoch, table.self)
+}
+
+// Reserve grants the epochs from epoch on to destination, which will run the VM without a handoff. 0 ends that.
+// The gateways and the directory get the grant at once, so that they verify it before the guest stops.
+func (table *Table) Reserve(now time.Time, id model.VMID, destination model.Host, epoch model.Epoch) error {
+	record := table.getRecord(id)
+	record.reservedEpoch = epoch
+	if epoch == 0 {
+		return nil
+	}
+	table.records[id] = record
+	isNew, err := table.signGrant(record, destination, epoch)
+	if isNew && (record.role == RoleRunning || record.role == RolePaused) {
+		table.issueLocation(now, record, record.role, record.location.Epoch, record.location.Host)
+	}
+	return err
 }
 
 // Release ends the VM's stay without a new location, when its process has exited. A paused VM is
 // forwarded, and a running one is forgotten.
 func (table *Table) Release(now time.Time, id model.VMID) {
 	record := table.getRecord(id)
-	record.expectedEpoch, record.expiresAt = 0, now.Add(retentionPeriod)
+	record.preparedEpoch, record.expiresAt = 0, now.Add(retentionPeriod)
 	switch record.role {
 	case RolePaused:
 		record.role = RoleForwarding
 	case RoleRunning:
-		record.awaited = nil
-		delete(table.records, id)
-		delete(table.unreported, id)
+		table.clearLocation(now, record)
 	}
 }
 
+// clearLocation leaves record with RoleNone. Its chain stays, for a deletion that follows.
+func (table *Table) clearLocation(now time.Time, record *record) {
+	record.role = RoleNone
+	record.location = model.Location{}
+	record.conflict = model.Location{}
+	record.offeredEpoch = 0
+	record.reservedEpoch = 0
+	record.awaited = nil
+	if record.preparedEpoch == 0 {
+		record.expiresAt = now.Add(retentionPeriod)
+	}
+	delete(table.unreported, record.id)
+}
+
 func (table *Table) runVM(now time.Time, record *record, epoch model.Epoch) {
-	table.issueLocation(now, record, RoleRunning, model.Location{VM: record.id, Epoch: epoch, State: model.StateRunning, Host: table.self})
+	table.issueLocation(now, record, RoleRunning, epoch, table.self)
 }
 
 // RemoveExpired removes finished records and abandoned preparations. Call it periodically.
@@ -247,7 +453,7 @@ func (table *Table) RemoveExpired(now time.Time) {
 		if now.Before(record.expiresAt) || record.role == RoleRunning || record.role == RolePaused {
 			continue
 		}
-		record.expectedEpoch = 0
+		record.preparedEpoch = 0
 		// An unconfirmed deletion keeps refusing the events that would replace its report.
 		_, isUnreported := table.unreported[id]
 		if len(record.awaited) == 0 && (record.role != RoleDeleted || !isUnreported) {
@@ -262,6 +468,14 @@ type Entry struct {
 	Role     Role
 	Location model.Location
 	Prepared bool
+	// Unplaced is set for a running VM that belongs to another host.
+	Unplaced bool
+	// Accepted is set once a gateway or the directory has accepted Location, while none contradicts it.
+	Accepted bool
+	// AwaitsDirectory is set until the directory has given any answer to the report of Location.
+	AwaitsDirectory bool
+	// GrantedEpoch is that of the last grant that this host has signed, or 0.
+	GrantedEpoch model.Epoch
 	// Unreported is set until the directory has confirmed Location.
 	Unreported bool
 	// Awaited lists the live gateways that have not acknowledged Location. It is valid until the next event.
@@ -277,7 +491,18 @@ func (entry Entry) IsPresent() bool {
 func (table *Table) GetEntry(id model.VMID) Entry {
 	record := table.getRecord(id)
 	_, isUnreported := table.unreported[id]
-	return Entry{VM: id, Role: record.role, Location: record.location, Prepared: record.expectedEpoch != 0, Unreported: isUnreported, Awaited: record.awaited}
+	return Entry{
+		VM:              id,
+		Role:            record.role,
+		Location:        record.location,
+		Prepared:        record.preparedEpoch != 0,
+		Unplaced:        record.isUnplaced(),
+		Accepted:        record.isAccepted && record.conflict.State == 0,
+		AwaitsDirectory: isUnreported && !record.hasDirectoryAnswer,
+		GrantedEpoch:    record.chain.GetGrantFrom(table.self.Name).Epoch,
+		Unreported:      isUnreported,
+		Awaited:         record.awaited,
+	}
 }
 
 // ListEntries returns the entries of all VMs and of the additional ones, ordered by ID.
