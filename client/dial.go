@@ -128,6 +128,9 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 
 	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}
+	// unanswered is the failure of the first offer whose SYN got no answer. The cause may be that gateway's
+	// path or ingress address, so the other offers get the rest of the attempt's time.
+	var unanswered *Error
 	for offers, hasFailure := tickets.Offers, false; len(offers) > 0; hasFailure = true {
 		setupCtx, cancel := context.WithTimeout(ctx, min(deadline, state.deadline)-readClock())
 		offerTimeout := state.offerTimeoutFactor * max(brokerLatency, client.gatewayLatency.getHedgeDelay())
@@ -136,7 +139,7 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 			state.offerTimeoutFactor *= 2
 		}
 		if failure, ok := errors.AsType[*Error](err); ok {
-			return nil, failure
+			return nil, cmp.Or(unanswered, failure)
 		}
 		previousDeadline := deadline
 		if failure = conn.openSession(ctx, offers[index].Ticket, tickets.Witnesses, &deadline); failure == nil {
@@ -151,13 +154,18 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 				state.deadline = max(state.deadline, readClock()+client.options.ConnectTimeout)
 			}
 		}
-		if !failure.isTransient() || ctx.Err() != nil || readClock() >= min(deadline, state.deadline) {
+		if failure.Cause == CauseSYNUnanswered {
+			unanswered = cmp.Or(unanswered, failure)
+		} else if !failure.isTransient() {
+			return nil, failure
+		}
+		if ctx.Err() != nil || readClock() >= min(deadline, state.deadline) {
 			break
 		}
 		// The offers before index have failed or were silent, so they go last.
 		offers = slices.Concat(offers[index+1:], offers[:index])
 	}
-	return nil, failure
+	return nil, cmp.Or(unanswered, failure)
 }
 
 // connectAnyGateway returns the first Conn that completes its handshake, and its index in offers. Once

@@ -88,6 +88,22 @@ func TestRefusedTicketMovesToAnUntriedOffer(t *testing.T) {
 	}
 }
 
+func TestUnansweredSYNMovesToTheNextOffer(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.broker.tickets.Offers = []*ovgatev1.Offer{cluster.offer, cluster.offer}
+	client := cluster.newClient(Options{ConnectTimeout: time.Hour})
+	unanswered := &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED}
+	results := cluster.startDial(t.Context(), client)
+	cluster.acceptTicket().sendMessage(frame.TypeReset, unanswered)
+	cluster.finishDial(results)
+
+	// If no other offer gets an answer from the guest, the dial ends with the first diagnosis.
+	results = cluster.startDial(t.Context(), client)
+	cluster.acceptTicket().sendMessage(frame.TypeReset, unanswered)
+	cluster.acceptTicket().reset()
+	expectCode(t, receive(t, results).err, CodeConnectionRefused)
+}
+
 func TestDialDoesNotRetryFinalRefusals(t *testing.T) {
 	cluster := newFakeCluster(t)
 	client := cluster.newClient(Options{ConnectTimeout: time.Hour})
