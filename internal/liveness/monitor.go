@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -165,6 +166,20 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 func (monitor *Monitor) IsHeard(id model.IncarnationID, now time.Duration) bool {
 	found := monitor.peers[id]
 	return found != nil && found.isHeardWithin(HeardThreshold, monitor.clock.Read(now))
+}
+
+// ListUnheard yields the peers for which IsHeard is false.
+func (monitor *Monitor) ListUnheard(now time.Duration) iter.Seq[model.IncarnationID] {
+	return func(yield func(model.IncarnationID) bool) {
+		running := monitor.clock.Read(now)
+		for _, list := range [][]*peer{monitor.hosts, monitor.observers} {
+			for _, other := range list {
+				if !other.isHeardWithin(HeardThreshold, running) && !yield(other.ID) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // IsIsolated reports whether no peer at all was heard within IsolationThreshold.

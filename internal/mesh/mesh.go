@@ -58,8 +58,10 @@ type Config struct {
 	// Registration is the signed form of Identity.NewRegistration.
 	Registration *ovgatev1.Signed
 	// Socket is bound to the registration's endpoint. The caller owns it.
-	Socket    *tunnel.Socket
-	Callbacks Callbacks
+	Socket *tunnel.Socket
+	// DataSockets are a gateway's other sockets, which need to know the silent machines too.
+	DataSockets []*tunnel.Socket
+	Callbacks   Callbacks
 }
 
 // Mesh is safe for concurrent use.
@@ -67,6 +69,7 @@ type Mesh struct {
 	identity     *Identity
 	credentials  *pki.Credentials
 	socket       *tunnel.Socket
+	dataSockets  []*tunnel.Socket
 	callbacks    Callbacks
 	startTime    time.Time
 	registration atomic.Pointer[ovgatev1.Signed]
@@ -93,6 +96,7 @@ func New(config Config) (*Mesh, error) {
 		identity:    config.Identity,
 		credentials: config.Credentials,
 		socket:      config.Socket,
+		dataSockets: config.DataSockets,
 		callbacks:   config.Callbacks,
 		startTime:   time.Now(),
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
@@ -119,6 +123,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		repeated := mesh.tickVerdictsLocked()
 		mesh.mutex.Unlock()
+		mesh.publishSilentAddresses()
 		mesh.performActions(actions)
 		for _, signed := range repeated {
 			mesh.broadcastVerdict(signed)

@@ -159,6 +159,10 @@ func (sender *Sender) Flush() {
 			socket.interceptor != nil && socket.interceptor.Intercept(message.destination, data, message.segmentSize, socket.send) {
 			continue
 		}
+		if socket.isSilent(message.destination) {
+			socket.sendDirectly(message.destination, data, message.segmentSize)
+			continue
+		}
 		fillSendSlot(&sender.headers[count], &sender.slots[count], message.destination, data, message.segmentSize)
 		if count++; count == sendBatchSize {
 			sender.sendHeaders(count)

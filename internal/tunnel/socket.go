@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,10 @@ type Socket struct {
 	endpoint    netip.AddrPort
 	interceptor Interceptor
 	send        SendFunc
+
+	silent     atomic.Pointer[AddressSet]
+	silentFile *os.File
+	silentRaw  syscall.RawConn
 }
 
 // Listen opens a socket at endpoint. Port 0 selects a free port.
@@ -72,11 +77,8 @@ func (socket *Socket) bindEndpoint(endpoint netip.AddrPort) (err error) {
 	}
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize),
 		unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1),
-		// Setting the DF bit avoids fragmentation (RFC 8926, section 4.4.1) and the allocation of an IP ID.
-		// This mode ignores ICMP "fragmentation needed", which may be forged or outdated: probes find the MTU.
-		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
+		setSendOptions(descriptor),
 		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)
 	if err != nil {
@@ -89,7 +91,16 @@ func (socket *Socket) bindEndpoint(endpoint netip.AddrPort) (err error) {
 		return err
 	}
 	socket.endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
-	return nil
+	return socket.openSilentDescriptor()
+}
+
+func setSendOptions(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize),
+		// Setting the DF bit avoids fragmentation (RFC 8926, section 4.4.1) and the allocation of an IP ID.
+		// This mode ignores ICMP "fragmentation needed", which may be forged or outdated: probes find the MTU.
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
+	)
 }
 
 // Endpoint returns the bound address.
@@ -99,7 +110,9 @@ func (socket *Socket) Endpoint() netip.AddrPort { return socket.endpoint }
 func (socket *Socket) Descriptor() int { return socket.descriptor }
 
 // Close closes the socket and ends Receiver.Run.
-func (socket *Socket) Close() error { return socket.file.Close() }
+func (socket *Socket) Close() error {
+	return errors.Join(socket.silentFile.Close(), socket.file.Close())
+}
 
 // Send transmits one datagram and does not retain it.
 func (socket *Socket) Send(destination netip.AddrPort, datagram []byte) {
@@ -118,5 +131,9 @@ func (socket *Socket) sendDirectly(destination netip.AddrPort, message []byte, s
 	)
 	linkSendSlot(&headers[0], &slot)
 	fillSendSlot(&headers[0], &slot, destination, message, segmentSize)
-	_ = socket.raw.Control(func(descriptor uintptr) { sendMessages(descriptor, headers[:]) })
+	raw := socket.raw
+	if socket.isSilent(destination) {
+		raw = socket.silentRaw
+	}
+	_ = raw.Control(func(descriptor uintptr) { sendMessages(descriptor, headers[:]) })
 }

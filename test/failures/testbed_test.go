@@ -38,6 +38,9 @@ var machineAddresses = map[string]string{
 	"control-0": "192.0.2.1", "gateway-0": "192.0.2.10", "gateway-1": "192.0.2.11", "host-0": "192.0.2.20", "client": "192.0.2.100",
 }
 
+// spareHosts have credentials, and start only if a test needs them.
+var spareHosts = []string{"host-1", "host-2", "host-3", "host-4"}
+
 // testbed runs `ovgated` daemons, each in its own network namespace, joined by a bridge in the
 // namespace "switch". The VM "web" is one more namespace, behind a TAP device.
 type testbed struct {
@@ -56,14 +59,12 @@ func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
 	bed.createNamespace("switch")
 	bed.run("switch", "ip link add bridge0 up type bridge")
 	for machine, address := range machineAddresses {
-		bed.createNamespace(machine)
-		bed.run("switch", "ip link add "+machine+" up master bridge0 type veth peer name eth0 netns "+bed.prefix+machine)
-		bed.run(machine, "ip address add "+address+"/24 dev eth0", "ip link set eth0 up")
+		bed.connectMachine(machine, address)
 	}
-	bed.requireSuccess(bed.newCommand("control-0", harness.GetBinary(t, "ovgated"), "init", "--dir", bed.getPath("cluster"), "--gateways", "gateway-0,gateway-1", "--hosts", "host-0"))
+	bed.requireSuccess(bed.newCommand("control-0", harness.GetBinary(t, "ovgated"), "init", "--dir", bed.getPath("cluster"), "--gateways", "gateway-0,gateway-1", "--hosts", "host-0,"+strings.Join(spareHosts, ",")))
 	controls := machineAddresses["control-0"] + ":7444"
 	bed.startDaemon("control-0", "control", "--data-dir", bed.getPath("control"), "--cluster-listen", controls)
-	bed.startDaemon("host-0", "host", "--controls", controls, "--data-dir", bed.getPath("host"), "--api-socket", bed.getPath("host.sock"), "--tunnel-listen", machineAddresses["host-0"])
+	bed.startHost("host-0", machineAddresses["host-0"])
 	for _, name := range []string{"gateway-0", "gateway-1"} {
 		bed.startDaemon(name, "gateway", append([]string{"--controls", controls, "--loops", "2", "--cluster-listen", machineAddresses[name] + ":7500"}, gatewayFlags...)...)
 	}
@@ -71,15 +72,30 @@ func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
 	if err := bed.config.Save(bed.getPath("admin.yaml")); err != nil {
 		t.Fatal(err)
 	}
-	harness.WaitUntil(t, 2*duplex.Timeout, func() error {
+	bed.waitForHosts(1)
+	bed.createGuest()
+	return bed
+}
+
+func (bed *testbed) connectMachine(machine, address string) {
+	bed.createNamespace(machine)
+	bed.run("switch", "ip link add "+machine+" up master bridge0 type veth peer name eth0 netns "+bed.prefix+machine)
+	bed.run(machine, "ip address add "+address+"/24 dev eth0", "ip link set eth0 up")
+}
+
+func (bed *testbed) startHost(name, address string) {
+	bed.startDaemon(name, "host", "--controls", machineAddresses["control-0"]+":7444", "--data-dir", bed.getPath(name),
+		"--api-socket", bed.getPath(name+".sock"), "--tunnel-listen", address)
+}
+
+func (bed *testbed) waitForHosts(expectedCount int) {
+	harness.WaitUntil(bed.t, 2*duplex.Timeout, func() error {
 		output, err := harness.Run(bed.newOvgateCommand("host", "list", "--output", "json"))
-		if err == nil && !strings.Contains(strings.ReplaceAll(output, " ", ""), `"gateway_count":2`) {
-			err = fmt.Errorf("hosts are %s, expected one that 2 gateways hear", output)
+		if err == nil && strings.Count(strings.ReplaceAll(output, " ", ""), `"gateway_count":2`) != expectedCount {
+			err = fmt.Errorf("hosts are %s, expected %d that 2 gateways hear", output, expectedCount)
 		}
 		return err
 	})
-	bed.createGuest()
-	return bed
 }
 
 func (bed *testbed) getPath(name string) string { return filepath.Join(bed.directory, name) }
@@ -165,7 +181,7 @@ func (bed *testbed) createGuest() {
 	register := bed.newOvgateCommand("vm", "import", "-")
 	register.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host,id\nweb,web,default,%s,host-0,%s\n", guestAddress, vm.ID))
 	bed.requireSuccess(register)
-	if _, err := host.NewClient(bed.getPath("host.sock")).Attach(bed.t.Context(), vm, 0, host.TAPPort{File: device.Fds[0]}); err != nil {
+	if _, err := host.NewClient(bed.getPath("host-0.sock")).Attach(bed.t.Context(), vm, 0, host.TAPPort{File: device.Fds[0]}); err != nil {
 		bed.t.Fatal(err)
 	}
 	bed.guest = duplex.ListenInNamespace(bed.t, "web", bed.prefix+"web")
