@@ -8,6 +8,8 @@
 // It may send Heartbeat and Witnesses at any time. After Opened, each side sends Data
 // within its credit, and ends its stream with Fin. Since no side can send more than its peer
 // granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
+// A gateway that is short of memory asks for unused credit with Reclaim. A client that has that much
+// credit gives it up, and answers Release with the same size.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
@@ -45,7 +47,7 @@ const (
 type Type uint8
 
 // The frame types. Open, Opened, Reset and Witnesses carry the protobuf messages Open, Opened,
-// Failure and Witnesses. Credit carries a 32-bit big-endian increment.
+// Failure and Witnesses. Credit, Reclaim and Release carry a 32-bit big-endian number of bytes.
 const (
 	TypeOpen Type = iota + 1
 	TypeOpened
@@ -56,6 +58,8 @@ const (
 	TypeCredit
 	TypeWitnesses
 	TypePaused
+	TypeReclaim
+	TypeRelease
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
@@ -65,7 +69,12 @@ func AppendHeader(buffer []byte, frameType Type, payloadSize int) []byte {
 
 // AppendCredit appends a Credit frame.
 func AppendCredit(buffer []byte, increment int) []byte {
-	return binary.BigEndian.AppendUint32(AppendHeader(buffer, TypeCredit, 4), uint32(increment))
+	return AppendSize(buffer, TypeCredit, increment)
+}
+
+// AppendSize appends a Credit, Reclaim or Release frame.
+func AppendSize(buffer []byte, frameType Type, size int) []byte {
+	return binary.BigEndian.AppendUint32(AppendHeader(buffer, frameType, 4), uint32(size))
 }
 
 // AppendMessage appends a frame whose payload is message.
@@ -80,7 +89,7 @@ func AppendMessage(buffer []byte, frameType Type, message proto.Message) ([]byte
 	return append(AppendHeader(buffer, frameType, len(payload)), payload...), nil
 }
 
-// ParseCredit returns the increment in the payload of a Credit frame.
+// ParseCredit returns the number in the payload of a Credit, Reclaim or Release frame.
 func ParseCredit(payload []byte) (int, error) {
 	if len(payload) != 4 || payload[0] >= 0x80 {
 		return 0, fmt.Errorf("credit frame has payload %x, expected a 31-bit number", payload)

@@ -11,6 +11,8 @@ const (
 	// growthPeriod is the longest round trip for which a window grows: one that takes longer to
 	// consume is limited by the sender or the consumer, not by credit.
 	growthPeriod = 500 * time.Millisecond
+	// shrinkPeriod is long enough that a steady transfer never shrinks a window that it has grown.
+	shrinkPeriod = 4 * growthPeriod
 )
 
 // Window is the receiver's side of the credit for one direction. The zero value holds InitialCredit.
@@ -30,7 +32,7 @@ func (window *Window) Buffered() int { return int(window.buffered) }
 
 // Receive accounts for size bytes of Data. It fails if the peer exceeded its credit.
 func (window *Window) Receive(size int) error {
-	if credit := window.Size() - int(window.buffered+window.unreturned); size > credit {
+	if credit := window.getCredit(); size > credit {
 		return fmt.Errorf("received %d data bytes with a credit of %d", size, credit)
 	}
 	window.buffered += int32(size)
@@ -58,7 +60,36 @@ func (window *Window) Consume(size int, now time.Duration, maxSize int) int {
 	if int(window.unreturned) < window.Size()/4 {
 		return 0
 	}
+	return window.TakeIncrement()
+}
+
+// TakeIncrement returns all consumed bytes that have not been granted again, and counts them as granted.
+func (window *Window) TakeIncrement() int {
 	increment := int(window.unreturned)
 	window.unreturned = 0
 	return increment
 }
+
+// MayGrow reports whether Consume with size decides on the window's growth.
+func (window *Window) MayGrow(size int) bool { return int(window.periodBytes)+size >= window.Size() }
+
+// GetUnusedGrowth returns the size beyond InitialCredit of an empty window that was not consumed within shrinkPeriod.
+func (window *Window) GetUnusedGrowth(now time.Duration) int {
+	if window.buffered > 0 || now-window.periodStart < shrinkPeriod {
+		return 0
+	}
+	return int(window.growth)
+}
+
+// Shrink removes size bytes of credit that the sender has given up. It fails if the sender
+// has less, or if the window would fall below InitialCredit.
+func (window *Window) Shrink(size int) error {
+	if limit := min(window.getCredit(), int(window.growth)); size > limit {
+		return fmt.Errorf("released %d bytes of credit, expected at most %d", size, limit)
+	}
+	window.growth -= int32(size)
+	window.periodBytes = 0
+	return nil
+}
+
+func (window *Window) getCredit() int { return window.Size() - int(window.buffered+window.unreturned) }

@@ -17,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -34,7 +35,7 @@ func (listener transportListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loop.NewTransport(conn), nil
+	return clientleg.NewTransport(conn), nil
 }
 
 // acceptClients runs until listener is closed.
@@ -60,7 +61,7 @@ func (inc *incarnation) serveClient(conn *tls.Conn) {
 	request.Client = client
 	err := net.ErrClosed
 	if admission.Release(conn) {
-		err = inc.selectLoop().Start(request, conn, admission.Unwrap(conn).(*loop.Transport))
+		err = inc.selectLoop().Start(request, conn, admission.Unwrap(conn).(*clientleg.Transport))
 	}
 	if err != nil {
 		inc.gate.releaseSession()

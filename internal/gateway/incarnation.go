@@ -141,7 +141,7 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err != nil {
 		return nil, fmt.Errorf("leased ingress address: %w", err)
 	}
-	capacity, limits := p.config.computeLimits(p.descriptorLimit)
+	capacity, limits := p.config.computeLimits(p.descriptorLimit, func() bool { return inc.gate.getStatus().isDraining() })
 	inc.gate = newGate(capacity)
 	inc.locations = newLocations(inc)
 	inc.peers.initialize()

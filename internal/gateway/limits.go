@@ -3,7 +3,7 @@ package gateway
 import "github.com/ovgate/ovgate/internal/gateway/session"
 
 // computeLimits returns the session capacity of an incarnation, and the limits that its sessions share.
-func (config *Config) computeLimits(descriptorLimit int) (capacity int, limits *session.Limits) {
+func (config *Config) computeLimits(descriptorLimit int, isDraining func() bool) (capacity int, limits *session.Limits) {
 	capacity, growthBudget := config.divideMemory(descriptorLimit)
-	return capacity, &session.Limits{Budget: session.NewBudget(growthBudget), ClientTimeout: config.ClientTimeout}
+	return capacity, &session.Limits{GrowthBudget: growthBudget, ClientTimeout: config.ClientTimeout, IdleClientTimeout: config.ClientTimeout, IsDraining: isDraining}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -42,7 +43,7 @@ func (p *process) openSockets() (_ *sockets, err error) {
 		}
 	}()
 	options := tunnel.SocketOptions{Interceptor: p.options.TunnelInterceptor}
-	clientConfig := net.ListenConfig{KeepAlive: -1, Control: p.configureClientListener}
+	clientConfig := net.ListenConfig{KeepAlive: -1, Control: configureClientListener}
 	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{}); err != nil {
 		return nil, daemon.WrapSettingError("listen", err)
 	}
@@ -86,15 +87,12 @@ func (s *sockets) listenOnPair(config net.ListenConfig, endpoint netip.AddrPort,
 }
 
 // configureClientListener sets the options that accepted sockets inherit.
-func (p *process) configureClientListener(_, _ string, raw syscall.RawConn) error {
+func configureClientListener(_, _ string, raw syscall.RawConn) error {
 	var optionErr error
 	err := raw.Control(func(handle uintptr) {
 		descriptor := int(handle)
 		optionErr = errors.Join(
-			// If the process dies, the kernel resets its clients instead of sending FIN.
-			unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
-			// Heartbeats keep data in flight, so this is the client timeout for idle sessions too.
-			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(p.config.ClientTimeout.Milliseconds())),
+			clientleg.ConfigureListener(descriptor),
 			// Clients speak first, so accepting a connection before its ClientHello would only add a wake-up.
 			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1),
 		)

@@ -69,7 +69,8 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
 	}
-	if count := c.send.handleAck(in, c.hasSACK, now); count > 0 {
+	previous := c.send.unacknowledged
+	if count := c.send.handleAck(in, c.hasSACK, now); c.send.unacknowledged != previous {
 		c.owner.OnAcknowledged(count)
 	}
 	if c.state == stateSynchronized && (len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin)) {
@@ -83,3 +84,7 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 		c.finishConnection(final, nil)
 	}
 }
+
+// IsFinAcknowledged reports whether the guest has acknowledged the whole stream. Owner.OnAcknowledged
+// announces that, with a count of zero if no data was outstanding.
+func (c *Conn) IsFinAcknowledged() bool { return c.send.isFinAcknowledged }

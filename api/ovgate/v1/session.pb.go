@@ -259,8 +259,10 @@ type Opened struct {
 	IngressEndpoint string `protobuf:"bytes,4,opt,name=ingress_endpoint,json=ingressEndpoint,proto3" json:"ingress_endpoint,omitempty"`
 	// The client's IP address as the gateway sees it.
 	ClientAddress string `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shortest outage of the client after which the gateway may reset the session. Zero means unknown.
+	ClientTimeoutMs uint32 `protobuf:"varint,6,opt,name=client_timeout_ms,json=clientTimeoutMs,proto3" json:"client_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
@@ -326,6 +328,13 @@ func (x *Opened) GetClientAddress() string {
 		return x.ClientAddress
 	}
 	return ""
+}
+
+func (x *Opened) GetClientTimeoutMs() uint32 {
+	if x != nil {
+		return x.ClientTimeoutMs
+	}
+	return 0
 }
 
 // Witnesses is the payload of the frame that replaces the client's list of whom to ask for a verdict.
@@ -478,14 +487,15 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12/\n" +
 	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"1\n" +
 	"\x04Open\x12)\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\"\x9e\x01\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\"\xca\x01\n" +
 	"\x06Opened\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x0e\n" +
 	"\x02vm\x18\x02 \x01(\tR\x02vm\x12\x13\n" +
 	"\x05vm_id\x18\x03 \x01(\fR\x04vmId\x12)\n" +
 	"\x10ingress_endpoint\x18\x04 \x01(\tR\x0fingressEndpoint\x12%\n" +
-	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"O\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12*\n" +
+	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\"O\n" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\"\x9f\x01\n" +

@@ -3,6 +3,8 @@ package loop
 import (
 	"slices"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 )
 
 // An iteration does all small work at once, and then a bounded amount of bulk work, so that a keystroke
@@ -13,8 +15,8 @@ const (
 	// It is below a full segment, so that the segments of a larger message share one write.
 	maxDirectSize = 1 << 10
 	// maxSmallSize is the largest read or backlog that does not wait for a bulk turn.
-	maxSmallSize = 17 << 10
-	// A turn makes one read of readBufferSize and one write of turnWriteSize at most. The client
+	maxSmallSize = clientleg.MaxSmallSize
+	// A turn makes one read of clientleg.MaxReadSize and one write of turnWriteSize at most. The client
 	// acknowledges a large write in a burst, which takes fewer interrupts.
 	turnWriteSize = 448 << 10
 	// Turns are shorter for interactivePeriod after an interactive message, which costs about 13% of their throughput.
@@ -42,16 +44,16 @@ func (bulk *bulkScheduler) getTurnSizes(now time.Duration) (readSize, writeSize 
 	if now < bulk.interactiveUntil {
 		return shortTurnReadSize, shortTurnWriteSize
 	}
-	return readBufferSize, turnWriteSize
+	return clientleg.MaxReadSize, turnWriteSize
 }
 
 // countClientData records size bytes from the client, before the stream takes them.
 func (s *relay) countClientData(size int) {
-	loop, toGuest := s.loop, &s.stream.ToGuest
+	loop, toGuest := s.loop, &s.machine.ToGuest
 	loop.counters.bytesToGuests += size
-	total := uint32(toGuest.ByteCount+s.stream.ToClient.ByteCount) + uint32(toGuest.Queued())
+	total := uint32(toGuest.ByteCount+s.machine.ToClient.ByteCount) + uint32(toGuest.Queued())
 	// An upload starts with small records, which follow each other without an answer.
-	if total-s.previousByteCount+uint32(size) <= maxInteractiveSize && toGuest.Queued() == 0 && s.stream.ToClient.ByteCount > 0 {
+	if total-s.previousByteCount+uint32(size) <= maxInteractiveSize && toGuest.Queued() == 0 && s.machine.ToClient.ByteCount > 0 {
 		loop.bulk.interactiveUntil = loop.now + interactivePeriod
 	}
 	s.previousByteCount = total
@@ -81,20 +83,23 @@ func (loop *Loop) runBulkTurns(eventCount int) {
 
 // flushBacklog sends up to size bytes of the stream's backlog, and queues a turn for the rest.
 func (s *relay) flushBacklog(size int) {
-	if bulk := &s.loop.bulk; s.state == stateOpen && !s.stream.IsFlushed() {
+	if bulk := &s.loop.bulk; !s.machine.IsFlushed() {
 		bulk.flushing, bulk.allowance = s, size
-		s.stream.Flush(s.loop.now)
+		s.machine.Flush(s.loop.now)
 		bulk.flushing = nil
 	}
 }
 
-// Admit implements session.Client.
-func (leg *clientLeg) Admit(size int) int {
-	s := leg.session
+func (s *relay) AdmitOutput(size int) int {
+	size = s.limitOutput(size)
+	s.loop.counters.bytesToClients += size
+	return size
+}
+
+// limitOutput schedules the session's next flush if it returns zero, unless the client's socket is blocked.
+func (s *relay) limitOutput(size int) int {
 	switch bulk := &s.loop.bulk; {
-	case s.isAbandoned:
-		return size
-	case leg.unsent.Len() > 0:
+	case s.client.IsBlocked():
 	case size <= maxDirectSize:
 		return size
 	case bulk.flushing == s && bulk.allowance > 0:

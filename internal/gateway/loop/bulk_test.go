@@ -31,7 +31,7 @@ func (loop fuzzLoop) openPlainClient(t *testing.T) plainClient {
 	s.start()
 	loop.answerPackets()
 	t.Cleanup(func() {
-		s.closeClient()
+		s.client.Close()
 		unix.Close(descriptors[1])
 	})
 	return plainClient{s, descriptors[1]}
@@ -89,10 +89,12 @@ func TestUploadContinuesWithoutFurtherEvents(t *testing.T) {
 	loop, payload := newFuzzLoop(t), newWindowPayload()
 	client := loop.openPlainClient(t)
 	loop.finishIteration(0)
+	// The other half of a plain leg's window belongs to its socket.
+	payload = payload[:len(payload)/2]
 	_, err := unix.Write(client.descriptor, payload)
 	requireSuccess(t, err)
-	client.session.handleSocketEvents(unix.EPOLLIN)
-	if count := client.session.stream.ToGuest.Queued(); count != maxSmallSize {
+	client.session.client.HandleEvents(unix.EPOLLIN)
+	if count := client.session.machine.ToGuest.Queued(); count != maxSmallSize {
 		t.Fatalf("the event relayed %d bytes, expected %d", count, maxSmallSize)
 	}
 	loop.finishIteration(1)
@@ -116,7 +118,7 @@ func TestTurnsAreShortAfterAKeystroke(t *testing.T) {
 	loop := newFuzzLoop(t)
 	client := loop.openPlainClient(t)
 	client.sendFromGuest([]byte("$ "))
-	client.session.relayPlainInput([]byte("l"))
+	client.session.OnClientData([]byte("l"))
 	for elapsed, expected := range map[time.Duration]int{0: shortTurnWriteSize, interactivePeriod: turnWriteSize} {
 		if _, actual := loop.bulk.getTurnSizes(loop.now + elapsed); actual != expected {
 			t.Errorf("a turn writes %d bytes %s after a keystroke, expected %d", actual, elapsed, expected)

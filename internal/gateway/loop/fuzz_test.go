@@ -5,9 +5,9 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +18,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
@@ -25,32 +26,6 @@ import (
 	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
-
-// FuzzTransport checks that reads return the input unchanged, and that none spans two TLS records.
-func FuzzTransport(f *testing.F) {
-	f.Add([]byte("\x17\x03\x03\x00\x02ab\x17\x03\x03\x00\x00\x17\x03\x03\xff\xffcd"), uint8(3), uint8(200))
-	f.Fuzz(func(t *testing.T, input []byte, partSize, bufferSize uint8) {
-		var transport Transport
-		var output []byte
-		buffer, recordEnd := make([]byte, int(bufferSize)+1), 0
-		for part := range slices.Chunk(input, int(partSize)+1) {
-			for transport.input = part; len(transport.input) > 0; {
-				if len(output) == recordEnd {
-					if recordEnd += recordHeaderSize; recordEnd <= len(input) {
-						recordEnd += int(binary.BigEndian.Uint16(input[recordEnd-2:]))
-					}
-				}
-				count, err := transport.Read(buffer)
-				if output = append(output, buffer[:count]...); count == 0 || err != nil || len(output) > recordEnd {
-					t.Fatalf("a read of %d bytes with error %v ended at offset %d, in a record that ends at %d", count, err, len(output), recordEnd)
-				}
-			}
-		}
-		if _, err := transport.Read(buffer); !errors.Is(err, errWouldBlock) || !bytes.Equal(output, input) {
-			t.Fatalf("the reads returned %x and then %v, expected %x and errWouldBlock", output, err, input)
-		}
-	})
-}
 
 var (
 	fuzzIngress = netip.MustParseAddr("198.19.240.1")
@@ -108,7 +83,7 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	peer := &fuzzPeer{}
 	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		Limits: &session.Limits{Budget: session.NewBudget(0)}, Metrics: NewMetrics(prometheus.NewRegistry()),
+		Limits: &session.Limits{ClientTimeout: time.Hour}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)
@@ -123,28 +98,62 @@ func (loop fuzzLoop) newRequest() Request {
 	return Request{Port: fuzzGuest.Port(), Targets: []Target{{VNI: fuzzHeader.VNI, Address: fuzzGuest.Addr(), Location: location}}}
 }
 
-// startSession returns a connecting session, and the function that encrypts its client's plaintext.
-func (loop fuzzLoop) startSession(t testing.TB) (s *relay, encrypt func(plaintext []byte) []byte) {
-	serverEnd, clientEnd := net.Pipe()
-	serverTransport, clientTransport := &Transport{Conn: serverEnd}, &Transport{Conn: clientEnd}
-	server, client := tls.Server(serverTransport, loop.serverTLS), tls.Client(clientTransport, loop.clientTLS)
-	clientResult := make(chan error)
-	go func() { clientResult <- client.Handshake() }()
-	requireSuccess(t, errors.Join(server.Handshake(), <-clientResult))
-	serverTransport.Conn, clientTransport.Conn = nil, nil
+// tlsClient is the client's socket. After the handshake, its Write collects the ciphertext.
+type tlsClient struct {
+	net.Conn
+	tls          *tls.Conn
+	isCollecting bool
+	ciphertext   []byte
+}
+
+func (client *tlsClient) Write(data []byte) (int, error) {
+	if !client.isCollecting {
+		return client.Conn.Write(data)
+	}
+	client.ciphertext = append(client.ciphertext, data...)
+	return len(data), nil
+}
+
+func (client *tlsClient) encryptRecord(t testing.TB, plaintext []byte) []byte {
+	client.ciphertext = nil
+	_, err := client.tls.Write(plaintext)
+	requireSuccess(t, err)
+	return client.ciphertext
+}
+
+func createSocketPair(t testing.TB) (ends [2]net.Conn) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	requireSuccess(t, err)
+	for index, descriptor := range descriptors {
+		file := os.NewFile(uintptr(descriptor), "socket")
+		ends[index], err = net.FileConn(file)
+		requireSuccess(t, errors.Join(err, file.Close()))
+	}
+	return ends
+}
+
+// startSession returns a connecting TLS session.
+func (loop fuzzLoop) startSession(t testing.TB) (*relay, *tlsClient) {
+	ends := createSocketPair(t)
+	transport, client := clientleg.NewTransport(ends[0]), &tlsClient{Conn: ends[1]}
+	server := tls.Server(transport, loop.serverTLS)
+	client.tls = tls.Client(client, loop.clientTLS)
+	clientResult := make(chan error)
+	go func() { clientResult <- client.tls.Handshake() }()
+	requireSuccess(t, errors.Join(server.Handshake(), <-clientResult))
+	client.isCollecting = true
 
 	*loop.peer = fuzzPeer{}
-	s = &relay{loop: loop.Loop, request: loop.newRequest()}
-	s.client = clientLeg{session: s, descriptor: descriptors[0], tls: server, transport: serverTransport}
+	s := &relay{loop: loop.Loop, request: loop.newRequest()}
+	var err error
+	s.client, err = loop.clientGroup.NewTLS(server, transport, s)
+	requireSuccess(t, err)
 	s.start()
 	leg := s.guest
 	t.Cleanup(func() {
-		s.handleClientLoss(io.ErrUnexpectedEOF)
-		s.endRelay(reasonClosed)
+		loop.endSessions()
 		leg.release()
-		unix.Close(descriptors[1])
+		client.Close()
 		if loop.peer.endCount != 1 || len(loop.sessions)+len(loop.routes) != 0 {
 			t.Errorf("the session ended %d times, and left %d sessions and %d routes", loop.peer.endCount, len(loop.sessions), len(loop.routes))
 		}
@@ -152,12 +161,7 @@ func (loop fuzzLoop) startSession(t testing.TB) (s *relay, encrypt func(plaintex
 		loop.timers.Advance(loop.now)
 		loop.finishIteration(0)
 	})
-	return s, func(plaintext []byte) (ciphertext []byte) {
-		clientTransport.output = &ciphertext
-		_, err := client.Write(plaintext)
-		requireSuccess(t, err)
-		return ciphertext
-	}
+	return s, client
 }
 
 // listDataBytes returns the payload of the Data frames in input, without the frame decoder.
@@ -182,24 +186,26 @@ func FuzzClientFrames(f *testing.F) {
 	f.Add(data, []byte{}, uint8(0), false)
 	loop := newFuzzLoop(f)
 	f.Fuzz(func(t *testing.T, plaintext, raw []byte, partSize uint8, isOpen bool) {
-		s, encrypt := loop.startSession(t)
+		s, client := loop.startSession(t)
 		if isOpen {
 			loop.answerPackets()
 		}
 		var ciphertext []byte
 		for record := range slices.Chunk(plaintext, 3*int(partSize)+2) {
-			ciphertext = append(ciphertext, encrypt(record)...)
+			ciphertext = append(ciphertext, client.encryptRecord(t, record)...)
 		}
 		for part := range slices.Chunk(append(ciphertext, raw...), int(partSize)+1) {
-			if s.client.descriptor >= 0 {
-				s.decryptInput(part)
+			if s.client.Descriptor() >= 0 {
+				_, err := client.Conn.Write(part)
+				requireSuccess(t, err)
+				s.client.HandleEvents(unix.EPOLLIN)
 				loop.flushTunnel()
 			}
 		}
 		loop.answerPackets()
 		written, expected := loop.peer.written, listDataBytes(plaintext)
-		if !bytes.HasPrefix(expected, written) || len(written) > frame.InitialCredit || !isOpen && len(written) > 0 || s.state == stateOpen && len(written) != len(expected) {
-			t.Errorf("the guest got %q in state %d, and the Data frames hold %q", written, s.state, expected)
+		if !bytes.HasPrefix(expected, written) || len(written) > frame.InitialCredit || !isOpen && len(written) > 0 || s.machine.State() == session.Open && len(written) != len(expected) {
+			t.Errorf("the guest got %q in state %d, and the Data frames hold %q", written, s.machine.State(), expected)
 		}
 	})
 }

@@ -42,7 +42,7 @@ func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovg
 		if matches(&s.request) {
 			description := s.buildSummary()
 			// The kernel retransmits on the client leg. The call fails if that socket has closed.
-			if info, err := unix.GetsockoptTCPInfo(s.client.descriptor, unix.SOL_TCP, unix.TCP_INFO); err == nil {
+			if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil {
 				description.ToClient.RetransmissionCount = uint64(info.Total_retrans)
 			}
 			descriptions = append(descriptions, description)
@@ -72,9 +72,8 @@ func (loop *Loop) CountStalledSessions() (count int) {
 func (loop *Loop) ResetSessions(matches func(*Request) bool, message string) (count int) {
 	loop.visitSessions(func(s *relay) {
 		if matches(&s.request) {
-			s.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, message)
 			// A client that has vanished must not hold up a drain, even if its session had ended before.
-			s.deadline = min(s.deadline, loop.now+time.Second)
+			s.evict(session.NewReset(message), time.Second)
 			count++
 		}
 	})
@@ -101,22 +100,22 @@ func (s *relay) getStallReason() string {
 		}
 	}
 	isStuck := func(direction *session.Direction) bool {
-		return s.state == stateOpen && direction.Queued() > 0 && s.loop.now-direction.LastProgress > time.Second
+		return s.machine.State() < session.GuestClosing && direction.Queued() > 0 && s.loop.now-direction.LastProgress > time.Second
 	}
 	switch {
-	case isStuck(&s.stream.ToClient):
+	case isStuck(&s.machine.ToClient):
 		return "client_blocked"
-	case isStuck(&s.stream.ToGuest):
+	case isStuck(&s.machine.ToGuest):
 		return "guest_blocked"
 	}
 	return ""
 }
 
 func (s *relay) getStateName() string {
-	switch toGuest, toClient := s.stream.ToGuest.HasEnded, s.stream.ToClient.HasEnded; {
-	case s.state == stateConnecting:
+	switch toGuest, toClient := s.machine.ToGuest.HasEnded, s.machine.ToClient.HasEnded; {
+	case s.machine.State() == session.Connecting:
 		return "connecting"
-	case s.state == stateEnded || toGuest && toClient:
+	case s.machine.State() > session.Open || (toGuest && toClient):
 		return "closing"
 	case toGuest || toClient:
 		return "half_closed"
@@ -144,10 +143,10 @@ func (s *relay) buildSummary() *ovgatev1.Session {
 		State:          s.getStateName(),
 		StallReason:    s.getStallReason(),
 		AgeMs:          uint64((s.loop.now - s.startedAt).Milliseconds()),
-		ToGuest:        describeDirection(&s.stream.ToGuest),
-		ToClient:       describeDirection(&s.stream.ToClient),
+		ToGuest:        describeDirection(&s.machine.ToGuest),
+		ToClient:       describeDirection(&s.machine.ToClient),
 	}
-	description.ToClient.WindowBytes = uint64(s.stream.ClientCredit())
+	description.ToClient.WindowBytes = uint64(s.machine.ClientCredit())
 	if s.ingressPort != 0 {
 		description.IngressEndpoint = netip.AddrPortFrom(s.loop.config.IngressAddress, s.ingressPort).String()
 	}

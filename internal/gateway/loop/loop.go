@@ -41,8 +41,7 @@ const (
 	receiveBatchLimit  = 16
 	receivePacketLimit = receiveBatchLimit * receiveBatchSize
 	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the TCP timers.
-	maxTimerDelay  = time.Second
-	readBufferSize = 256 << 10
+	maxTimerDelay = time.Second
 	// strayResetRate bounds, per second, the answers to packets without a connection.
 	strayResetRate = 20000
 	// timerResolution spreads the heartbeats of many sessions over short iterations.

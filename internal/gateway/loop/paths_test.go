@@ -27,7 +27,7 @@ func TestSilentVMIsReportedWhateverItsSessionCount(t *testing.T) {
 		for index, client := range clients {
 			// With equal timers, the same connection would send every probe.
 			loop.now += time.Duration(1+index%7) * 37 * time.Microsecond
-			client.session.relayPlainInput([]byte("unanswered"))
+			client.session.OnClientData([]byte("unanswered"))
 			loop.finishIteration(0)
 		}
 		const limit = 500 * time.Millisecond

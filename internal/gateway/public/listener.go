@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 )
 
@@ -17,7 +18,8 @@ const (
 	// acceptBatchSize is the number of connections that share one update to the backups, at most.
 	acceptBatchSize = 64
 	// acceptRetryDelay follows a failed accept, such as one without a free descriptor.
-	acceptRetryDelay    = 10 * time.Millisecond
+	acceptRetryDelay = 10 * time.Millisecond
+	// keepaliveProbeCount is the number of keepalives within the client timeout.
 	keepaliveProbeCount = 10
 )
 
@@ -27,19 +29,16 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", endpoint, err)
 	}
-	const maxKeepaliveSeconds = 32767
-	keepaliveSeconds := min(max(1, int(clientTimeout.Seconds()/2)), maxKeepaliveSeconds)
+	keepaliveSeconds := max(1, int(clientTimeout.Seconds())/keepaliveProbeCount)
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
-		// If the process dies, the kernel resets its clients instead of sending FIN.
-		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
-		// Keepalives find a lost client. TCP_USER_TIMEOUT would also end one that only does not read.
+		clientleg.ConfigureListener(descriptor),
+		// Keepalives take the place of heartbeats. The session decides when the client is lost.
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),
-		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, max(1, keepaliveSeconds/keepaliveProbeCount)),
-		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPCNT, keepaliveProbeCount),
+		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPINTVL, keepaliveSeconds),
 		attachFilter(descriptor, filter),
 		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)

@@ -1,9 +1,60 @@
 package session
 
-import "time"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
-// Limits are shared by all sessions of an incarnation.
+// Limits are shared by all sessions of an incarnation. The methods are safe for concurrent use.
 type Limits struct {
-	Budget        *Budget
+	// GrowthBudget bounds the bytes that all sessions together may buffer beyond their initial windows.
+	GrowthBudget int64
+	// ClientTimeout is the time for which a session waits for an unreachable client.
 	ClientTimeout time.Duration
+	// IdleClientTimeout replaces ClientTimeout for an idle session, unless IsDraining reports true.
+	IdleClientTimeout time.Duration
+	IsDraining        func() bool
+
+	// reserved is the sum of all accounts.
+	reserved atomic.Int64
+	mutex    sync.Mutex
+	accounts map[string]*Account
+}
+
+// Account holds one tenant's reservations from the growth budget. A tenant may reserve as much as
+// then remains free, so the first gets half of the budget at most, and none can exhaust it.
+type Account struct {
+	limits   *Limits
+	reserved atomic.Int64
+}
+
+// GetAccount returns the same Account for every call with one tenant.
+func (limits *Limits) GetAccount(tenant string) *Account {
+	limits.mutex.Lock()
+	defer limits.mutex.Unlock()
+	if limits.accounts == nil {
+		limits.accounts = map[string]*Account{}
+	}
+	if limits.accounts[tenant] == nil {
+		limits.accounts[tenant] = &Account{limits: limits}
+	}
+	return limits.accounts[tenant]
+}
+
+// isUnderPressure reports whether sessions must return the window growth that they do not use.
+func (limits *Limits) isUnderPressure() bool { return limits.reserved.Load() > limits.GrowthBudget/8 }
+
+// getAvailable returns the number of bytes that the tenant may add to its reservations.
+func (account *Account) getAvailable() int {
+	free := account.limits.GrowthBudget - account.limits.reserved.Load()
+	return int(max(0, free-account.reserved.Load()) / 2)
+}
+
+// addReservation returns bytes to the budget if size is negative.
+func (account *Account) addReservation(size int) {
+	if size != 0 {
+		account.reserved.Add(int64(size))
+		account.limits.reserved.Add(int64(size))
+	}
 }

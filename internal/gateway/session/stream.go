@@ -1,10 +1,7 @@
-// Package session relays the two byte streams of one session, without I/O: credit, back pressure,
-// half-close and the propagation of resets.
 package session
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/bytequeue"
@@ -12,51 +9,15 @@ import (
 	"github.com/ovgate/ovgate/internal/tcp"
 )
 
-// guaranteedWindow is the size to which a window may grow when the Budget is exhausted.
-const guaranteedWindow = 256 << 10
+// UnlimitedCredit is more than a client can ever receive.
+const UnlimitedCredit = 1 << 60
 
-var errAfterFin = errors.New("the client sent data or FIN after its FIN")
-
-// Client is the leg toward the client. No method may call back into the Stream.
-type Client interface {
-	// SendData does not retain data.
-	SendData(data []byte)
-	SendFin()
-	SendCredit(increment int)
-	// Admit returns how many of size bytes the next SendData may have. If that is zero, the
-	// leg's owner calls Stream.Flush once it takes more.
-	Admit(size int) int
-}
-
-// Guest is the leg toward the guest.
-type Guest interface {
-	Write(data []byte)
-	CloseWrite()
-	GrantWindow(increment int)
-}
-
-// Budget limits the sum of all window growth in a gateway. It is safe for concurrent use.
-type Budget struct {
-	available atomic.Int64
-}
-
-// NewBudget returns a Budget of size bytes.
-func NewBudget(size int64) *Budget {
-	budget := &Budget{}
-	budget.available.Store(size)
-	return budget
-}
-
-// consumeWindow is frame.Window.Consume within the budget.
-func (budget *Budget) consumeWindow(window *frame.Window, count int, now time.Duration, maxSize int) int {
-	size := window.Size()
-	limit := min(int64(maxSize), max(guaranteedWindow, int64(size)+budget.available.Load()))
-	increment := window.Consume(count, now, int(limit))
-	if growth := window.Size() - size; growth != 0 {
-		budget.available.Add(int64(-growth))
-	}
-	return increment
-}
+// The client's protocol violations.
+var (
+	errNotOpen        = errors.New("the client sent stream frames before the session was open")
+	errAfterFin       = errors.New("the client sent data or FIN after its FIN")
+	errCloseBeforeFin = errors.New("the client closed its connection before its FIN")
+)
 
 // Direction counts the progress of one byte stream.
 type Direction struct {
@@ -72,125 +33,115 @@ type Direction struct {
 // Queued returns the number of bytes that the gateway holds.
 func (direction *Direction) Queued() int { return direction.window.Buffered() }
 
-// Stream is the state of an open session. It is not safe for concurrent use.
-type Stream struct {
-	client Client
-	guest  Guest
-	budget *Budget
+// stream relays the bytes of both directions within their credit. It does not know the session's state.
+type stream struct {
+	client  Client
+	owner   Owner
+	account *Account
 
 	ToGuest, ToClient Direction
 	// clientCredit is the number of bytes that the client can still take.
 	clientCredit int
-	// backlog holds the guest's bytes while the client has no credit or its leg admits none.
-	backlog    bytequeue.Queue
-	hasSentFin bool
-}
-
-// Open starts the stream at the monotonic time now.
-func (stream *Stream) Open(client Client, guest Guest, budget *Budget, now time.Duration) {
-	*stream = Stream{client: client, guest: guest, budget: budget, clientCredit: frame.InitialCredit}
-	stream.ToGuest.LastProgress, stream.ToClient.LastProgress = now, now
-}
-
-// Close frees the stream's buffer and its share of the budget.
-func (stream *Stream) Close() {
-	stream.backlog.Clear()
-	stream.budget.available.Add(int64(stream.ToGuest.window.Size() + stream.ToClient.window.Size() - 2*frame.InitialCredit))
+	// backlog holds the guest's bytes while the client has no credit or the owner admits none.
+	backlog bytequeue.Queue
+	// outputReservation is the part of the account that covers the queue of the client leg.
+	outputReservation int32
+	// withheldWindow is the part of the guest's window that covers the rest of that queue.
+	withheldWindow int32
+	hasSentFin     bool
+	// isDiscarding is set once the client takes no more bytes.
+	isDiscarding, hasDiscardedData bool
 }
 
 // ClientCredit returns the number of bytes that the client can still take.
-func (stream *Stream) ClientCredit() int { return stream.clientCredit }
+func (s *stream) ClientCredit() int { return s.clientCredit }
 
 // IsFlushed reports whether the client's leg has taken everything that the guest sent.
-func (stream *Stream) IsFlushed() bool { return stream.backlog.Len() == 0 }
+func (s *stream) IsFlushed() bool { return s.backlog.Len() == 0 }
 
-// OnClientData relays data to the guest. An error is a protocol violation of the client.
-func (stream *Stream) OnClientData(data []byte) error {
-	if stream.ToGuest.HasEnded {
+func (s *stream) relayToGuest(data []byte) error {
+	if s.ToGuest.HasEnded {
 		return errAfterFin
 	}
-	if err := stream.ToGuest.window.Receive(len(data)); err != nil {
+	if err := s.ToGuest.window.Receive(len(data)); err != nil {
 		return err
 	}
-	stream.guest.Write(data)
+	s.owner.WriteToGuest(data)
 	return nil
 }
 
-// OnClientFin half-closes the guest's connection. An error is a protocol violation of the client.
-func (stream *Stream) OnClientFin() error {
-	if stream.ToGuest.HasEnded {
+func (s *stream) relayFinToGuest() error {
+	if s.ToGuest.HasEnded {
 		return errAfterFin
 	}
-	stream.ToGuest.HasEnded = true
-	stream.guest.CloseWrite()
+	s.ToGuest.HasEnded = true
+	s.owner.SendFinToGuest()
 	return nil
 }
 
-// OnClientCredit lets increment more bytes go to the client.
-func (stream *Stream) OnClientCredit(increment int, now time.Duration) {
-	stream.clientCredit = min(stream.clientCredit+increment, 1<<40)
-	stream.Flush(now)
+// returnCredit accounts for count bytes that the guest has acknowledged.
+func (s *stream) returnCredit(count int, now time.Duration) {
+	s.ToGuest.ByteCount += uint64(count)
+	s.ToGuest.LastProgress = now
+	s.sendCredit(s.consumeWindow(&s.ToGuest.window, count, frame.MaxWindow, now))
 }
 
-// OnGuestAcknowledged returns credit to the client for count bytes that the guest has taken.
-func (stream *Stream) OnGuestAcknowledged(count int, now time.Duration) {
-	stream.ToGuest.ByteCount += uint64(count)
-	stream.ToGuest.LastProgress = now
-	increment := stream.budget.consumeWindow(&stream.ToGuest.window, count, now, frame.MaxWindow)
-	if increment > 0 && !stream.ToGuest.HasEnded {
-		stream.client.SendCredit(increment)
+func (s *stream) sendCredit(increment int) {
+	if increment > 0 && !s.ToGuest.HasEnded {
+		s.client.SendCredit(increment, s.ToGuest.window.Size())
 	}
 }
 
-// OnGuestData relays data to the client, or holds it. It fails if data exceeds the granted window.
-func (stream *Stream) OnGuestData(data []byte, now time.Duration) error {
-	if err := stream.ToClient.window.Receive(len(data)); err != nil {
+// relayToClient fails if data exceeds the granted window.
+func (s *stream) relayToClient(data []byte, now time.Duration) error {
+	if err := s.ToClient.window.Receive(len(data)); err != nil {
 		return err
 	}
 	// Nothing else flushes a backlog until the client returns credit, which it may have no reason to do.
-	for count := 1; count > 0 && stream.IsFlushed(); data = data[count:] {
-		count = stream.sendToClient(data, now)
+	for count := 1; count > 0 && s.IsFlushed(); data = data[count:] {
+		count = s.sendToClient(data, now)
 	}
-	stream.backlog.Append(data)
+	s.backlog.Append(data)
 	return nil
 }
 
-// OnGuestFin ends the client's stream after the held bytes.
-func (stream *Stream) OnGuestFin(now time.Duration) {
-	stream.ToClient.HasEnded = true
-	stream.Flush(now)
-}
-
-// Flush sends as much of the held data as the client can take.
-func (stream *Stream) Flush(now time.Duration) {
-	for !stream.IsFlushed() {
-		count := stream.sendToClient(stream.backlog.Peek(0), now)
+func (s *stream) flushBacklog(now time.Duration) {
+	for !s.IsFlushed() {
+		count := s.sendToClient(s.backlog.Peek(0), now)
 		if count == 0 {
 			return
 		}
-		stream.backlog.Discard(count)
+		s.backlog.Discard(count)
 	}
-	if stream.ToClient.HasEnded && !stream.hasSentFin {
-		stream.hasSentFin = true
-		stream.client.SendFin()
+	if s.ToClient.HasEnded && !s.hasSentFin && !s.hasDiscardedData {
+		s.hasSentFin = true
+		s.client.SendFin()
 	}
 }
 
-// sendToClient returns the number of bytes of data that the client's leg took.
-func (stream *Stream) sendToClient(data []byte, now time.Duration) int {
-	count := min(len(data), stream.clientCredit, frame.MaxDataSize)
-	if count > 0 {
-		count = stream.client.Admit(count)
-	}
-	if count == 0 {
+// sendToClient returns the number of bytes of data that the client's leg took, or that were discarded.
+func (s *stream) sendToClient(data []byte, now time.Duration) int {
+	count := len(data)
+	switch {
+	case count == 0:
 		return 0
+	case s.isDiscarding:
+		s.hasDiscardedData = true
+	case s.clientCredit == 0:
+		return 0
+	default:
+		count = s.owner.AdmitOutput(min(count, s.clientCredit, frame.MaxDataSize))
+		if count == 0 {
+			return 0
+		}
+		s.client.SendData(data[:count])
+		s.clientCredit -= count
+		s.ToClient.ByteCount += uint64(count)
+		s.ToClient.LastProgress = now
 	}
-	stream.client.SendData(data[:count])
-	stream.clientCredit -= count
-	stream.ToClient.ByteCount += uint64(count)
-	stream.ToClient.LastProgress = now
-	if increment := stream.budget.consumeWindow(&stream.ToClient.window, count, now, tcp.MaxWindow); increment > 0 {
-		stream.guest.GrantWindow(increment)
+	if increment := s.consumeWindow(&s.ToClient.window, count, tcp.MaxWindow, now); increment > 0 {
+		s.withheldWindow += int32(increment)
+		s.grantGuestWindow(now)
 	}
 	return count
 }

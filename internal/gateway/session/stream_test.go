@@ -10,105 +10,175 @@ import (
 	"github.com/ovgate/ovgate/internal/tcp"
 )
 
-// testEnd records one leg. credit is the number of bytes that its far end may send.
-type testEnd struct {
-	received  []byte
-	finCount  int
-	credit    int
-	isBlocked bool
+// transfer is a script whose peers send within their credit, and record the bytes that they get.
+type transfer struct {
+	script
+	uploaded, downloaded         []byte
+	uploadCredit, downloadWindow int
+	// reclaimedSize is the credit for which the session has asked.
+	reclaimedSize int
 }
 
-func (end *testEnd) SendData(data []byte)      { end.Write(data) }
-func (end *testEnd) SendFin()                  { end.finCount++ }
-func (end *testEnd) SendCredit(increment int)  { end.credit += increment }
-func (end *testEnd) CloseWrite()               { end.finCount++ }
-func (end *testEnd) GrantWindow(increment int) { end.credit += increment }
+func openTransfer(account *Account) *transfer {
+	x := &transfer{script: script{now: time.Second}, uploadCredit: frame.InitialCredit, downloadWindow: tcp.InitialWindow}
+	x.Start(x, x, account, ConnectTimeout, x.now)
+	x.OnGuestConnected(x.now)
+	return x
+}
 
-func (end *testEnd) Admit(size int) int {
-	if end.isBlocked {
-		return 0
+func newLimits(growthBudget int64) *Limits {
+	return &Limits{GrowthBudget: growthBudget, ClientTimeout: clientTimeout}
+}
+
+func (x *transfer) WriteToGuest(data []byte)       { x.uploaded = append(x.uploaded, data...) }
+func (x *transfer) SendCredit(increment, _ int)    { x.uploadCredit += increment }
+func (x *transfer) GrantGuestWindow(increment int) { x.downloadWindow += increment }
+func (x *transfer) AdmitOutput(size int) int       { return min(x.script.AdmitOutput(size), 30000) }
+
+func (x *transfer) SendData(data []byte) {
+	x.downloaded = append(x.downloaded, data...)
+	x.queuedSize += len(data)
+}
+
+func (x *transfer) ReclaimCredit(size int) bool {
+	x.reclaimedSize = size
+	return false
+}
+
+func (x *transfer) ShrinkGuestWindow(decrement int) bool {
+	x.downloadWindow -= decrement
+	return true
+}
+
+// sendFromClient sends as much of data as the credit allows, and returns the rest.
+func (x *transfer) sendFromClient(data []byte) []byte {
+	size := min(len(data), x.uploadCredit)
+	x.uploadCredit -= size
+	x.OnClientData(data[:size], x.now)
+	return data[size:]
+}
+
+func (x *transfer) sendFromGuest(data []byte) []byte {
+	size := min(len(data), x.downloadWindow)
+	x.downloadWindow -= size
+	x.OnGuestData(data[:size], x.now)
+	return data[size:]
+}
+
+func (x *transfer) answerReclaim() {
+	if size := x.reclaimedSize; size > 0 && x.uploadCredit >= size && !x.ToGuest.HasEnded {
+		x.uploadCredit -= size
+		x.OnClientRelease(size, x.now)
 	}
-	return min(size, 30000)
+	x.reclaimedSize = 0
 }
 
-func (end *testEnd) Write(data []byte) {
-	if end.finCount == 0 {
-		end.received = append(end.received, data...)
+// growWindows exchanges data as fast as the session allows, until its windows have stopped growing.
+func (x *transfer) growWindows() {
+	x.OnClientCredit(UnlimitedCredit, x.now)
+	for range 10 {
+		x.sendFromClient(make([]byte, x.uploadCredit))
+		events["ack-data"](&x.script)
+		x.sendFromGuest(make([]byte, x.downloadWindow))
+		x.uploaded, x.downloaded = nil, nil
+		x.queuedSize = 0
+		x.OnTimer(x.now)
 	}
 }
 
-func TestStreamRelaysBothDirectionsWithinCredit(t *testing.T) {
-	const budgetSize = 1 << 20
+// getExposure returns the bytes that the gateway would hold if both peers sent all that they may.
+func (x *transfer) getExposure() int {
+	return x.uploadCredit + x.ToGuest.Queued() + x.downloadWindow + x.ToClient.Queued() + x.queuedSize
+}
+
+func TestRandomTransferIsExactWithinItsMemory(t *testing.T) {
 	for seed := range byte(20) {
 		source := rand.NewChaCha8([32]byte{seed})
 		random, payload := rand.New(source), make([]byte, 3<<20)
 		_, _ = source.Read(payload)
-		client, guest, budget := &testEnd{credit: frame.InitialCredit}, &testEnd{credit: tcp.InitialWindow}, NewBudget(budgetSize)
-		var stream Stream
-		stream.Open(client, guest, budget, 0)
-		upload, download, acknowledged, granted := payload, payload, 0, frame.InitialCredit
-		take := func(remaining *[]byte, end *testEnd) []byte {
-			data := (*remaining)[:min(len(*remaining), end.credit, random.IntN(50000))]
-			*remaining, end.credit = (*remaining)[len(data):], end.credit-len(data)
-			return data
-		}
-		for now := time.Duration(0); client.finCount == 0 || guest.finCount == 0; now += time.Millisecond {
-			var err error
-			switch step := random.IntN(5); {
-			case step == 0 && len(upload) > 0:
-				err = stream.OnClientData(take(&upload, client))
-			case step == 0 && !stream.ToGuest.HasEnded:
-				err = stream.OnClientFin()
-			case step == 1 && len(download) > 0:
-				err = stream.OnGuestData(take(&download, guest), now)
-			case step == 1:
-				stream.OnGuestFin(now)
-			case step == 2:
-				stream.OnGuestAcknowledged(len(guest.received)-acknowledged, now)
-				acknowledged = len(guest.received)
-			case step == 3:
-				increment := random.IntN(40000)
+		limits := newLimits(int64(seed) << 17)
+		x := openTransfer(limits.GetAccount("tenant"))
+		upload, download, granted := payload, payload, frame.InitialCredit
+		for len(x.downloaded) < len(payload) || len(x.uploaded) < len(payload) {
+			switch random.IntN(7) {
+			case 0:
+				upload = x.sendFromClient(upload)
+			case 1:
+				download = x.sendFromGuest(download)
+			case 2:
+				x.OnGuestAcknowledged(min(x.ToGuest.Queued(), random.IntN(200000)), false, x.now)
+			case 3:
+				increment := random.IntN(80000)
 				granted += increment
-				stream.OnClientCredit(increment, now)
-			case step == 4:
-				client.isBlocked = random.IntN(3) == 0
-				stream.Flush(now)
+				x.OnClientCredit(increment, x.now)
+			case 4:
+				x.isBlocked = random.IntN(3) == 0
+				x.Flush(x.now)
+			case 5:
+				x.queuedSize -= min(x.queuedSize, random.IntN(80000))
+			case 6:
+				x.answerReclaim()
 			}
-			if err != nil || len(client.received) > granted || stream.ToClient.Queued() > tcp.MaxWindow || now > time.Minute {
-				t.Fatalf("seed %d at %s: error %v, %d bytes sent with a credit of %d, %d queued", seed, now, err, len(client.received), granted, stream.ToClient.Queued())
+			x.advanceTime(time.Millisecond)
+			if random.IntN(50) == 0 {
+				x.advanceTime(5 * time.Second)
+			}
+			covered := 2*frame.InitialCredit + unreservedOutputSize + int(limits.reserved.Load())
+			if x.state != Open || len(x.downloaded) > granted || x.getExposure() > covered || limits.reserved.Load() > limits.GrowthBudget/2 || x.now > time.Hour {
+				t.Fatalf("seed %d at %s: state %s, %d bytes sent with a credit of %d, exposure of %d bytes with %d covered",
+					seed, x.now, stateNames[x.state], len(x.downloaded), granted, x.getExposure(), covered)
 			}
 		}
-		if stream.OnClientData([]byte{1}) == nil || stream.OnClientFin() == nil {
-			t.Errorf("seed %d: the client continued after its FIN", seed)
-		}
-		stream.Close()
-		if !bytes.Equal(client.received, payload) || !bytes.Equal(guest.received, payload) || client.finCount != 1 || budget.available.Load() != budgetSize {
-			t.Errorf("seed %d: the client has %d bytes and %d FINs, the guest %d bytes, the budget %d bytes",
-				seed, len(client.received), client.finCount, len(guest.received), budget.available.Load())
+		x.OnClientLoss(LossAbort, x.now)
+		if !bytes.Equal(x.downloaded, payload) || !bytes.Equal(x.uploaded, payload) || limits.reserved.Load() != 0 {
+			t.Errorf("seed %d: a stream differs from its payload, or the %d reserved bytes are not 0", seed, limits.reserved.Load())
 		}
 	}
 }
 
-func TestStreamRefusesDataBeyondCredit(t *testing.T) {
-	var stream Stream
-	guest := &testEnd{}
-	stream.Open(&testEnd{}, guest, NewBudget(0), 0)
-	if err := stream.OnClientData(make([]byte, frame.InitialCredit+1)); err == nil || len(guest.received) > 0 {
-		t.Errorf("error %v, and the guest received %d bytes", err, len(guest.received))
+func TestDataBeyondCreditIsRefused(t *testing.T) {
+	x := openTransfer(newLimits(0).GetAccount("tenant"))
+	x.OnClientData(make([]byte, frame.InitialCredit+1), x.now)
+	if x.state != Failed || len(x.uploaded) > 0 {
+		t.Errorf("the state is %s and the guest got %d bytes, expected Failed and 0", stateNames[x.state], len(x.uploaded))
 	}
 }
 
 // The segment that fills a gap makes TCP deliver up to a whole window at once.
-func TestStreamHoldsNothingThatTheClientCanTake(t *testing.T) {
-	var stream Stream
-	client, guest := &testEnd{}, &testEnd{credit: tcp.InitialWindow}
-	stream.Open(client, guest, NewBudget(tcp.MaxWindow), 0)
-	stream.OnClientCredit(frame.MaxWindow, 0)
-	for range 8 {
-		size := guest.credit
-		guest.credit = 0
-		if err := stream.OnGuestData(make([]byte, size), 0); err != nil || !stream.IsFlushed() {
-			t.Fatalf("%d of %d bytes are held with error %v, expected none", stream.ToClient.Queued(), size, err)
+func TestNothingIsHeldThatTheClientCanTake(t *testing.T) {
+	x := openTransfer(newLimits(1 << 30).GetAccount("tenant"))
+	x.growWindows()
+	size := x.downloadWindow
+	x.sendFromGuest(make([]byte, size))
+	if size < tcp.MaxWindow/2 || !x.IsFlushed() {
+		t.Errorf("%d of %d bytes are held, expected none of at least %d", x.ToClient.Queued(), size, tcp.MaxWindow/2)
+	}
+}
+
+func TestIdleSessionsReturnTheirGrowthUnderPressure(t *testing.T) {
+	for growthBudget, expected := range map[int64]int64{64 << 20: 0, 1 << 30: frame.MaxWindow + tcp.MaxWindow - 2*frame.InitialCredit} {
+		limits := newLimits(growthBudget)
+		x := openTransfer(limits.GetAccount("tenant"))
+		x.growWindows()
+		for range 5 {
+			x.sendFromClient([]byte("keystroke"))
+			x.runSteps(t, "ack-data 1s")
+			x.answerReclaim()
 		}
+		if actual := limits.reserved.Load(); actual != expected || x.state != Open {
+			t.Errorf("%d of %d bytes are reserved in state %s, expected %d", actual, growthBudget, stateNames[x.state], expected)
+		}
+	}
+}
+
+func TestTenantLeavesMemoryToOthers(t *testing.T) {
+	limits := newLimits(8 << 20)
+	for range 100 {
+		openTransfer(limits.GetAccount("busy")).growWindows()
+	}
+	x := openTransfer(limits.GetAccount("other"))
+	x.growWindows()
+	if size := x.ToGuest.window.Size(); size < 512<<10 {
+		t.Errorf("the other tenant's window has %d bytes, expected at least 512 KiB", size)
 	}
 }

@@ -1,4 +1,4 @@
-package loop
+package clientleg
 
 import (
 	"encoding/binary"
@@ -27,7 +27,7 @@ func (wouldBlockError) Temporary() bool { return true }
 var errWouldBlock error = wouldBlockError{}
 
 // Transport is the net.Conn below a client's tls.Conn. It uses the socket for the handshake,
-// and memory buffers once a Loop owns the descriptor.
+// and memory buffers once a TLS leg owns the descriptor.
 type Transport struct {
 	// Conn is nil after detach.
 	net.Conn
@@ -42,12 +42,12 @@ type Transport struct {
 	recordRemaining uint16
 }
 
-// NewTransport wraps an accepted connection.
-func NewTransport(conn *net.TCPConn) *Transport { return &Transport{Conn: conn} }
+// NewTransport wraps an accepted connection, which must implement syscall.Conn.
+func NewTransport(conn net.Conn) *Transport { return &Transport{Conn: conn} }
 
-// SyscallConn implements syscall.Conn, until a Loop owns the descriptor.
+// SyscallConn implements syscall.Conn, until a TLS leg owns the descriptor.
 func (transport *Transport) SyscallConn() (syscall.RawConn, error) {
-	return transport.Conn.(*net.TCPConn).SyscallConn()
+	return transport.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (transport *Transport) Read(buffer []byte) (int, error) {
@@ -86,7 +86,7 @@ func (transport *Transport) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert once a Loop owns the descriptor.
+// SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert once a TLS leg owns the descriptor.
 func (transport *Transport) SetWriteDeadline(deadline time.Time) error {
 	if transport.Conn == nil {
 		return nil
@@ -97,10 +97,10 @@ func (transport *Transport) SetWriteDeadline(deadline time.Time) error {
 // detachDescriptor takes the socket out of the Go network poller and returns its new descriptor.
 // It closes the original connection in any case.
 func (transport *Transport) detachDescriptor() (descriptor int, err error) {
-	conn := transport.Conn.(*net.TCPConn)
+	conn := transport.Conn
 	transport.Conn = nil
 	defer conn.Close()
-	raw, err := conn.SyscallConn()
+	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return -1, fmt.Errorf("detach client socket: %w", err)
 	}

@@ -1,0 +1,159 @@
+package clientleg
+
+import (
+	"cmp"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+)
+
+const (
+	// initialKernelShare is the socket's half of the initial window.
+	initialKernelShare = frame.InitialCredit / 2
+	// receiveBufferBase is added to the socket's half of the window, in place of a TLS leg's state.
+	// The sum must hold the 64 KiB that the kernel has advertised in its SYN-ACK.
+	receiveBufferBase = 40 << 10
+)
+
+// plainLeg has no frames: FIN is FIN, and a reset is RST. The client's bytes wait in the socket too, so
+// the leg gives half of the session's window to the receive buffer, and reads only within the other half.
+type plainLeg struct {
+	socket
+	// preamble reaches the guest before the client's bytes.
+	preamble []byte
+	// readCredit is the number of bytes that the leg may read.
+	readCredit  int32
+	kernelShare int32
+	hasReadEOF  bool
+}
+
+// NewPlain takes over a non-blocking socket from a listener that ConfigureListener has prepared. With a
+// descriptor of -1 the leg has no client. Any goroutine may call it.
+func (group *Group) NewPlain(descriptor int, preamble []byte, handler Handler) Leg {
+	leg := &plainLeg{socket: socket{group: group, handler: handler, descriptor: int32(descriptor)}, preamble: preamble}
+	leg.setKernelShare(initialKernelShare)
+	return leg
+}
+
+// setKernelShare replaces the kernel's own tuning of the receive buffer, which no budget bounds.
+// It ignores errors, which leave a smaller buffer.
+func (leg *plainLeg) setKernelShare(share int) {
+	size := receiveBufferBase + share
+	// The kernel doubles the value. Without CAP_NET_ADMIN, it first limits it to net.core.rmem_max.
+	if unix.SetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size/2) != nil {
+		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_RCVBUF, size/2)
+	}
+	if leg.kernelShare != 0 {
+		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, size)
+	}
+	leg.readCredit -= int32(share) - leg.kernelShare
+	leg.kernelShare = int32(share)
+}
+
+func (*plainLeg) Start() {}
+
+func (leg *plainLeg) Open(func() *ovgatev1.Opened) {
+	leg.handler.OnClientCredit(session.UnlimitedCredit)
+	leg.SendCredit(frame.InitialCredit, frame.InitialCredit)
+	leg.deliverInput(leg.preamble)
+	leg.preamble = nil
+}
+
+func (leg *plainLeg) HandleEvents(events uint32) {
+	if events&unix.EPOLLERR != 0 {
+		// A read would not report the error without credit, or after the client's FIN.
+		code, _ := unix.GetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_ERROR)
+		leg.failWrite(cmp.Or(unix.Errno(code), unix.ECONNRESET))
+		return
+	}
+	if leg.applyEvents(events) {
+		leg.readInput(MaxSmallSize)
+	}
+	if events&unix.EPOLLHUP != 0 {
+		// The acknowledgment of the last FIN causes this event.
+		leg.handler.OnClientProgress()
+	}
+}
+
+func (leg *plainLeg) ContinueInput(size int) {
+	if leg.hasPendingInput() {
+		leg.readInput(size)
+		leg.reportWriteFailure()
+	}
+}
+
+// readInput leaves the input beyond readCredit in the socket, which pushes back on the client.
+func (leg *plainLeg) readInput(size int) {
+	if leg.readCredit <= 0 || leg.hasReadEOF {
+		leg.isReadable = false
+		return
+	}
+	data, isEOF := leg.receiveInput(min(size, int(leg.readCredit)))
+	leg.deliverInput(data)
+	leg.hasReadEOF = isEOF
+	// Once its error has been taken, a socket that was reset reads like one that was closed.
+	if isEOF && leg.writeErrno == 0 {
+		leg.handler.OnClientFin()
+	}
+}
+
+func (leg *plainLeg) deliverInput(data []byte) {
+	if len(data) > 0 {
+		leg.readCredit -= int32(len(data))
+		leg.handler.OnClientData(data)
+	}
+}
+
+func (leg *plainLeg) SendData(data []byte) {
+	if leg.stageOutput(leg) {
+		leg.group.appendData(data)
+	}
+}
+
+func (leg *plainLeg) SendFin() { leg.finishOutput(leg) }
+
+func (leg *plainLeg) SendCredit(increment, windowSize int) {
+	if leg.readCredit <= 0 {
+		leg.isReadable = true
+		leg.handler.ScheduleInput(false)
+	}
+	leg.readCredit += int32(increment)
+	if share := windowSize / 2; share != int(leg.kernelShare) {
+		leg.setKernelShare(share)
+	}
+}
+
+func (leg *plainLeg) ReclaimCredit(size int) bool {
+	leg.SendCredit(-size, frame.InitialCredit)
+	return true
+}
+
+func (*plainLeg) SendControl([]byte) {}
+
+func (leg *plainLeg) SendHeartbeat(interval time.Duration) time.Duration {
+	return leg.group.getTime() + interval
+}
+
+func (leg *plainLeg) writePlaintext(plaintext, tail []byte) {
+	leg.writeOrQueue(plaintext)
+	leg.writeOrQueue(tail)
+}
+
+// GetSilence relies on the TCP keepalives that the socket has inherited from its listener.
+func (leg *plainLeg) GetSilence() (time.Duration, bool) {
+	seconds, _ := unix.GetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_KEEPIDLE)
+	return leg.measureSilence(time.Duration(seconds) * time.Second)
+}
+
+// CanEnd waits for the client's acknowledgment, because closing the socket discards its queue.
+func (leg *plainLeg) CanEnd() bool {
+	leg.flushStaged()
+	return !leg.isOpen() || (leg.writeErrno == 0 && leg.GetQueuedSize() == 0)
+}
+
+// End leaves the result to Close, which sends a RST unless both FINs have passed.
+func (*plainLeg) End(*ovgatev1.Failure) bool { return false }

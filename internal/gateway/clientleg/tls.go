@@ -1,0 +1,225 @@
+package clientleg
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+)
+
+// tlsLeg carries frames inside TLS.
+type tlsLeg struct {
+	socket
+	// conn and transport are nil once the socket is closed.
+	conn      *tls.Conn
+	transport *Transport
+	decoder   frame.Decoder
+	lastSend  time.Duration
+}
+
+// NewTLS takes over a connection whose Open frame has been read, or closes it. Any goroutine may call it.
+func (group *Group) NewTLS(conn *tls.Conn, transport *Transport, handler Handler) (Leg, error) {
+	descriptor, err := transport.detachDescriptor()
+	if err != nil {
+		return nil, err
+	}
+	transport.output = &group.ciphertext
+	return &tlsLeg{socket: socket{group: group, handler: handler, descriptor: int32(descriptor)}, conn: conn, transport: transport}, nil
+}
+
+func (leg *tlsLeg) Start() {
+	leg.lastSend = leg.group.getTime()
+	leg.decryptInput(nil)
+}
+
+func (leg *tlsLeg) Open(describe func() *ovgatev1.Opened) {
+	leg.sendMessage(frame.TypeOpened, describe())
+}
+
+func (leg *tlsLeg) HandleEvents(events uint32) {
+	if leg.applyEvents(events) {
+		leg.readInput(MaxSmallSize)
+	}
+}
+
+func (leg *tlsLeg) ContinueInput(size int) {
+	if leg.hasPendingInput() {
+		leg.readInput(size)
+		leg.reportWriteFailure()
+	}
+}
+
+func (leg *tlsLeg) readInput(size int) {
+	switch ciphertext, isEOF := leg.receiveInput(size); {
+	case isEOF:
+		leg.handler.OnClientLoss(session.LossEOF)
+	case len(ciphertext) > 0:
+		leg.decryptInput(ciphertext)
+	}
+}
+
+// decryptInput handles ciphertext, and the records that crypto/tls may hold when its input is used up.
+func (leg *tlsLeg) decryptInput(ciphertext []byte) {
+	if !leg.isOpen() {
+		return
+	}
+	group, transport := leg.group, leg.transport
+	transport.input = ciphertext
+	var err error
+	for err == nil && leg.isReceiving() {
+		var count int
+		count, err = leg.conn.Read(group.recordBuffer)
+		if len(group.ciphertext) > 0 {
+			leg.writeCiphertext() // An alert, or the answer to a key update.
+		}
+		if frameErr := leg.handleFrames(group.recordBuffer[:count]); frameErr != nil {
+			err = frameErr
+		}
+	}
+	transport.input = nil
+	switch {
+	case !leg.isReceiving() || errors.Is(err, errWouldBlock):
+	case errors.Is(err, io.EOF):
+		leg.handler.OnClientClose()
+	default:
+		leg.handler.OnClientError(err)
+	}
+}
+
+func (leg *tlsLeg) isReceiving() bool { return !leg.isFinishing && leg.isOpen() }
+
+func (leg *tlsLeg) handleFrames(plaintext []byte) (err error) {
+	for len(plaintext) > 0 && err == nil && leg.isReceiving() {
+		var received frame.Frame
+		if received, plaintext, err = leg.decoder.Next(plaintext); err == nil {
+			err = leg.handleFrame(received)
+		}
+	}
+	return err
+}
+
+func (leg *tlsLeg) handleFrame(received frame.Frame) error {
+	switch received.Type {
+	case frame.TypeData:
+		leg.handler.OnClientData(received.Payload)
+	case frame.TypeFin:
+		leg.handler.OnClientFin()
+	case frame.TypeCredit, frame.TypeRelease:
+		switch size, err := frame.ParseCredit(received.Payload); {
+		case err != nil:
+			return err
+		case received.Type == frame.TypeCredit:
+			leg.handler.OnClientCredit(size)
+		default:
+			leg.handler.OnClientRelease(size)
+		}
+	case frame.TypeReset:
+		leg.handler.OnClientLoss(session.LossAbort)
+	case frame.TypeOpen, frame.TypeOpened:
+		return fmt.Errorf("unexpected frame of type %d", received.Type)
+	}
+	return nil
+}
+
+func (leg *tlsLeg) SendData(data []byte) {
+	if leg.stageOutput(leg) {
+		leg.group.plaintext = frame.AppendHeader(leg.group.plaintext, frame.TypeData, len(data))
+		leg.group.appendData(data)
+	}
+}
+
+func (leg *tlsLeg) SendFin() { leg.sendEmptyFrame(frame.TypeFin) }
+
+func (leg *tlsLeg) SendCredit(increment, _ int) { leg.sendSize(frame.TypeCredit, increment) }
+
+func (leg *tlsLeg) ReclaimCredit(size int) bool {
+	if !leg.IsBlocked() {
+		leg.sendSize(frame.TypeReclaim, size)
+	}
+	return false
+}
+
+func (leg *tlsLeg) SendHeartbeat(interval time.Duration) time.Duration {
+	now := leg.group.getTime()
+	if due := leg.lastSend + interval; now < due {
+		return due
+	}
+	leg.sendEmptyFrame(frame.TypeHeartbeat)
+	return now + interval
+}
+
+func (leg *tlsLeg) SendControl(encoded []byte) {
+	if leg.stageOutput(leg) {
+		leg.group.plaintext = append(leg.group.plaintext, encoded...)
+	}
+}
+
+func (leg *tlsLeg) sendEmptyFrame(frameType frame.Type) {
+	var buffer [frame.HeaderSize]byte
+	leg.SendControl(frame.AppendHeader(buffer[:0], frameType, 0))
+}
+
+func (leg *tlsLeg) sendSize(frameType frame.Type, size int) {
+	var buffer [frame.HeaderSize + 4]byte
+	leg.SendControl(frame.AppendSize(buffer[:0], frameType, size))
+}
+
+func (leg *tlsLeg) sendMessage(frameType frame.Type, message proto.Message) {
+	encoded, err := frame.AppendMessage(nil, frameType, message)
+	if err != nil {
+		leg.failWrite(unix.EMSGSIZE)
+		return
+	}
+	leg.SendControl(encoded)
+}
+
+func (leg *tlsLeg) writePlaintext(plaintext, tail []byte) {
+	leg.lastSend = leg.group.getTime()
+	_, err := leg.conn.Write(plaintext)
+	if err == nil && len(tail) > 0 {
+		_, err = leg.conn.Write(tail)
+	}
+	if err == nil && leg.isFinishing {
+		err = leg.conn.CloseWrite()
+	}
+	if err != nil {
+		leg.failWrite(unix.EPROTO)
+	}
+	leg.writeCiphertext()
+}
+
+// writeCiphertext sends what the leg's tls.Conn has just written.
+func (leg *tlsLeg) writeCiphertext() {
+	leg.writeOrQueue(leg.group.ciphertext)
+	leg.group.ciphertext = leg.group.ciphertext[:0]
+}
+
+func (leg *tlsLeg) GetSilence() (time.Duration, bool) {
+	return leg.measureSilence(frame.HeartbeatInterval)
+}
+
+// CanEnd is always true, because the result follows the data in the same stream.
+func (*tlsLeg) CanEnd() bool { return true }
+
+// End sends a close_notify alert, which means success unless a Reset frame precedes it. The socket
+// stays open, because input that arrives after a close would make the kernel discard the unsent bytes.
+func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
+	if failure != nil {
+		leg.sendMessage(frame.TypeReset, failure)
+	}
+	leg.finishOutput(leg)
+	return leg.isOpen()
+}
+
+func (leg *tlsLeg) Close() {
+	leg.socket.Close()
+	leg.conn, leg.transport = nil, nil
+}

@@ -1,0 +1,47 @@
+package loop
+
+import "github.com/ovgate/ovgate/internal/gateway/session"
+
+func (s *relay) OnClientData(data []byte) {
+	s.countClientData(len(data))
+	s.machine.OnClientData(data, s.loop.now)
+}
+
+func (s *relay) OnClientFin()                   { s.machine.OnClientFin(s.loop.now) }
+func (s *relay) OnClientCredit(increment int)   { s.machine.OnClientCredit(increment, s.loop.now) }
+func (s *relay) OnClientRelease(size int)       { s.machine.OnClientRelease(size, s.loop.now) }
+func (s *relay) OnClientClose()                 { s.machine.OnClientClose(s.loop.now) }
+func (s *relay) OnClientError(err error)        { s.machine.OnClientError(err, s.loop.now) }
+func (s *relay) OnClientLoss(loss session.Loss) { s.machine.OnClientLoss(loss, s.loop.now) }
+func (s *relay) OnClientProgress()              { s.machine.Flush(s.loop.now) }
+
+func (s *relay) ScheduleInput(isBulk bool) {
+	if isBulk {
+		s.queueBulkWork()
+	} else {
+		s.deferWork()
+	}
+}
+
+func (s *relay) deferWork() {
+	if !s.isDeferred {
+		s.isDeferred = true
+		s.loop.deferred = append(s.loop.deferred, s)
+	}
+}
+
+func (s *relay) runDeferredWork() {
+	s.isDeferred = false
+	if !s.machine.IsFlushed() && s.machine.ToClient.Queued() > maxSmallSize {
+		s.queueBulkWork()
+	}
+	if !s.isBulkQueued {
+		s.relayPending(maxSmallSize, maxSmallSize)
+	}
+}
+
+// relayPending reads up to readSize bytes from the client, and sends it up to writeSize bytes of the backlog.
+func (s *relay) relayPending(readSize, writeSize int) {
+	s.client.ContinueInput(readSize)
+	s.flushBacklog(writeSize)
+}

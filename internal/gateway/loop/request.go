@@ -1,0 +1,89 @@
+package loop
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// Target is a VM to which a session may connect.
+type Target struct {
+	Name     string
+	VNI      model.VNI
+	Address  netip.Addr
+	Location model.Location
+}
+
+// Request describes an admitted session.
+type Request struct {
+	ID                    uint64
+	Tenant, User, Service string
+	Port                  uint16
+	Client                netip.AddrPort
+	// Targets is not empty. The session tries them in order.
+	Targets []Target
+	// Plain is set unless the client leg is TLS.
+	Plain *Plain
+}
+
+// Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.
+type Plain struct {
+	// Preamble reaches the guest before the client's bytes.
+	Preamble []byte
+	Observer Observer
+}
+
+// Observer follows a plain session. Its methods run on the loop's goroutine and must not block.
+type Observer interface {
+	// OnOpen names the target that has accepted the connection.
+	OnOpen(target *Target)
+	// OnEnd is called once, when the client's socket has been closed.
+	OnEnd()
+}
+
+// SessionCount returns the number of sessions that were given to Start and have not ended.
+func (loop *Loop) SessionCount() int { return int(loop.sessionCount.Load()) }
+
+// Start takes over a connection whose Open frame has been read. If it succeeds,
+// Gateway.EndSession follows. Otherwise the connection is closed.
+func (loop *Loop) Start(request Request, conn *tls.Conn, transport *clientleg.Transport) (err error) {
+	s := &relay{loop: loop, request: request}
+	if s.client, err = loop.clientGroup.NewTLS(conn, transport, s); err != nil {
+		return err
+	}
+	return loop.postSession(s)
+}
+
+// StartPlain is Start for a non-blocking socket with the options of clientleg.ConfigureListener. request.Plain must be set.
+func (loop *Loop) StartPlain(request Request, descriptor int) error {
+	return loop.postSession(loop.newPlainSession(request, descriptor))
+}
+
+// CheckHealth connects to the request's target and resets the connection. It is a session without
+// a client, so it waits for a paused VM. Only request.Plain.Observer learns of it.
+func (loop *Loop) CheckHealth(request Request) {
+	s := loop.newPlainSession(request, -1)
+	loop.postTask(func() { s.connect(session.BackendTimeout) })
+}
+
+func (loop *Loop) newPlainSession(request Request, descriptor int) *relay {
+	s := &relay{loop: loop, request: request}
+	s.client = loop.clientGroup.NewPlain(descriptor, request.Plain.Preamble, s)
+	request.Plain.Preamble = nil
+	return s
+}
+
+func (loop *Loop) postSession(s *relay) error {
+	loop.sessionCount.Add(1)
+	if !loop.postTask(s.start) {
+		unix.Close(s.client.Descriptor())
+		return fmt.Errorf("start session %016x: the event loop has stopped", s.request.ID)
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package session
+
+import (
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// Client is the leg toward the client. No method may call the Session.
+type Client interface {
+	// SendData does not retain data.
+	SendData(data []byte)
+	SendFin()
+	// SendCredit lets the client send increment more bytes, in a window that now has windowSize bytes.
+	SendCredit(increment, windowSize int)
+	// ReclaimCredit takes back size bytes of unused credit, which restores the initial window. If it
+	// reports false, the client has been asked, and Session.OnClientRelease may follow.
+	ReclaimCredit(size int) bool
+	// GetQueuedSize returns the number of sent bytes that the client's machine has not acknowledged.
+	GetQueuedSize() int
+	// GetSilence returns the time for which an answer of the client's machine has been overdue.
+	// isUnreachable reports that several transmissions in that time were not acknowledged.
+	GetSilence() (silence time.Duration, isUnreachable bool)
+	// CanEnd reports whether the bytes sent so far would reach the client before the effect of End.
+	CanEnd() bool
+	// End tells the client the session's result, which is success if failure is nil. It reports
+	// whether the connection must stay open until the client closes it.
+	End(failure *ovgatev1.Failure) (mustLinger bool)
+	// Close discards what is still queued. It may be called again, and other methods then have no effect.
+	Close()
+}
+
+// Owner is the event loop's side of a session: its guest leg, its timer and its bulk turns.
+// Only ConnectNextTarget may call the Session.
+type Owner interface {
+	// HasNextTarget reports whether a backend remains after the present one.
+	HasNextTarget() bool
+	ConnectNextTarget()
+	// DiagnoseConnectTimeout explains why the present target has not answered.
+	DiagnoseConnectTimeout() *ovgatev1.Failure
+	GetGuestStatus() GuestStatus
+
+	// WriteToGuest does not retain data. It and the next four methods have no effect once the guest's connection has closed.
+	WriteToGuest(data []byte)
+	SendFinToGuest()
+	GrantGuestWindow(increment int)
+	// ShrinkGuestWindow reports whether it has taken back decrement bytes of the window.
+	ShrinkGuestWindow(decrement int) bool
+	AbortGuest()
+
+	// AdmitOutput returns how many of size bytes the next Client.SendData may have. If that is
+	// zero, the owner calls Session.Flush once the client leg takes more.
+	AdmitOutput(size int) int
+	// ScheduleTimer requests a call of Session.OnTimer at due or earlier.
+	ScheduleTimer(due time.Duration)
+	// RecordSummary is called once, before the session gives up its guest leg and its buffered bytes.
+	RecordSummary()
+	// Release is the last call. Both legs are closed.
+	Release(reason string)
+}
+
+// GuestStatus tells whether a guest is able to answer.
+type GuestStatus uint8
+
+// The host timeout ends a session whose guest does not return to GuestRunning.
+const (
+	GuestRunning GuestStatus = iota
+	GuestPaused
+	GuestHostSilent
+)
+
+// Loss is the way in which a client's connection has ended.
+type Loss uint8
+
+// The kinds of Loss.
+const (
+	// LossEOF is a TCP FIN on a leg that ends its stream with a frame.
+	LossEOF Loss = iota
+	// LossReset is a TCP RST, or a failure of the socket.
+	LossReset
+	// LossAbort is the client's request to reset the session.
+	LossAbort
+	LossTimeout
+)

@@ -1,0 +1,334 @@
+// Package session is the life of one session, as a state machine without I/O or a clock: the
+// connection attempts, the two byte streams with their credit and memory, and the end.
+//
+//	State          Waits for                                Timeout              Outcome of the timeout
+//	Connecting     the guest's SYN-ACK                      5 s after any pause  next backend, or failure
+//	Open           the end of both streams                  client unreachable   client_timeout
+//	Delivering     the guest to acknowledge the last bytes  client unreachable   client_timeout
+//	Orphaned       the same, without a client               no progress          client_timeout
+//	Flushing       the client to take the last bytes        client unreachable   client_timeout
+//	GuestReset     the same, after the guest's RST          10 s                 connection_reset
+//	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
+//	ClientClosing  the client's close, after the success    client timeout       close
+//	Failed         the client's close, after a failure      30 s                 close
+//
+// Only reportSuccess tells the client that the session has succeeded, and only checkCompletion calls it.
+package session
+
+import (
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// State is a row of the table in the package's documentation.
+type State uint8
+
+// The states. A session only moves to a later one.
+const (
+	Connecting State = iota
+	Open
+	Delivering
+	Orphaned
+	Flushing
+	GuestReset
+	GuestClosing
+	ClientClosing
+	Failed
+	Closed
+)
+
+// The reasons of Owner.Release, besides the error codes of failures.
+const (
+	reasonClosed        = "closed"
+	reasonClientReset   = "client_reset"
+	reasonClientTimeout = "client_timeout"
+)
+
+// Session is not safe for concurrent use. Every time is monotonic and positive.
+type Session struct {
+	stream
+	// deadline is the time of the present state's timeout. connectDeadline ends all attempts to connect.
+	deadline, connectDeadline time.Duration
+	reason                    string
+	state                     State
+	// isDelivered is set once the guest has acknowledged the client's whole stream.
+	isDelivered bool
+	// mustLinger is set from the report of success until the client closes its connection.
+	mustLinger bool
+	// isClientUnreachable is set while an idle session waits beyond the client timeout.
+	isClientUnreachable bool
+}
+
+// Start enters Connecting, for at most timeout. The owner then connects to the first target.
+func (s *Session) Start(client Client, owner Owner, account *Account, timeout, now time.Duration) {
+	*s = Session{stream: stream{client: client, owner: owner, account: account, clientCredit: frame.InitialCredit}}
+	s.connectDeadline = now + timeout
+	s.startAttempt(now)
+}
+
+// State returns the present state.
+func (s *Session) State() State { return s.state }
+
+// IsClientUnreachable reports that further heartbeats would only accumulate in the client's socket.
+func (s *Session) IsClientUnreachable() bool { return s.isClientUnreachable }
+
+// FailAttempt is Fail, unless the session is connecting and has time for another backend.
+func (s *Session) FailAttempt(failure *ovgatev1.Failure, now time.Duration) {
+	if s.state != Connecting || !s.owner.HasNextTarget() || now >= s.connectDeadline {
+		s.Fail(failure, now)
+		return
+	}
+	s.owner.AbortGuest()
+	s.startAttempt(now)
+	s.owner.ConnectNextTarget()
+}
+
+// Fail resets the guest's connection, and reports failure unless the client already has a result.
+func (s *Session) Fail(failure *ovgatev1.Failure, now time.Duration) {
+	switch {
+	case s.state < GuestClosing:
+		s.stopRelay()
+		s.reason = wire.FormatErrorCode(failure.Code)
+		if s.client.End(failure) {
+			s.enterState(Failed, now)
+		} else {
+			s.release()
+		}
+	case s.state == GuestClosing:
+		s.finishGuestClosing(now)
+	}
+}
+
+// Evict is Fail, and closes the client's connection after at most linger, whatever the result was.
+func (s *Session) Evict(failure *ovgatev1.Failure, linger, now time.Duration) {
+	s.Fail(failure, now)
+	if s.state == ClientClosing && s.client.GetQueuedSize() > 0 {
+		s.reason = wire.FormatErrorCode(failure.Code)
+	}
+	switch {
+	case s.state == Closed:
+	case linger == 0:
+		s.release()
+	default:
+		s.state = Failed
+		s.setDeadline(min(s.deadline, now+linger))
+	}
+}
+
+// OnGuestConnected opens the session.
+func (s *Session) OnGuestConnected(now time.Duration) {
+	if s.state == Connecting {
+		s.ToGuest.LastProgress, s.ToClient.LastProgress = now, now
+		s.enterState(Open, now)
+	}
+}
+
+// OnGuestData relays, holds or discards the guest's next bytes. It does not retain data.
+func (s *Session) OnGuestData(data []byte, now time.Duration) {
+	switch s.state {
+	case Open, Delivering, Orphaned:
+		if err := s.relayToClient(data, now); err != nil {
+			s.Fail(NewReset("guest leg: "+err.Error()), now)
+		}
+	case GuestClosing:
+		s.finishGuestClosing(now)
+	}
+}
+
+// OnGuestFin ends the client's stream after the held bytes.
+func (s *Session) OnGuestFin(now time.Duration) {
+	s.ToClient.HasEnded = true
+	s.Flush(now)
+}
+
+// OnGuestAcknowledged takes the guest's acknowledgment of count further bytes, and perhaps of the FIN after them.
+func (s *Session) OnGuestAcknowledged(count int, isFinAcknowledged bool, now time.Duration) {
+	if !s.isRelaying() {
+		return
+	}
+	s.returnCredit(count, now)
+	if isFinAcknowledged {
+		s.isDelivered = true
+		s.checkCompletion(now)
+	}
+}
+
+// OnGuestClosed takes the end of the guest's connection: after both FINs were acknowledged, or by its RST.
+func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
+	switch {
+	case s.state == GuestClosing:
+		s.finishGuestClosing(now)
+	case !s.isRelaying():
+	case s.state != Open && s.ToGuest.Queued() == 0:
+		// A guest that has closed and forgotten its socket acknowledges the FIN with a RST.
+		s.isDelivered = true
+		s.enterState(Flushing, now)
+	case isReset:
+		s.enterState(GuestReset, now)
+	default:
+		s.enterState(Flushing, now)
+	}
+	s.checkCompletion(now)
+}
+
+// OnClientData relays data to the guest. It does not retain data.
+func (s *Session) OnClientData(data []byte, now time.Duration) {
+	if s.admitStreamEvent(now) {
+		s.OnClientError(s.relayToGuest(data), now)
+	}
+}
+
+// OnClientFin half-closes the guest's connection.
+func (s *Session) OnClientFin(now time.Duration) {
+	if s.admitStreamEvent(now) {
+		s.OnClientError(s.relayFinToGuest(), now)
+	}
+}
+
+// OnClientCredit lets increment more bytes go to the client.
+func (s *Session) OnClientCredit(increment int, now time.Duration) {
+	if s.admitStreamEvent(now) {
+		s.clientCredit = min(s.clientCredit+increment, UnlimitedCredit)
+		s.Flush(now)
+	}
+}
+
+// OnClientRelease takes the client's answer to Client.ReclaimCredit.
+func (s *Session) OnClientRelease(size int, now time.Duration) {
+	if s.admitStreamEvent(now) {
+		s.OnClientError(s.shrinkClientWindow(size), now)
+	}
+}
+
+// admitStreamEvent reports whether the session takes the client's stream, and fails one that is not open yet.
+func (s *Session) admitStreamEvent(now time.Duration) bool {
+	if s.state == Connecting {
+		s.OnClientError(errNotOpen, now)
+	}
+	return s.state < GuestClosing
+}
+
+// OnClientError fails the session for the client's protocol violation err, unless that is nil.
+func (s *Session) OnClientError(err error, now time.Duration) {
+	if err != nil {
+		s.Fail(NewReset("client leg: "+err.Error()), now)
+	}
+}
+
+// OnClientClose means that the client takes no more bytes, and waits for the result.
+func (s *Session) OnClientClose(now time.Duration) {
+	switch {
+	case s.state >= GuestClosing:
+	case !s.ToGuest.HasEnded:
+		s.OnClientError(errCloseBeforeFin, now)
+	default:
+		if s.state == Open {
+			s.enterState(Delivering, now)
+		}
+		s.isDiscarding = true
+		s.Flush(now)
+	}
+}
+
+// OnClientLoss takes the end of the client's connection.
+func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
+	s.client.Close()
+	s.mustLinger = false
+	// A client that has nothing more to send or to read may leave without waiting for the result.
+	hasFinishedReading := s.isDiscarding || s.hasSentFin
+	isOrderly := s.ToGuest.HasEnded && (loss == LossEOF || (loss == LossReset && hasFinishedReading))
+	switch {
+	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
+	case s.state == Failed:
+		s.release()
+	case loss == LossTimeout:
+		s.abandon(reasonClientTimeout)
+	case s.state == ClientClosing:
+		s.release()
+	case isOrderly && s.isRelaying():
+		s.enterState(Orphaned, now)
+		s.OnClientClose(now)
+	default:
+		s.abandon(reasonClientReset)
+	}
+}
+
+// Flush sends as much of the held data as the client can take. The owner also calls it when the
+// client may have acknowledged its last bytes.
+func (s *Session) Flush(now time.Duration) {
+	if s.state != Connecting && s.state < GuestClosing {
+		s.flushBacklog(now)
+		s.checkCompletion(now)
+	}
+}
+
+// isRelaying reports whether the guest's connection is established and the client has no result yet.
+func (s *Session) isRelaying() bool { return s.state >= Open && s.state <= Orphaned }
+
+// checkCompletion gives the client its result if the present state has nothing more to wait for.
+func (s *Session) checkCompletion(now time.Duration) {
+	switch {
+	case s.state <= Open || s.state >= GuestClosing || !s.IsFlushed():
+	case !s.client.CanEnd():
+		s.schedulePoll(now)
+	case s.state == GuestReset:
+		s.Fail(NewReset(guestResetMessage), now)
+	case s.isDelivered:
+		s.reportSuccess(now)
+	}
+}
+
+// reportSuccess requires that the guest has acknowledged the client's whole stream, and that the
+// client has been given the guest's whole stream or has declined the rest.
+func (s *Session) reportSuccess(now time.Duration) {
+	s.reason = reasonClosed
+	s.mustLinger = s.client.End(nil)
+	// As after the close of a TCP socket, a guest whose bytes nobody reads gets a RST.
+	if s.state == Flushing || (s.hasDiscardedData && !s.ToClient.HasEnded) {
+		s.finishGuestClosing(now)
+	} else {
+		s.enterState(GuestClosing, now)
+	}
+}
+
+// finishGuestClosing resets the guest's connection of a successful session, unless that has closed.
+func (s *Session) finishGuestClosing(now time.Duration) {
+	s.stopRelay()
+	if s.mustLinger {
+		s.enterState(ClientClosing, now)
+	} else {
+		s.release()
+	}
+}
+
+func (s *Session) stopRelay() {
+	s.owner.RecordSummary()
+	s.owner.AbortGuest()
+	s.backlog.Clear()
+}
+
+// abandon ends a session whose client cannot be told.
+func (s *Session) abandon(reason string) {
+	if s.state < ClientClosing {
+		s.stopRelay()
+	}
+	s.reason = reason
+	s.release()
+}
+
+func (s *Session) release() {
+	s.state = Closed
+	s.client.Close()
+	s.releaseMemory()
+	s.owner.Release(s.reason)
+}
+
+const guestResetMessage = "the guest reset the connection"
+
+// NewReset returns a failure with the code connection_reset.
+func NewReset(message string) *ovgatev1.Failure {
+	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, Message: message}
+}

@@ -1,0 +1,337 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+const (
+	clientTimeout     = 2 * time.Minute
+	idleClientTimeout = time.Hour
+)
+
+var (
+	stateNames = []string{"Connecting", "Open", "Delivering", "Orphaned", "Flushing", "GuestReset", "GuestClosing", "ClientClosing", "Failed", "Closed"}
+	vmGone     = &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_VM_GONE}
+)
+
+// script is the Client and the Owner of a Session, and records what the session does to them.
+type script struct {
+	Session
+	now, timerAt time.Duration
+	actions      []string
+
+	targetCount int
+	guestStatus GuestStatus
+	// unreachableSince is zero while the client answers.
+	unreachableSince time.Duration
+	queuedSize       int
+	summaryCount     int
+
+	isPlain, isBlocked, isDraining bool
+	isGuestClosed, isClientClosed  bool
+}
+
+func newScript() *script {
+	s := &script{now: time.Second, targetCount: 1}
+	limits := &Limits{ClientTimeout: clientTimeout, IdleClientTimeout: idleClientTimeout, IsDraining: func() bool { return s.isDraining }}
+	s.Start(s, s, limits.GetAccount("tenant"), ConnectTimeout, s.now)
+	return s
+}
+
+func (s *script) recordUnless(isClosed bool, action string) {
+	if !isClosed {
+		s.actions = append(s.actions, action)
+	}
+}
+
+func (s *script) SendData([]byte)      { s.recordUnless(s.isClientClosed, "data") }
+func (s *script) SendFin()             { s.recordUnless(s.isClientClosed, "fin") }
+func (*script) SendCredit(int, int)    {}
+func (*script) ReclaimCredit(int) bool { return false }
+func (s *script) GetQueuedSize() int   { return s.queuedSize }
+func (s *script) CanEnd() bool         { return !s.isPlain || s.queuedSize == 0 }
+
+func (s *script) GetSilence() (time.Duration, bool) {
+	if s.unreachableSince == 0 {
+		return 0, false
+	}
+	return s.now - s.unreachableSince, true
+}
+
+func (s *script) End(failure *ovgatev1.Failure) bool {
+	if failure == nil {
+		s.recordUnless(s.isClientClosed, "success")
+	} else {
+		s.recordUnless(s.isClientClosed, wire.FormatErrorCode(failure.Code))
+	}
+	return !s.isPlain && !s.isClientClosed
+}
+
+func (s *script) Close() { s.isClientClosed = true }
+
+func (s *script) HasNextTarget() bool         { return s.targetCount > 1 }
+func (s *script) GetGuestStatus() GuestStatus { return s.guestStatus }
+func (s *script) WriteToGuest([]byte)         { s.recordUnless(s.isGuestClosed, "guest-data") }
+func (s *script) SendFinToGuest()             { s.recordUnless(s.isGuestClosed, "guest-fin") }
+func (*script) GrantGuestWindow(int)          {}
+func (*script) ShrinkGuestWindow(int) bool    { return true }
+func (s *script) RecordSummary()              { s.summaryCount++ }
+func (s *script) Release(reason string)       { s.actions = append(s.actions, "release:"+reason) }
+
+func (s *script) ConnectNextTarget() {
+	s.targetCount--
+	s.isGuestClosed = false
+	s.actions = append(s.actions, "next-target")
+}
+
+func (*script) DiagnoseConnectTimeout() *ovgatev1.Failure {
+	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED}
+}
+
+func (s *script) AbortGuest() {
+	s.recordUnless(s.isGuestClosed, "guest-rst")
+	s.isGuestClosed = true
+}
+
+func (s *script) AdmitOutput(size int) int {
+	if s.isBlocked {
+		return 0
+	}
+	return size
+}
+
+func (s *script) ScheduleTimer(due time.Duration) {
+	if s.timerAt == 0 || due < s.timerAt {
+		s.timerAt = due
+	}
+}
+
+// advanceTime calls OnTimer as the event loop does.
+func (s *script) advanceTime(duration time.Duration) {
+	end := s.now + duration
+	for s.state != Closed && s.timerAt <= end {
+		s.now = max(s.now, s.timerAt)
+		s.timerAt = s.now + 2*time.Second
+		s.OnTimer(s.now)
+	}
+	s.now = end
+}
+
+func (s *script) closeGuest(isReset bool) {
+	s.isGuestClosed = true
+	s.OnGuestClosed(isReset, s.now)
+}
+
+// events holds the steps of a script. Any other step is a duration.
+var events = map[string]func(*script){
+	"connected":    func(s *script) { s.OnGuestConnected(s.now) },
+	"guest-data":   func(s *script) { s.OnGuestData([]byte("reply"), s.now) },
+	"guest-fin":    func(s *script) { s.OnGuestFin(s.now) },
+	"ack-data":     func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), false, s.now) },
+	"ack-all":      func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), s.ToGuest.HasEnded, s.now) },
+	"guest-closed": func(s *script) { s.closeGuest(false) },
+	"guest-rst":    func(s *script) { s.closeGuest(true) },
+	"data":         func(s *script) { s.OnClientData([]byte("request"), s.now) },
+	"fin":          func(s *script) { s.OnClientFin(s.now) },
+	"close":        func(s *script) { s.OnClientClose(s.now) },
+	"release":      func(s *script) { s.OnClientRelease(1, s.now) },
+	"violation":    func(s *script) { s.OnClientError(errors.New("malformed frame"), s.now) },
+	"eof":          func(s *script) { s.OnClientLoss(LossEOF, s.now) },
+	"rst":          func(s *script) { s.OnClientLoss(LossReset, s.now) },
+	"abort":        func(s *script) { s.OnClientLoss(LossAbort, s.now) },
+	"timed-out":    func(s *script) { s.OnClientLoss(LossTimeout, s.now) },
+	"fail":         func(s *script) { s.FailAttempt(vmGone, s.now) },
+	"evict":        func(s *script) { s.Evict(vmGone, time.Second, s.now) },
+	"stop":         func(s *script) { s.Evict(vmGone, 0, s.now) },
+	"credit": func(s *script) {
+		s.isBlocked = false
+		s.OnClientCredit(1, s.now)
+	},
+
+	"plain":       func(s *script) { s.isPlain = true },
+	"blocked":     func(s *script) { s.isBlocked = true },
+	"queued":      func(s *script) { s.queuedSize = 1 },
+	"delivered":   func(s *script) { s.queuedSize = 0 },
+	"unreachable": func(s *script) { s.unreachableSince = s.now },
+	"reachable":   func(s *script) { s.unreachableSince = 0 },
+	"draining":    func(s *script) { s.isDraining = true },
+	"backends":    func(s *script) { s.targetCount = 4 },
+	"paused":      func(s *script) { s.guestStatus = GuestPaused },
+	"host-silent": func(s *script) { s.guestStatus = GuestHostSilent },
+	"running":     func(s *script) { s.guestStatus = GuestRunning },
+}
+
+// runSteps returns the actions that steps cause, and then the new state if that has changed.
+func (s *script) runSteps(t *testing.T, steps string) string {
+	t.Helper()
+	s.actions = nil
+	previous := s.state
+	for step := range strings.FieldsSeq(steps) {
+		if event := events[step]; event != nil {
+			event(s)
+		} else if duration, err := time.ParseDuration(step); err == nil {
+			s.advanceTime(duration)
+		} else {
+			t.Fatalf("step is %q, expected an event or a duration", step)
+		}
+	}
+	if s.summaryCount > 1 || (s.state == Closed && (s.summaryCount == 0 || !s.isGuestClosed || !s.isClientClosed)) {
+		t.Errorf("after %q: %d summaries, guest closed %t, client closed %t", steps, s.summaryCount, s.isGuestClosed, s.isClientClosed)
+	}
+	if s.state != previous {
+		s.actions = append(s.actions, stateNames[s.state])
+	}
+	return strings.Join(s.actions, " ")
+}
+
+// TestEachEventInEachState expects no effect of an event that a state's row omits.
+func TestEachEventInEachState(t *testing.T) {
+	const (
+		violated  = "guest-rst connection_reset Failed"
+		failed    = "guest-rst vm_gone Failed"
+		stopped   = "guest-rst vm_gone release:vm_gone Closed"
+		reset     = "guest-rst release:client_reset Closed"
+		timedOut  = "guest-rst release:client_timeout Closed"
+		allEvents = "connected guest-data guest-fin ack-data ack-all guest-rst data fin close credit release violation eof rst abort timed-out fail evict stop 24h"
+	)
+	for state, row := range [Closed + 1]struct {
+		setup string
+		// impossible lists the events that no leg causes in the state.
+		impossible string
+		// The key of an outcome lists its events.
+		outcomes map[string]string
+	}{
+		Connecting: {"", "", map[string]string{
+			"connected": "Open", "data fin close credit release violation": violated, "eof rst abort": reset, "timed-out": timedOut,
+			"fail evict": failed, "stop": stopped, "24h": "guest-rst connection_refused release:connection_refused Closed",
+		}},
+		Open: {"connected data", "", map[string]string{
+			"guest-data": "data", "guest-fin": "fin", "guest-rst": "connection_reset Failed", "data": "guest-data", "fin": "guest-fin",
+			"close release violation": violated, "eof rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+		}},
+		Delivering: {"connected data fin close", "", map[string]string{
+			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
+			"eof rst": "Orphaned", "abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+		}},
+		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
+			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed", "24h": timedOut,
+		}},
+		Flushing: {"connected blocked guest-data guest-fin fin ack-all guest-closed", "", map[string]string{
+			"credit": "data fin success ClientClosing", "close": "success ClientClosing", "data fin release violation": "connection_reset Failed",
+			"eof rst abort": "release:client_reset Closed", "timed-out": "release:client_timeout Closed",
+			"fail evict": "vm_gone Failed", "stop": "vm_gone release:vm_gone Closed",
+		}},
+		GuestReset: {"connected blocked guest-data guest-rst", "", map[string]string{
+			"credit": "data connection_reset Failed", "close release violation": "connection_reset Failed",
+			"eof rst abort": "release:client_reset Closed", "timed-out": "release:client_timeout Closed",
+			"fail evict": "vm_gone Failed", "stop": "vm_gone release:vm_gone Closed", "24h": "connection_reset release:connection_reset Closed",
+		}},
+		GuestClosing: {"connected data fin close ack-all", "violation", map[string]string{
+			"guest-data fail": "guest-rst ClientClosing", "guest-rst": "ClientClosing", "evict": "guest-rst Failed", "stop 24h": "guest-rst release:closed Closed",
+		}},
+		ClientClosing: {"connected fin guest-fin ack-all guest-closed", "", map[string]string{
+			"eof rst abort stop 24h": "release:closed Closed", "timed-out": "release:client_timeout Closed", "evict": "Failed",
+		}},
+		Failed: {"connected data fail", "", map[string]string{"eof rst abort timed-out stop 24h": "release:vm_gone Closed"}},
+		Closed: {"connected rst", "", nil},
+	} {
+		expected := map[string]string{}
+		for names, outcome := range row.outcomes {
+			for event := range strings.FieldsSeq(names) {
+				expected[event] = outcome
+			}
+		}
+		for event := range strings.FieldsSeq(allEvents) {
+			if slices.Contains(strings.Fields(row.impossible), event) {
+				continue
+			}
+			t.Run(fmt.Sprint(stateNames[state], "/", event), func(t *testing.T) {
+				s := newScript()
+				s.runSteps(t, row.setup)
+				if s.state != State(state) {
+					t.Fatalf("the setup leads to %s", stateNames[s.state])
+				}
+				if actual := s.runSteps(t, event); actual != expected[event] {
+					t.Errorf("the outcome is %q, expected %q", actual, expected[event])
+				}
+			})
+		}
+	}
+}
+
+func TestScripts(t *testing.T) {
+	// A line is "steps => outcome".
+	for name, lines := range map[string][]string{
+		"each backend gets 2 s, and all get 5 s": {
+			"backends 1900ms =>", "100ms => guest-rst next-target", "2s => guest-rst next-target", "1s => guest-rst connection_refused Failed",
+		},
+		"a refusal moves on to the next backend": {"backends fail => guest-rst next-target", "connected fail => guest-rst vm_gone Failed"},
+		"a pause restarts the connect timeout":   {"paused 1m running 4900ms =>", "100ms => guest-rst connection_refused Failed"},
+		"a slow guest has no timeout while the client waits": {
+			"connected guest-fin data fin close => fin guest-data guest-fin Delivering", "24h ack-data 24h =>",
+			"ack-all guest-closed => success ClientClosing", "eof => release:closed Closed",
+		},
+		"a guest whose bytes were discarded is reset after the success": {
+			"connected data fin close guest-data => guest-data guest-fin Delivering", "ack-all => success guest-rst ClientClosing",
+		},
+		"a truncated stream gets no FIN": {"connected fin close guest-data guest-fin => guest-fin Delivering"},
+		"a RST may acknowledge the FIN of a closed client": {
+			"connected data ack-data fin close => guest-data guest-fin Delivering", "guest-rst => success ClientClosing",
+		},
+		"progress and pauses restart an orphan's timeout": {
+			"connected data fin eof => guest-data guest-fin Orphaned", "100s ack-data 100s paused 5m host-silent 5m running 100s =>",
+			"20s => guest-rst release:client_timeout Closed",
+		},
+		"a pause restarts the wait for the guest's FIN": {
+			"connected fin close ack-all eof => guest-fin success GuestClosing", "paused 5m running 50s =>", "10s => guest-rst release:closed Closed",
+		},
+		"a half-closed client's RST is a reset": {"connected fin rst => guest-fin guest-rst release:client_reset Closed"},
+		"a guest's RST waits 10 s for a client that does not read": {
+			"connected blocked guest-data guest-rst 9900ms => GuestReset", "100ms => connection_reset Failed",
+		},
+		"a guest's RST waits 10 s for a plain client's ACK": {
+			"plain connected guest-data queued guest-rst 9900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
+		},
+		"a plain client is reset soon after its ACK": {
+			"plain connected guest-data queued guest-rst 40ms => data GuestReset", "delivered 10ms => connection_reset release:connection_reset Closed",
+		},
+		"a slow plain client gets the last bytes": {
+			"plain connected fin guest-data guest-fin queued ack-all guest-closed 24h => guest-fin data fin Flushing",
+			"delivered 250ms => success release:closed Closed",
+		},
+		"a stopped client keeps its undelivered result": {
+			"connected fin guest-fin queued ack-all guest-closed 24h => guest-fin fin success ClientClosing",
+			"unreachable 2m => release:client_timeout Closed",
+		},
+		"an eviction shortens the linger": {"connected fail evict 900ms => guest-rst vm_gone Failed", "100ms => release:vm_gone Closed"},
+		"an idle session outlasts the client timeout": {
+			"connected unreachable 59m reachable 1m unreachable 59m59s => Open", "1s => guest-rst release:client_timeout Closed",
+		},
+		"undelivered output ends at the client timeout": {
+			"connected 30s unreachable 1s guest-data 118s => data Open", "1s => guest-rst release:client_timeout Closed",
+		},
+		"the guest's FIN ends an idle wait": {"connected unreachable 30m => Open", "guest-fin 1s => fin guest-rst release:client_timeout Closed"},
+		"a drain ends an idle wait":         {"connected unreachable 30m => Open", "draining 1s => guest-rst release:client_timeout Closed"},
+		"a drain waits for the client timeout": {
+			"connected draining unreachable 119s => Open", "1s => guest-rst release:client_timeout Closed",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			for _, line := range lines {
+				steps, expected, _ := strings.Cut(line, "=>")
+				if actual := s.runSteps(t, steps); actual != strings.TrimSpace(expected) {
+					t.Fatalf("the outcome of %q is %q", line, actual)
+				}
+			}
+		})
+	}
+}

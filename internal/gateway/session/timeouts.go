@@ -1,0 +1,130 @@
+package session
+
+import "time"
+
+const (
+	// ConnectTimeout bounds all attempts of a session to connect. A pause restarts it.
+	ConnectTimeout = 5 * time.Second
+	// BackendTimeout bounds one attempt while a service has further backends.
+	BackendTimeout = 2 * time.Second
+	// guestResetTimeout is the time that a client has to take the bytes that preceded the guest's RST.
+	guestResetTimeout = 10 * time.Second
+	// guestFinTimeout is the time that a guest has to end its stream after the client has closed.
+	guestFinTimeout = time.Minute
+	// failureLinger is the time that a client has to read a failure.
+	failureLinger = 30 * time.Second
+
+	// pauseCheckInterval separates the checks for a pause while a session connects.
+	pauseCheckInterval = 250 * time.Millisecond
+	// silenceCheckInterval separates the checks of a client that is silent beyond the client timeout.
+	silenceCheckInterval = time.Second
+)
+
+// enterState starts the timeout of state.
+func (s *Session) enterState(state State, now time.Duration) {
+	timeout := s.account.limits.ClientTimeout
+	switch state {
+	case GuestReset:
+		timeout = guestResetTimeout
+	case GuestClosing:
+		timeout = guestFinTimeout
+	case Failed:
+		timeout = failureLinger
+	case Delivering, Flushing:
+		// The client's silence may have begun in the previous state.
+		timeout = s.deadline - now
+	}
+	s.state = state
+	s.setDeadline(now + timeout)
+}
+
+func (s *Session) setDeadline(deadline time.Duration) {
+	s.deadline = deadline
+	s.owner.ScheduleTimer(deadline)
+}
+
+func (s *Session) startAttempt(now time.Duration) {
+	s.deadline = min(now+BackendTimeout, s.connectDeadline)
+	s.owner.ScheduleTimer(now + pauseCheckInterval)
+}
+
+// OnTimer does what is due, and requests its next call. The owner also calls it every few seconds.
+func (s *Session) OnTimer(now time.Duration) {
+	if s.state == Connecting {
+		s.checkAttempt(now)
+		return
+	}
+	if s.isRelaying() {
+		s.maintainMemory(now)
+	}
+	s.checkCompletion(now)
+	if (s.state == Orphaned || s.state == GuestClosing) && s.owner.GetGuestStatus() != GuestRunning {
+		// A wait for the guest starts again when the guest can answer.
+		s.enterState(s.state, now)
+	}
+	if now >= s.deadline {
+		s.handleTimeout(now)
+	}
+	if s.state != Closed {
+		s.owner.ScheduleTimer(s.deadline)
+	}
+}
+
+func (s *Session) checkAttempt(now time.Duration) {
+	switch {
+	case s.owner.GetGuestStatus() == GuestPaused:
+		s.connectDeadline = now + ConnectTimeout
+		s.startAttempt(now)
+	case now >= s.connectDeadline || (now >= s.deadline && s.owner.HasNextTarget()):
+		s.FailAttempt(s.owner.DiagnoseConnectTimeout(), now)
+	default:
+		s.owner.ScheduleTimer(now + pauseCheckInterval)
+	}
+}
+
+func (s *Session) handleTimeout(now time.Duration) {
+	switch s.state {
+	case Open, Delivering, Flushing:
+		s.checkClient(now)
+	case Orphaned:
+		s.checkProgress(now)
+	case GuestReset:
+		s.Fail(NewReset(guestResetMessage), now)
+	case GuestClosing:
+		s.finishGuestClosing(now)
+	case ClientClosing:
+		if s.client.GetQueuedSize() == 0 {
+			s.release()
+		} else {
+			s.checkClient(now)
+		}
+	case Failed:
+		s.release()
+	}
+}
+
+// checkClient ends the session of an unreachable client, or sets the earliest time at which that can be due.
+func (s *Session) checkClient(now time.Duration) {
+	limits := s.account.limits
+	silence, isUnreachable := s.client.GetSilence()
+	if silence < limits.ClientTimeout {
+		s.isClientUnreachable = false
+		s.deadline = now + limits.ClientTimeout - silence
+		return
+	}
+	s.isClientUnreachable = isUnreachable
+	s.deadline = now + silenceCheckInterval
+	isIdle := s.state == Open && s.IsFlushed() && !s.ToClient.HasEnded && s.ToClient.LastProgress <= now-silence
+	mayWait := isIdle && silence < limits.IdleClientTimeout && !limits.IsDraining()
+	if isUnreachable && !mayWait {
+		s.abandon(reasonClientTimeout)
+	}
+}
+
+// checkProgress ends an orphaned session whose running guest has taken nothing for the client timeout.
+func (s *Session) checkProgress(now time.Duration) {
+	s.deadline = s.ToGuest.LastProgress + s.account.limits.ClientTimeout
+	if now >= s.deadline {
+		s.abandon(reasonClientTimeout)
+	}
+}
