@@ -129,7 +129,7 @@ func (f *follower) activateLocked(trigger string) error {
 	} else if epoch <= entry.Location.Epoch {
 		return nil
 	}
-	if _, err := f.agent.connectVM("activate_"+trigger, f.vm, f.port, f.connections, func(now time.Time) error {
+	if _, err := f.agent.connectVM("activate_"+trigger, f.vm, f.port, f.connections, nil, func(now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {
 			return cmp.Or(f.agent.table.Attach(now, f.vm.ID, epoch), f.reserveLocked(now))
