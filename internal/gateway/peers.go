@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -35,8 +34,9 @@ type witnessFrame struct {
 
 // peerViews holds immutable summaries of the mesh for the loops and the reports.
 type peerViews struct {
-	heardHosts atomic.Pointer[heardHosts]
-	witnesses  atomic.Pointer[witnessFrame]
+	heardHosts        atomic.Pointer[heardHosts]
+	witnesses         atomic.Pointer[witnessFrame]
+	conflictWitnesses conflictWitnesses
 	// changed asks for a refresh before the next periodic one.
 	changed wait.Signal
 }
@@ -56,12 +56,7 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 			}
 			inc.peers.changed.Notify()
 		},
-		AddressConflict: func(witness *mesh.Peer) {
-			// The next incarnation leases another address, since this one then is in quarantine.
-			if inc.gate.getStatus().sessionCount == 0 {
-				inc.end(fmt.Errorf("%s hears another gateway with its ingress address", witness.Name))
-			}
-		},
+		AddressConflict: inc.handleAddressConflict,
 		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 			if query := message.GetAddressQuery(); query != nil {
 				inc.answerAddressQuery(sender, query)
