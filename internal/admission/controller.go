@@ -33,6 +33,9 @@ const (
 	classWithoutHello = "\x00"
 )
 
+// DefaultMaxConnections is the default of Config.MaxConnections.
+const DefaultMaxConnections = 4096
+
 // Config holds the limits of a Controller. A zero field selects its default.
 type Config struct {
 	// MaxActive limits concurrent key exchanges. The default, half of GOMAXPROCS, leaves the
@@ -42,7 +45,7 @@ type Config struct {
 	// exchange. The default, 1,000 for each processor, keeps the whole cost near half of the CPU
 	// time, so that the server can still refuse a flood of ten times that rate.
 	MaxRate int
-	// MaxConnections limits the connections that are neither closed nor released. The default is 4096.
+	// MaxConnections limits the connections that are neither closed nor released.
 	MaxConnections int
 	// GetDescriptorBudget, if set, returns a further limit on those connections.
 	GetDescriptorBudget func() int
@@ -82,7 +85,7 @@ type Controller struct {
 func New(config Config, tlsConfig *tls.Config) *Controller {
 	config.MaxActive = cmp.Or(config.MaxActive, max(1, runtime.GOMAXPROCS(0)/2))
 	config.MaxRate = cmp.Or(config.MaxRate, 1000*runtime.GOMAXPROCS(0))
-	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.MaxWait = cmp.Or(config.MaxWait, 200*time.Millisecond)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	if config.GetDescriptorBudget == nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 )
 
 const maxTokenSize = 4 << 10
@@ -91,7 +91,7 @@ func (app *application) runLogin(ctx context.Context, brokers []string, caFile s
 
 func (app *application) obtainCA(ctx context.Context, config client.Config, caFile string) (string, error) {
 	if caFile != "" {
-		ca, err := os.ReadFile(caFile)
+		ca, err := sizelimit.ReadFile(caFile)
 		return string(ca), err
 	}
 	ca, err := client.FetchCA(ctx, config.Brokers, config.Token, app.getClientOptions())
@@ -113,7 +113,7 @@ func mergeBrokers(given, advertised []string) (merged []string) {
 
 // copyToBackup preserves a configuration that may hold the only copy of another token.
 func copyToBackup(path string) error {
-	content, err := os.ReadFile(path)
+	content, err := sizelimit.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

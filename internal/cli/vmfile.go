@@ -15,6 +15,14 @@ import (
 	"golang.org/x/text/transform"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/sizelimit"
+)
+
+// A file within these limits fits one request to a control node.
+const (
+	maxTextBytes = 64 << 20
+	maxRowBytes  = 1 << 20
+	maxVMCount   = 500_000
 )
 
 var (
@@ -24,9 +32,9 @@ var (
 	separatorPattern = regexp.MustCompile(`(?m)^(?:[^#,;\t\n][^,;\t\n]*)?([,;\t])`)
 )
 
-// decodeText converts input to UTF-8 according to its byte order mark, which it removes.
+// decodeText converts input to UTF-8 according to its byte order mark, which it removes. It fails beyond maxTextBytes.
 func decodeText(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
+	return transform.NewReader(sizelimit.NewReader(input, "the input", maxTextBytes), unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 }
 
 // vmFileOptions are the flags that affect how the file of 'vm import' is read.
@@ -39,11 +47,15 @@ type vmFileOptions struct {
 // parseVMFile reads the CSV file of 'vm import'.
 func parseVMFile(input io.Reader, options vmFileOptions) ([]*ovgatev1.VM, error) {
 	content, err := io.ReadAll(decodeText(input))
+	if errors.Is(err, sizelimit.ErrExceeded) {
+		return nil, fmt.Errorf("%w: import it in parts", err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
-	reader := csv.NewReader(strings.NewReader(text))
+	rowInput := sizelimit.NewReader(strings.NewReader(text), "one row", maxRowBytes)
+	reader := rowReader{Reader: csv.NewReader(rowInput), input: rowInput}
 	if match := separatorPattern.FindStringSubmatch(text); match != nil {
 		reader.Comma = rune(match[1][0])
 	}
@@ -63,6 +75,9 @@ func parseVMFile(input io.Reader, options vmFileOptions) ([]*ovgatev1.VM, error)
 		if err != nil {
 			return nil, err
 		}
+		if len(vms) == maxVMCount {
+			return nil, fmt.Errorf("line %d: the file has more than %d VMs: import it in parts", line, maxVMCount)
+		}
 		vm, err := decodeVMRow(columns, row)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
@@ -75,9 +90,16 @@ func parseVMFile(input io.Reader, options vmFileOptions) ([]*ovgatev1.VM, error)
 	}
 }
 
+// rowReader limits each row, because a field of one byte takes dozens in memory.
+type rowReader struct {
+	*csv.Reader
+	input *sizelimit.Reader
+}
+
 // readRow returns the next row that has a value, with its fields trimmed.
-func readRow(reader *csv.Reader) (row []string, line int, err error) {
+func readRow(reader rowReader) (row []string, line int, err error) {
 	for strings.Join(row, "") == "" {
+		reader.input.ResetCount()
 		if row, err = reader.Read(); err != nil {
 			return nil, 0, err
 		}
@@ -95,7 +117,7 @@ func normalizeColumn(name string) string {
 
 // readVMHeader returns the names of the columns. An unknown one is an error, because a misspelled
 // "address" would give running VMs addresses that they do not have.
-func readVMHeader(reader *csv.Reader, ignoredColumns []string) ([]string, error) {
+func readVMHeader(reader rowReader, ignoredColumns []string) ([]string, error) {
 	columns, line, err := readRow(reader)
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has no header row")

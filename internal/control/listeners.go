@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"syscall"
 	"time"
 
@@ -28,7 +29,20 @@ const (
 	clientIdleTimeout     = 30 * time.Second
 	maxHeaderBytes        = 8 << 10
 	maxBrokerRequestBytes = 4 << 10
-	maxNodeRequestBytes   = 16 << 20
+	// maxPublicRequestCount equals the connection limit, so a connection's only request is never aborted.
+	maxPublicRequestCount = admission.DefaultMaxConnections
+	// A node has up to three connections to each control node.
+	maxClusterConnectionCount = 32768
+	maxFeedRequestBytes       = 1 << 20
+	// receiveBufferBytes is what an HTTP/2 connection may send ahead of its handlers, and maxFrameBytes the protocol's minimum.
+	receiveBufferBytes = 64 << 10
+	maxFrameBytes      = 16 << 10
+)
+
+// The limits of one node's calls and of its subscriptions. A gateway node may run several processes.
+var (
+	nodeAllowance = admission.Allowance{RequestBytes: 16 << 20, TotalBytes: 32 << 20, RequestCount: 32, TransferTimeout: time.Minute}
+	feedAllowance = admission.Allowance{TotalBytes: 64 * maxFeedRequestBytes, RequestCount: 64}
 )
 
 // withoutCompression saves more CPU time than gzip saves in transfer, for tickets and snapshots alike.
@@ -96,27 +110,53 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		Classify:  ticketBroker.ClassifyHint,
 		OnRefusal: func(reason admission.Reason) { countRefusal(string(reason)) },
 	}, n.credentials.NewServerTLS("h2", "http/1.1"))
-	n.serveHTTP(ctx, &http.Server{Handler: mux, ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout}, controller.Listen(listener))
+	n.serveHTTP(ctx, &http.Server{
+		Handler: admission.LimitRequests(mux, maxPublicRequestCount), ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout, HTTP2: &http.HTTP2Config{},
+	}, controller.Listen(listener))
 }
 
 // serveClusterAPI serves NodeService and FeedService, until ctx ends. It is outside the clients'
 // admission control, so that a flood of them cannot cost a gateway its coverage.
 func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
-	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithReadMaxBytes(maxNodeRequestBytes))
+	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithCodec(boundedCodec{}))
 	mux := http.NewServeMux()
-	mux.Handle(ovgatev1connect.NewNodeServiceHandler(service, options))
-	mux.Handle(ovgatev1connect.NewFeedServiceHandler(service, options))
+	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options)
+	mux.Handle(nodePath, limitNodes(nodeHandler, nodeAllowance))
+	feedPath, feedHandler := ovgatev1connect.NewFeedServiceHandler(service, options, connect.WithReadMaxBytes(maxFeedRequestBytes))
+	mux.Handle(feedPath, limitNodes(feedHandler, feedAllowance))
 	tlsConfig := n.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST)
 	tlsConfig.GetConfigForClient = n.hostGate.admitHandshake
 	n.serveHTTP(ctx, &http.Server{
 		Handler: n.authenticatePeer(mux), ReadHeaderTimeout: requestReadTimeout,
 		// Pings end the streams of a subscriber whose machine is lost.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
-	}, tls.NewListener(listener, tlsConfig))
+	}, tls.NewListener(admission.LimitConnections(listener, getClusterConnectionLimit()), tlsConfig))
+}
+
+// getClusterConnectionLimit leaves half of the descriptors to the clients and the store.
+func getClusterConnectionLimit() int {
+	var descriptors unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // It fails only for an invalid argument.
+	return int(min(descriptors.Cur/2, maxClusterConnectionCount))
+}
+
+// limitNodes keeps each authenticated node within allowance.
+func limitNodes(next http.Handler, allowance admission.Allowance) http.Handler {
+	var budgets admission.Budgets
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// JSON would bypass boundedCodec, and no node sends it.
+		if strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json") {
+			http.Error(writer, "the content type is JSON, expected Protobuf", http.StatusUnsupportedMediaType)
+		} else if err := budgets.ServeRequest(writer, request, "node "+getPeer(request.Context()).Name, allowance, next); err != nil {
+			_ = connect.NewErrorWriter().Write(writer, request, err) // It fails only if the peer is gone.
+		}
+	})
 }
 
 func (n *node) serveHTTP(ctx context.Context, server *http.Server, listener net.Listener) {
 	server.MaxHeaderBytes = maxHeaderBytes
+	server.HTTP2.MaxReceiveBufferPerConnection = receiveBufferBytes
+	server.HTTP2.MaxReadFrameSize = maxFrameBytes
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()

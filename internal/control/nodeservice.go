@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
@@ -18,7 +19,11 @@ import (
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
-const x25519KeySize = 32
+const (
+	x25519KeySize = 32
+	// maxRegistrationBytes limits what one node can make every other node store.
+	maxRegistrationBytes = 4 << 10
+)
 
 // nodeService implements NodeService and FeedService.
 type nodeService struct{ *node }
@@ -53,6 +58,13 @@ func requirePeerRole(ctx context.Context, role ovgatev1.Role) error {
 	return nil
 }
 
+func checkRegistrationSize(registration proto.Message) error {
+	if size := proto.Size(registration); size > maxRegistrationBytes {
+		return directory.NewError(connect.CodeInvalidArgument, "the registration has %d bytes, expected at most %d", size, maxRegistrationBytes)
+	}
+	return nil
+}
+
 // validateRegistration checks that the caller registers itself, in a form that every peer can use.
 func validateRegistration(ctx context.Context, registration *ovgatev1.Registration, role ovgatev1.Role) error {
 	if err := requirePeerRole(ctx, role); err != nil {
@@ -60,6 +72,9 @@ func validateRegistration(ctx context.Context, registration *ovgatev1.Registrati
 	}
 	if peer := getPeer(ctx); registration.GetRole() != role || registration.Name != peer.Name {
 		return directory.NewError(connect.CodePermissionDenied, "node %q may not register %s %.80q", peer.Name, wire.FormatRole(registration.GetRole()), registration.GetName())
+	}
+	if err := checkRegistrationSize(registration); err != nil {
+		return err
 	}
 	if _, err := netip.ParseAddrPort(registration.Endpoint); err != nil {
 		return directory.NewError(connect.CodeInvalidArgument, "endpoint is %.80q, expected IP:PORT", registration.Endpoint)
@@ -90,6 +105,9 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.RegisterHostRequest) (*ovgatev1.RegisterHostResponse, error) {
 	if _, err := service.mirror.CheckQuorum(); err != nil {
 		return nil, err // Thousands of hosts retry while the store opens, so this precedes the signature check.
+	}
+	if err := checkRegistrationSize(request); err != nil {
+		return nil, err
 	}
 	registration, err := service.credentials.VerifyRegistration(request.Registration)
 	if err != nil {

@@ -10,7 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/ovgate/ovgate/internal/admission"
 )
+
+// maxMonitoringConnectionCount keeps the monitoring listener from taking the descriptors of the others.
+const maxMonitoringConnectionCount = 64
 
 // NewRegistry returns a metrics registry with the Go runtime and process collectors, and the
 // expiry of the node's current certificate.
@@ -49,7 +54,9 @@ func StartMonitoring(address string, registry *prometheus.Registry, checkReady f
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Addr: listener.Addr().String(), Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }()
+	server := &http.Server{Addr: listener.Addr().String(), Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	go func() {
+		_ = server.Serve(admission.LimitConnections(listener, maxMonitoringConnectionCount))
+	}()
 	return server, nil
 }

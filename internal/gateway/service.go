@@ -18,11 +18,12 @@ import (
 
 func (inc *incarnation) newClusterServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle(ovgatev1connect.NewGatewayServiceHandler(inc, connect.WithReadMaxBytes(64<<10), connect.WithCompressMinBytes(1<<30)))
+	mux.Handle(ovgatev1connect.NewGatewayServiceHandler(inc, connect.WithCompression("gzip", nil, nil)))
 	return &http.Server{
-		Handler:           mux,
+		Handler:           http.MaxBytesHandler(mux, 64<<10),
 		TLSConfig:         inc.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_CONTROL),
 		ReadHeaderTimeout: 10 * time.Second,
+		MaxHeaderBytes:    8 << 10,
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

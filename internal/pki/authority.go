@@ -12,12 +12,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -76,11 +76,11 @@ func NewAuthority() (*Authority, error) {
 // LoadAuthority reads the files that Authority.Save wrote. During a rotation, CAFile holds further
 // trusted certificates.
 func LoadAuthority(directory string) (*Authority, error) {
-	certificates, err := os.ReadFile(filepath.Join(directory, CAFile))
+	certificates, err := sizelimit.ReadFile(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}
-	key, err := os.ReadFile(filepath.Join(directory, CAKeyFile))
+	key, err := sizelimit.ReadFile(filepath.Join(directory, CAKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}

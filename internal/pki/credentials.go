@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -86,9 +86,9 @@ func LoadCredentials(directory string, role ovgatev1.Role) (*Credentials, error)
 }
 
 func readFiles(directory string) (Files, error) {
-	ca, caErr := os.ReadFile(filepath.Join(directory, CAFile))
-	certificate, certificateErr := os.ReadFile(filepath.Join(directory, CertificateFile))
-	key, keyErr := os.ReadFile(filepath.Join(directory, KeyFile))
+	ca, caErr := sizelimit.ReadFile(filepath.Join(directory, CAFile))
+	certificate, certificateErr := sizelimit.ReadFile(filepath.Join(directory, CertificateFile))
+	key, keyErr := sizelimit.ReadFile(filepath.Join(directory, KeyFile))
 	return Files{CA: ca, Certificate: certificate, Key: key}, cmp.Or(caErr, certificateErr, keyErr)
 }
 

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"sync"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
@@ -73,7 +73,7 @@ func (verifier *Verifier) LoadRevocations(path string) error {
 }
 
 func (verifier *Verifier) mergeRevocationFile(path string) (stored map[string]int64, err error) {
-	content, err := os.ReadFile(path)
+	content, err := sizelimit.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -13,11 +13,19 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/sizelimit"
 )
 
 // A backup is a gzip stream of JSON lines: a backupHeader, then one
 // backupRecord per key. The gzip trailer detects truncation and corruption.
 const backupFormat = "ovgate-backup-v1"
+
+// These limits exceed what etcd's quota and its largest request can produce.
+const (
+	maxBackupBytes     = 3 << 30
+	maxBackupLineBytes = 4 << 20
+)
 
 type backupHeader struct {
 	Format   string `json:"format"`
@@ -61,7 +69,8 @@ func decodeBackup(input io.Reader) (revision int64, records []backupRecord, err 
 	if err != nil {
 		return 0, nil, fmt.Errorf("read backup: %w", err)
 	}
-	decoder := json.NewDecoder(decompressor)
+	lineInput := sizelimit.NewReader(sizelimit.NewReader(decompressor, "the uncompressed backup", maxBackupBytes), "one line", maxBackupLineBytes)
+	decoder := json.NewDecoder(lineInput)
 	var header backupHeader
 	if err := decoder.Decode(&header); err != nil {
 		return 0, nil, fmt.Errorf("read backup header: %w", err)
@@ -73,6 +82,7 @@ func decodeBackup(input io.Reader) (revision int64, records []backupRecord, err 
 		return 0, nil, fmt.Errorf("backup revision %d is out of range", header.Revision)
 	}
 	for {
+		lineInput.ResetCount()
 		var record backupRecord
 		switch err := decoder.Decode(&record); {
 		case errors.Is(err, io.EOF):

@@ -34,9 +34,10 @@ const (
 	raftElectionTicks       = 20
 	firstElectionRetryDelay = 30 * time.Millisecond
 
-	// defaultCompactionRetention is both the minimum age of compacted history
+	// defaultCompactionRetention is both the usual age of compacted history
 	// and the interval between compactions.
 	defaultCompactionRetention = time.Minute
+	compactionRetryDelay       = time.Second
 
 	// snapshotEntryCount is the number of Raft entries after which the WAL before them can be
 	// deleted. A start also copies and replays up to this many.
@@ -112,24 +113,37 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 // so, because a leader that changes often may never be due. etcd's own compactor starts inside
 // NewServer, and panics if it is due before Start.
 func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger) {
-	for compactedRevision := int64(0); ; {
+	// The first delay is short, because members that restart often might otherwise never be due.
+	for compactedRevision, delay := int64(0), retention/4; ; delay = retention {
 		revision := m.server.KV().Rev()
-		select {
-		case <-m.server.StoppingNotify():
+		if !m.sleep(delay) {
 			return
-		case <-time.After(retention):
 		}
-		if revision == compactedRevision {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-		_, err := m.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision})
-		cancel()
-		if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
-			logger.Warn("store compaction postponed", "revision", revision, "error", err)
-			continue
+		for attempt := 0; revision != compactedRevision; attempt++ {
+			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+			_, err := m.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision})
+			cancel()
+			if err == nil || errors.Is(err, mvcc.ErrCompacted) {
+				break
+			}
+			if attempt == 0 {
+				logger.Warn("store compaction failed; retrying", "revision", revision, "error", err)
+			}
+			if !m.sleep(compactionRetryDelay) {
+				return
+			}
 		}
 		compactedRevision = revision
+	}
+}
+
+// sleep reports false if etcd stops before duration has passed.
+func (m *etcdMember) sleep(duration time.Duration) bool {
+	select {
+	case <-m.server.StoppingNotify():
+		return false
+	case <-time.After(duration):
+		return true
 	}
 }
 
@@ -151,10 +165,8 @@ func (m *etcdMember) holdEarlyElections() {
 		// etcd does not export Raft's Campaign, and Raft accepts this message only from a local sender.
 		message := &raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(m.server.MemberID()))}
 		_ = m.server.Process(context.Background(), message) // It fails only if etcd has stopped.
-		select {
-		case <-m.server.StoppingNotify():
+		if !m.sleep(delay) {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

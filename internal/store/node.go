@@ -14,7 +14,12 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/ovgate/ovgate/internal/admission"
 )
+
+// maxPeerConnectionCount is many times the streams and pipelines of four members.
+const maxPeerConnectionCount = 1024
 
 // node is the embedded member. Its single listener serves the recovery
 // protocol of peer.go from the start, and etcd's peer protocol once etcd runs.
@@ -72,7 +77,9 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for store peers on %s: %w", address, err)
 	}
+	listener = admission.LimitConnections(listener, maxPeerConnectionCount)
 	n.httpServer = &http.Server{
+		MaxHeaderBytes:    maximumMessageBytes,
 		Handler:           n,
 		ReadHeaderTimeout: peerIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),

@@ -5,6 +5,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
@@ -22,13 +24,19 @@ import (
 )
 
 const (
-	// maxOperatorRequestBytes admits an import of several hundred thousand VMs.
-	maxOperatorRequestBytes = 128 << 20
-	maxTenantRequestBytes   = 4 << 20
 	// tenantRequestRate bounds, per second, one tenant's scans of the records and its writes. The
 	// store keeps every write until the next compaction, so the quota on records alone does not bound its size.
 	tenantRequestRate = 100
 )
+
+// allowances holds, by role, the limits of one operator token, or of all of a tenant's tokens with that
+// role. So no member can keep the tenant's admin from deleting its token.
+var allowances = map[string]admission.Allowance{
+	directory.RoleMember: {RequestBytes: 64 << 10, TotalBytes: 512 << 10, RequestCount: 8, TransferTimeout: 30 * time.Second},
+	directory.RoleAdmin:  {RequestBytes: 4 << 20, TotalBytes: 8 << 20, RequestCount: 8, TransferTimeout: time.Minute},
+	// An operator's request may import several hundred thousand VMs.
+	directory.RoleOperator: {RequestBytes: 128 << 20, TotalBytes: 256 << 20, RequestCount: 256, TransferTimeout: 30 * time.Minute},
+}
 
 // requiredRoles holds the least role for each procedure that is not reserved to operators.
 var requiredRoles = map[string]string{
@@ -79,27 +87,29 @@ type callerKey struct{}
 
 // NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.
 func (server *Server) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
-	path, handler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxOperatorRequestBytes))...)
-	_, tenantHandler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithReadMaxBytes(maxTenantRequestBytes))...)
+	path, handler := ovgatev1connect.NewAdminServiceHandler(server, options...)
+	var budgets admission.Budgets
 	errorWriter, limiter := connect.NewErrorWriter(), broker.NewTenantLimiter(tenantRequestRate)
 	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := server.authorizeRequest(request)
 		if err == nil && caller.Role != directory.RoleOperator && limiter.AdmitRequest(caller.Tenant, time.Now()) > 0 {
 			err = directory.NewError(connect.CodeResourceExhausted, "tenant %q exceeds %d management requests per second at this control node", caller.Tenant, tenantRequestRate)
 		}
+		if err == nil {
+			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
+			err = budgets.ServeRequest(writer, request, describeBudget(caller), allowances[caller.Role], handler)
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err) // It fails only if the client has gone.
-			return
-		}
-		// The server's read timeout is meant for unauthenticated clients.
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
-		request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
-		if caller.Role == directory.RoleOperator {
-			handler.ServeHTTP(writer, request)
-		} else {
-			tenantHandler.ServeHTTP(writer, request)
 		}
 	})
+}
+
+func describeBudget(caller directory.Caller) string {
+	if caller.Role == directory.RoleOperator {
+		return "token " + caller.Name
+	}
+	return fmt.Sprintf("the %s tokens of tenant %q", caller.Role, caller.Tenant)
 }
 
 func (server *Server) authorizeRequest(request *http.Request) (caller directory.Caller, err error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -118,7 +119,7 @@ func Enroll(config Config) error {
 		return err
 	}
 	for _, name := range config.Controls {
-		encoded, err := os.ReadFile(filepath.Join(config.Directory, bootstrapTokenFile))
+		encoded, err := sizelimit.ReadFile(filepath.Join(config.Directory, bootstrapTokenFile))
 		if err == nil {
 			err = atomicfile.WriteBytes(filepath.Join(CredentialsDirectory(config.Directory, name), bootstrapTokenFile), encoded, 0o600)
 		}
@@ -160,7 +161,7 @@ func checkAbsent(path string) error {
 // LoadBootstrapToken reads the first operator token's hash from a control node's credentials.
 func LoadBootstrapToken(credentialsDirectory string) (*ovgatev1.StoredToken, error) {
 	path, stored := filepath.Join(credentialsDirectory, bootstrapTokenFile), &ovgatev1.StoredToken{}
-	encoded, err := os.ReadFile(path)
+	encoded, err := sizelimit.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load the operator token's hash: %w", err)
 	}
