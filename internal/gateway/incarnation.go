@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
@@ -92,7 +93,8 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 		loops.Go(eventLoop.Run)
 	}
 	server := inc.newClusterServer()
-	workers.Go(func() { _ = server.ServeTLS(listeners.cluster, "", "") })
+	clusterListener := admission.LimitConnections(listeners.cluster, reservedDescriptors/2)
+	workers.Go(func() { _ = server.ServeTLS(clusterListener, "", "") })
 	workers.Go(func() { inc.acceptClients(listeners.clients) })
 	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries) })
 	workers.Go(inc.mesh.Serve)

@@ -14,39 +14,38 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// rollbackTest has two gateways and the VM "web", and can put its store back to an earlier state.
-type rollbackTest struct {
+// webTest has two gateways and the VM "web" on host-0.
+type webTest struct {
 	*harness.Cluster
 	t *testing.T
 }
 
-func startRollbackTest(t *testing.T, flags ...string) rollbackTest {
+func startWebTest(t *testing.T, flags ...string) webTest {
 	t.Parallel()
 	c := harness.Start(t, append([]string{"--controls=1", "--gateways=2", "--hosts=2", "--gateway-cores=2"}, flags...)...)
 	c.RunSim("vm", "create", "web", "--host=host-0")
-	return rollbackTest{c, t}
+	return webTest{c, t}
 }
 
-func (test rollbackTest) runControlCommand(arguments ...string) {
-	test.t.Helper()
+func (test webTest) runControlCommand(arguments ...string) error {
 	_, err := harness.Run(test.NewCommand(harness.GetBinary(test.t, "ovgated"), append(arguments, test.ListNodeFlags("control-0")...)...))
-	requireSuccess(test.t, err)
+	return err
 }
 
 // takeBackup returns the function that restores the backup.
-func (test rollbackTest) takeBackup() (rollBack func()) {
+func (test webTest) takeBackup() (rollBack func()) {
 	path := filepath.Join(test.t.TempDir(), "ovgate.backup")
 	test.RunOvgate("backup", path)
 	return func() {
 		test.RunSim("node", "kill", "controls")
 		requireSuccess(test.t, os.RemoveAll(test.GetNode("control-0").DataDirectory))
-		test.runControlCommand("restore", path)
+		requireSuccess(test.t, test.runControlCommand("restore", path))
 		test.RunSim("node", "start", "controls")
 	}
 }
 
 // copyDisk returns the function that restarts the control node on the copy.
-func (test rollbackTest) copyDisk() (rollBack func()) {
+func (test webTest) copyDisk() (rollBack func()) {
 	test.RunSim("node", "kill", "controls")
 	restoreDisk := saveDisk(test.t, test.GetNode("control-0").DataDirectory, false)
 	test.RunSim("node", "start", "controls")
@@ -57,7 +56,7 @@ func (test rollbackTest) copyDisk() (rollBack func()) {
 	}
 }
 
-func (test rollbackTest) waitForState(name, expected string) {
+func (test webTest) waitForState(name, expected string) {
 	test.t.Helper()
 	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
 		gateways := test.ListGateways()
@@ -68,7 +67,7 @@ func (test rollbackTest) waitForState(name, expected string) {
 	})
 }
 
-func (test rollbackTest) requireRefusal(expected string, arguments ...string) {
+func (test webTest) requireRefusal(expected string, arguments ...string) {
 	test.t.Helper()
 	if _, err := harness.Run(test.NewOvgateCommand(arguments...)); err == nil || !strings.Contains(err.Error(), expected) {
 		test.t.Fatalf("ovgate %s ended with %v, expected %q", arguments, err, expected)
@@ -77,10 +76,10 @@ func (test rollbackTest) requireRefusal(expected string, arguments ...string) {
 
 func TestCanceledDeadlineResetsNoSessionAfterARollback(t *testing.T) {
 	t.Parallel()
-	for source, saveStore := range map[string]func(rollbackTest) func(){"backup": rollbackTest.takeBackup, "disk": rollbackTest.copyDisk} {
+	for source, saveStore := range map[string]func(webTest) func(){"backup": webTest.takeBackup, "disk": webTest.copyDisk} {
 		for _, deadline := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(source, "/", deadline), func(t *testing.T) {
-				test := startRollbackTest(t)
+				test := startWebTest(t)
 				test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String())
 				deadlineTime := time.Now().Add(deadline)
 				rollBack := saveStore(test)
@@ -98,7 +97,7 @@ func TestCanceledDeadlineResetsNoSessionAfterARollback(t *testing.T) {
 }
 
 func TestRestoreUndoesALaterDrain(t *testing.T) {
-	test := startRollbackTest(t)
+	test := startWebTest(t)
 	rollBack := test.takeBackup()
 	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=1h")
 	rollBack()
@@ -107,7 +106,7 @@ func TestRestoreUndoesALaterDrain(t *testing.T) {
 }
 
 func TestOldDiskKeepsLaterDrainsAndAcceptsNewOnes(t *testing.T) {
-	test := startRollbackTest(t)
+	test := startWebTest(t)
 	test.RunOvgate("gateway", "drain", "gateway-0")
 	rollBack := test.copyDisk()
 	// These raise the revisions above any that the old disk reaches in this test.
@@ -128,7 +127,7 @@ func TestOldDiskKeepsLaterDrainsAndAcceptsNewOnes(t *testing.T) {
 }
 
 func TestDrainWaitsForAProcessThatTheBackupLacks(t *testing.T) {
-	test := startRollbackTest(t, "--gateways=1")
+	test := startWebTest(t, "--gateways=1")
 	test.RunSim("node", "kill", "gateway-0")
 	test.waitForState("gateway-0", "dead")
 	rollBack := test.takeBackup()
@@ -157,7 +156,7 @@ func TestDrainWaitsForAProcessThatTheBackupLacks(t *testing.T) {
 }
 
 func TestOverlayRevisionOfALostHistoryIsNoCoverage(t *testing.T) {
-	test := startRollbackTest(t)
+	test := startWebTest(t)
 	rollBack := test.copyDisk()
 	for index := range 40 {
 		test.RunOvgate("overlay", "create", fmt.Sprint("lost-", index), "--tenant=demo", "--cidr=10.1.0.0/24")
@@ -178,7 +177,7 @@ func TestOverlayRevisionOfALostHistoryIsNoCoverage(t *testing.T) {
 }
 
 func TestRestoreQuarantinesLaterPublicPorts(t *testing.T) {
-	test := startRollbackTest(t, "--publish")
+	test := startWebTest(t, "--publish")
 	for _, name := range []string{"owner", "other"} {
 		test.RunOvgate("service", "create", name, "--overlay=default", "--port=7", "--backend=web")
 	}
@@ -192,7 +191,7 @@ func TestRestoreQuarantinesLaterPublicPorts(t *testing.T) {
 	test.RunOvgate("service", "publish", "owner", "--public-port=20007")
 }
 
-func (test rollbackTest) waitForUnreadyReason(name, expected string) {
+func (test webTest) waitForUnreadyReason(name, expected string) {
 	test.t.Helper()
 	url := strings.TrimSuffix(test.GetNode(name).MetricsURL, "metrics") + "readyz"
 	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
@@ -212,7 +211,7 @@ func TestLostStoreIsReplacedOnlyByTheOperator(t *testing.T) {
 	t.Parallel()
 	for _, evidence := range []string{"store-exists-", "a running gateway"} {
 		t.Run(evidence, func(t *testing.T) {
-			test := startRollbackTest(t, "--controls=3")
+			test := startWebTest(t, "--controls=3")
 			test.RunSim("node", "kill", "controls")
 			if evidence == "a running gateway" {
 				// New machines get their credentials from the cluster directory, without the marker.
@@ -234,7 +233,7 @@ func TestLostStoreIsReplacedOnlyByTheOperator(t *testing.T) {
 			}
 
 			test.RunSim("node", "kill", "control-0")
-			test.runControlCommand("create-store")
+			requireSuccess(t, test.runControlCommand("create-store"))
 			test.RunSim("node", "start", "controls")
 			test.RunOvgate("tenant", "create", "demo")
 		})
