@@ -1,13 +1,13 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/sim/record"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
@@ -22,8 +22,9 @@ func (checker *checker) checkAssignments() {
 			gatewayNames[session.attempt.GatewayEndpoint] = session.attempt.Gateway
 		}
 	}
+	failedAssignments := checker.findFailedAssignments()
 	for _, session := range checker.sessions {
-		if reason := checker.findCoverageFailure(session, gatewayNames); reason != "" {
+		if reason := cmp.Or(checker.explainFailedAssignment(session, failedAssignments), checker.findCoverageFailure(session, gatewayNames)); reason != "" {
 			checker.addCount(countAssignmentsWithoutCoverage, 1, session, reason)
 		}
 		for _, fault := range checker.Faults {
@@ -35,16 +36,93 @@ func (checker *checker) checkAssignments() {
 	}
 }
 
+// assignmentKey joins a gateway's record of an attempt with the client's. A client does not learn
+// the session ID of every assignment that fails.
+type assignmentKey struct {
+	targetKey
+	clientEndpoint string
+}
+
+func (session *session) getTargetKey() targetKey {
+	return targetKey{session.attempt.Tenant, session.attempt.Target}
+}
+
+// findFailedAssignments returns the gateway of each assignment that gave its client no session.
+func (checker *checker) findFailedAssignments() map[assignmentKey]string {
+	isOpened := map[string]bool{} // By session ID.
+	publishedCounts := map[assignmentKey]int{}
+	for _, session := range checker.sessions {
+		switch {
+		case !session.isOpened():
+		case session.attempt.IsPublished:
+			publishedCounts[assignmentKey{session.getTargetKey(), session.attempt.ProductID}]++
+		default:
+			isOpened[session.attempt.ProductID] = true
+		}
+	}
+	gateways := map[assignmentKey]string{}
+	for _, assignment := range checker.Assignments {
+		switch key := (assignmentKey{targetKey{assignment.Tenant, assignment.Target}, assignment.ClientEndpoint}); {
+		case isOpened[assignment.SessionID]:
+		case publishedCounts[key] > 0:
+			publishedCounts[key]--
+		default:
+			gateways[key] = assignment.Gateway
+		}
+	}
+	return gateways
+}
+
+// explainFailedAssignment describes a gateway that accepted the attempt and did not reach its
+// running VM, also if another gateway then did.
+func (checker *checker) explainFailedAssignment(session *session, failedAssignments map[assignmentKey]string) (reason string) {
+	for _, dial := range session.attempt.GatewayDials {
+		gateway, hasFailed := failedAssignments[assignmentKey{session.getTargetKey(), dial.ClientEndpoint}]
+		if !hasFailed || !checker.wasTargetRunning(session) {
+			continue
+		}
+		isExempt := slices.ContainsFunc(checker.Faults, func(fault Fault) bool {
+			return fault.Gateway == gateway && fault.endsCoverage() && fault.Start <= session.openTime && fault.exemptsAttempt(session.attempt)
+		})
+		if !isExempt {
+			return gateway + " accepted the attempt and did not reach the running VM"
+		}
+	}
+	return ""
+}
+
+// wasTargetRunning reports whether every VM that a gateway can have selected ran at the attempt's
+// end. A gateway may select a service's lost backend until it has to know of the loss.
+func (checker *checker) wasTargetRunning(session *session) bool {
+	lossTimeout := getTimeout(checker.Workload.Expected.VMLossResetMaxMs, never)
+	hasRunningVM := false
+	for _, vm := range checker.targetVMs[session.getTargetKey()] {
+		switch {
+		case vm.blackouts.overlaps(interval{session.openTime, session.openTime}):
+			return false
+		case vm.GoneTime == 0 || vm.GoneTime > session.openTime:
+			hasRunningVM = true
+		case checker.outages.measureOutside(vm.GoneTime, session.attempt.ScheduledTime) <= lossTimeout:
+			return false
+		}
+	}
+	return hasRunningVM
+}
+
+func (fault Fault) endsCoverage() bool {
+	return fault.stopsGateway() || fault.Type == workload.FaultGatewayControlPartition
+}
+
+func (fault Fault) exemptsAttempt(attempt *record.Attempt) bool {
+	return max(attempt.ScheduledTime, attempt.StartTime) <= fault.Start+int64(coverageExemption)
+}
+
 // findCoverageFailure counts every gateway that an attempt connected to, also if the attempt then
 // succeeded through another one: the broker routed it through a gateway without coverage.
 func (checker *checker) findCoverageFailure(session *session, gatewayNames map[string]string) (reason string) {
 	attempt := session.attempt
-	if attempt.Code == string(client.CodeHostTimeout) && !slices.ContainsFunc(checker.targetVMs[targetKey{attempt.Tenant, attempt.Target}],
-		func(vm *vmHistory) bool { return vm.GoneTime != 0 && vm.GoneTime <= session.openTime }) {
-		return "the gateway did not reach the running VM"
-	}
 	for _, fault := range checker.Faults {
-		if !fault.stopsGateway() && fault.Type != workload.FaultGatewayControlPartition || max(attempt.ScheduledTime, attempt.StartTime) <= fault.Start+int64(coverageExemption) {
+		if !fault.endsCoverage() || fault.exemptsAttempt(attempt) {
 			continue
 		}
 		for _, dial := range attempt.GatewayDials {
@@ -114,7 +192,7 @@ func (checker *checker) checkVerification() {
 		if session.attempt.Purpose != record.PurposeVerification {
 			continue
 		}
-		for _, vm := range checker.targetVMs[targetKey{session.attempt.Tenant, session.attempt.Target}] {
+		for _, vm := range checker.targetVMs[session.getTargetKey()] {
 			lastAttempts[vm.Overlay] = session
 			isReached[vm.Overlay] = isReached[vm.Overlay] || session.vm == vm && session.getWorkingTime() != never
 		}

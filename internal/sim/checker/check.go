@@ -38,6 +38,8 @@ type checker struct {
 	// By gateway name.
 	freezes  map[string]intervalSet
 	failures map[string]intervalSet // Freezes, kills and machine losses.
+	// phaseHasFault is indexed by phase.
+	phaseHasFault []bool
 	// clockErrors holds the error bound of each sample that spans two machines.
 	clockErrors []int64
 }
@@ -64,13 +66,15 @@ func Check(input Input) (*Report, error) {
 	checker.checkAddressReuse()
 	checker.checkVerification()
 	checker.measureAttempts()
+	checker.checkOpenSessions()
+	checker.checkMigrations()
 	checker.measureReconnects()
 	checker.measurePauses()
 	checker.measureStalls()
 	checker.measureFrames()
 	checker.summarizeClocks()
 	checker.addRunnerFigures()
-	checker.report.applyLimits(input.Workload.Expected)
+	checker.report.applyLimits(input.Workload)
 	return checker.report, nil
 }
 
@@ -104,7 +108,13 @@ func (checker *checker) indexInput() error {
 
 	checker.Faults = slices.SortedFunc(slices.Values(checker.Faults), func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	checker.freezes, checker.failures = map[string]intervalSet{}, map[string]intervalSet{}
+	checker.phaseHasFault = make([]bool, len(checker.report.Phases))
 	for _, fault := range checker.Faults {
+		firstPhase, _ := checker.findPhase(fault.Start)
+		lastPhase, _ := checker.findPhase(max(fault.End-1, fault.Start))
+		for index := firstPhase; index <= lastPhase; index++ {
+			checker.phaseHasFault[index] = true
+		}
 		span := []interval{fault.getInterval()}
 		switch fault.Type {
 		case workload.FaultControlPlaneOutage:

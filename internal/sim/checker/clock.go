@@ -8,8 +8,12 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/record"
 )
 
-// maxClockError is the error bound above which a sample uses the client's round-trip time.
-const maxClockError = 2 * time.Millisecond
+const (
+	// maxClockError is the error bound above which a sample uses the client's round-trip time.
+	maxClockError = 2 * time.Millisecond
+	// maxClockAllowance keeps a large error bound from excusing a false EOF or an early close.
+	maxClockAllowance = 10 * time.Millisecond
+)
 
 // getErrorBound returns the largest error of the machine's clock in span. The reference has none.
 func (machine *Machine) getErrorBound(span interval) (bound int64) {
@@ -23,13 +27,22 @@ func (machine *Machine) getErrorBound(span interval) (bound int64) {
 	return bound
 }
 
-// getFINClockError returns by how much the clocks can make a FIN arrive before it was sent.
-func getFINClockError(source, destination *sessionSide) int64 {
+// isTooEarly reports whether an event that follows from source's FIN preceded earliestTime at
+// destination by more than their clocks can differ. It counts the events that the clocks excuse.
+func (checker *checker) isTooEarly(eventTime, earliestTime int64, source, destination *sessionSide) bool {
+	if eventTime >= earliestTime {
+		return false
+	}
 	if source.finMachine == nil || destination.eofMachine == nil || source.finMachine == destination.eofMachine {
-		return 0
+		return true
 	}
 	span := interval{destination.finReceivedTime, destination.finReceivedTime}
-	return source.finMachine.getErrorBound(span) + destination.eofMachine.getErrorBound(span)
+	errorBound := source.finMachine.getErrorBound(span) + destination.eofMachine.getErrorBound(span)
+	if earliestTime-eventTime > min(errorBound, int64(maxClockAllowance)) {
+		return true
+	}
+	checker.report.ClockExcusedEventCount++
+	return false
 }
 
 // addClockError corrects a sample whose client and guest are on different machines.

@@ -33,6 +33,14 @@ func TestSamplesAcrossMachinesIncludeTheClockErrorOrUseTheRoundTrip(t *testing.T
 }
 
 func TestEOFMayPrecedeTheFINByTheClockErrorOnly(t *testing.T) {
+	checkClockAllowance(t, 2*time.Millisecond, 2)
+}
+
+func TestClockErrorExcusesAtMostTenMilliseconds(t *testing.T) {
+	checkClockAllowance(t, time.Second, 10)
+}
+
+func checkClockAllowance(t *testing.T, errorBound time.Duration, expectedAllowanceMs int64) {
 	s := newScenario(t)
 	clients, directory := s.records, t.TempDir()
 	guests, err := record.Create(directory, "guests")
@@ -40,8 +48,8 @@ func TestEOFMayPrecedeTheFINByTheClockErrorOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer guests.Close()
-	s.input.Machines = append(s.input.Machines, Machine{Name: "hosts", RecordDirectory: directory, Clock: []clocksync.Estimate{{ErrorBound: 2 * time.Millisecond}}})
-	for _, finMs := range []int64{verificationMs + 12, verificationMs + 13} {
+	s.input.Machines = append(s.input.Machines, Machine{Name: "hosts", RecordDirectory: directory, Clock: []clocksync.Estimate{{ErrorBound: errorBound}}})
+	for _, finMs := range []int64{verificationMs + 10 + expectedAllowanceMs, verificationMs + 11 + expectedAllowanceMs} {
 		session := s.openSession(interactive, 0)
 		session.addEvent(record.Client, record.EventFINSent, verificationMs).
 			addEvent(record.Client, record.EventFINReceived, verificationMs+10).addEvent(record.Client, record.EventClosed, verificationMs+10)
@@ -51,5 +59,6 @@ func TestEOFMayPrecedeTheFINByTheClockErrorOnly(t *testing.T) {
 		}
 		s.records = clients
 	}
-	s.check(map[string]int64{countFalseEndOfStream: 1})
+	report := s.check(map[string]int64{countFalseEndOfStream: 1})
+	expectEqual(t, "clock_excused_event_count", report.ClockExcusedEventCount, 1)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/sim/record"
 )
 
@@ -17,7 +16,7 @@ func (checker *checker) getBlackouts(session *session) intervalSet {
 		return session.vm.blackouts
 	}
 	var blackouts intervalSet
-	for _, vm := range checker.targetVMs[targetKey{session.attempt.Tenant, session.attempt.Target}] {
+	for _, vm := range checker.targetVMs[session.getTargetKey()] {
 		blackouts = newIntervalSet(blackouts, vm.blackouts)
 	}
 	return blackouts
@@ -25,17 +24,8 @@ func (checker *checker) getBlackouts(session *session) intervalSet {
 
 func (checker *checker) measureAttempts() {
 	report := checker.report
-	hasFault := make([]bool, len(report.Phases))
-	for _, fault := range checker.Faults {
-		first, _ := checker.findPhase(fault.Start)
-		last, _ := checker.findPhase(max(fault.End-1, fault.Start))
-		for index := first; index <= last; index++ {
-			hasFault[index] = true
-		}
-	}
 	var rampTimes, faultlessTimes []int64
 	phaseTimes := make([][]int64, len(report.Phases))
-	hasWorked := map[uint32]bool{}
 	for _, session := range checker.sessions {
 		attempt, blackouts, workingTime := session.attempt, checker.getBlackouts(session), session.getWorkingTime()
 		report.Traffic.AttemptCount++
@@ -46,23 +36,14 @@ func (checker *checker) measureAttempts() {
 			report.FailedAttempts[attempt.Code]++
 			checker.addExample("failed_attempts."+attempt.Code, session, "failed")
 		}
-		if attempt.Purpose == record.PurposeConcurrent && workingTime != never {
-			hasWorked[session.id.Slot] = true
-			if workingTime <= checker.Timeline.Start && attempt.CloseTime > checker.Timeline.Start && session.endTime > checker.Timeline.Start {
-				report.Traffic.OpenAfterRampUpCount++
-			}
-		}
 		if attempt.IsRetry {
 			continue
 		}
 		phase, isInPhase := checker.findPhase(attempt.ScheduledTime)
 		if isInPhase {
 			report.Phases[phase].FirstAttemptCount++
-			switch client.Code(attempt.Code) {
-			case client.CodeIngressUnavailable:
+			if !session.isOpened() {
 				report.Phases[phase].RefusalCount++
-			case client.CodeResourceExhausted:
-				report.Phases[phase].OverloadRefusalCount++
 			}
 		}
 		switch duration := blackouts.measureOutside(attempt.ScheduledTime, workingTime); {
@@ -77,16 +58,13 @@ func (checker *checker) measureAttempts() {
 		phase := &report.Phases[index]
 		phase.Connect = summarizeDurations(phaseTimes[index])
 		phase.RefusalFractionMax = float64(phase.RefusalCount) / float64(max(phase.FirstAttemptCount, 1))
-		if !hasFault[index] {
+		if !checker.phaseHasFault[index] {
 			faultlessTimes = append(faultlessTimes, phaseTimes[index]...)
 		}
 	}
 	report.RampUpConnect = summarizeDurations(rampTimes)
-	report.ConnectP99Ms = summarizeDurations(faultlessTimes).P99
-	// Without this, a system that refuses most of the load would pass every other check.
-	if expectedCount := checker.Workload.Sessions.ConcurrentCount; len(hasWorked) < expectedCount {
-		report.addViolation(false, "only %d of concurrent_count %d ever had a working session", len(hasWorked), expectedCount)
-	}
+	report.Connect = summarizeDurations(faultlessTimes)
+	report.ConnectP99Ms = report.Connect.P99
 }
 
 // measureReconnects measures, for each reset, the time until its slot has a working session again.
@@ -112,13 +90,7 @@ func (checker *checker) measureReconnects() {
 		case attempt.Purpose == record.PurposeBurst && attempt.CloseTime < checker.Timeline.Stop:
 			workingTime = attempt.CloseTime // It is not replaced, so its client gives up there.
 		}
-		start := resetTime
-		for _, outage := range checker.outages {
-			if outage.start < workingTime {
-				start = max(start, outage.end)
-			}
-		}
-		duration := blackouts.measureOutside(start, workingTime)
+		duration := checker.measureReconnect(resetTime, workingTime, blackouts)
 		durations = append(durations, duration)
 		checker.raiseMaximum("reconnect_max_ms", &checker.report.ReconnectMaxMs, duration, session)
 		if session.faultIndex >= 0 {
@@ -126,6 +98,19 @@ func (checker *checker) measureReconnects() {
 		}
 	}
 	checker.report.Reconnect = summarizeDurations(durations)
+}
+
+// measureReconnect returns the longest time without a session during which the control plane had no
+// outage. So an outage does not excuse the time that a client had already waited before it.
+func (checker *checker) measureReconnect(resetTime, workingTime int64, blackouts intervalSet) (duration int64) {
+	start := resetTime
+	for _, outage := range checker.outages {
+		if outage.start < workingTime {
+			duration = max(duration, blackouts.measureOutside(start, outage.start))
+			start = max(start, outage.end)
+		}
+	}
+	return max(duration, blackouts.measureOutside(start, workingTime))
 }
 
 // findSuccessor returns the session that was the first to work after resetTime, or nil.

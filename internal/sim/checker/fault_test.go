@@ -111,7 +111,7 @@ func TestAttempts(t *testing.T) {
 	report := s.check(map[string]int64{countSilentHangs: 1})
 	expectEqual(t, "connect_p99_ms", report.ConnectP99Ms, 20)
 	expectEqual(t, "refusal fraction", report.Phases[0].RefusalFractionMax, 0.5)
-	expectEqual(t, "overload_refusal_count", report.Phases[1].OverloadRefusalCount, 1)
+	expectEqual(t, "refusal_count with two codes", report.Phases[1].RefusalCount, 2)
 }
 
 func TestLateStartOfAnAttemptExtendsNoExemption(t *testing.T) {
@@ -159,4 +159,53 @@ func TestVerificationCounts(t *testing.T) {
 	s.openSession(interactive, 0).addEvent(record.Client, record.EventAborted, 500)
 	report := s.check(map[string]int64{countUnreachableOverlays: 1, countLeakedSessions: 1, countLeakedAddresses: 2, countMisdeliveredBytes: 3})
 	expectEqual(t, "violation", report.Violations[0], "goal: only 1 of concurrent_count 2 ever had a working session")
+}
+
+func TestLaterOutageDoesNotExcuseASlowReconnect(t *testing.T) {
+	s := newScenario(t)
+	s.addFault(workload.FaultGatewayKill, 10000, 60000)
+	s.addFault(workload.FaultControlPlaneOutage, 40001, 45000)
+	first := s.openSession(interactive, 0)
+	first.resetSides(10001, 13000)
+	s.attemptSession(record.SessionID{Slot: first.id.Slot, Generation: 2}, 45100, 45200, useOtherGateway).closeInVerification()
+	expectEqual(t, "reconnect_max_ms", s.check(nil).ReconnectMaxMs, 30000)
+}
+
+func TestAcceptedAttemptThatFailsHadNoCoverage(t *testing.T) {
+	// gateway-0 accepts an attempt that lasts from 10 s to 12 s.
+	for name, test := range map[string]struct {
+		change        func(*scenario, *record.Attempt)
+		expectedCount int64
+	}{
+		"failed":           {func(*scenario, *record.Attempt) {}, 1},
+		"refused":          {func(s *scenario, _ *record.Attempt) { s.input.Assignments = nil }, 0},
+		"opened":           {func(_ *scenario, attempt *record.Attempt) { attempt.Code, attempt.ProductID = "", "id" }, 0},
+		"opened_elsewhere": {func(_ *scenario, attempt *record.Attempt) { attempt.Code, attempt.ProductID = "", "other" }, 1},
+		"published": {func(_ *scenario, attempt *record.Attempt) {
+			attempt.Code, attempt.ProductID = "", "client"
+			attempt.IsPublished = true
+		}, 0},
+		"vm_gone":        {func(s *scenario, _ *record.Attempt) { s.input.VMs[0].GoneTime = toTime(11000) }, 0},
+		"vm_gone_later":  {func(s *scenario, _ *record.Attempt) { s.input.VMs[0].GoneTime = toTime(12001) }, 1},
+		"vm_paused":      {func(s *scenario, _ *record.Attempt) { s.addPause(9000, 13000) }, 0},
+		"vm_resumed":     {func(s *scenario, _ *record.Attempt) { s.addPause(9000, 11000) }, 1},
+		"gateway_killed": {func(s *scenario, _ *record.Attempt) { s.addFault(workload.FaultGatewayKill, 11000, 20000) }, 0},
+		"killed_later":   {func(s *scenario, _ *record.Attempt) { s.addFault(workload.FaultGatewayKill, 12001, 20000) }, 1},
+		"restarted":      {func(s *scenario, _ *record.Attempt) { s.addFault(workload.FaultGatewayKill, 4999, 6000) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.input.Assignments = []Assignment{{Gateway: "gateway-0", SessionID: "id", ClientEndpoint: "client", Tenant: "tenant", Target: "vm"}}
+			var isOpened bool
+			session := s.attemptSession(s.newSlot(), 10000, 12000, func(attempt *record.Attempt) {
+				attempt.Code, attempt.GatewayDials[0].ClientEndpoint = "ingress_unavailable", "client"
+				test.change(s, attempt)
+				isOpened = attempt.Code == ""
+			})
+			if isOpened {
+				session.closeInVerification()
+			}
+			s.check(map[string]int64{countAssignmentsWithoutCoverage: test.expectedCount})
+		})
+	}
 }

@@ -22,6 +22,11 @@ type Input struct {
 	VMs      []VM    // Every VM that has existed.
 	Pauses   []Pause // Every pause that resumed.
 	Faults   []Fault
+	// FailedMigrations did not have their scheduled outcome. HostOutages can excuse them.
+	FailedMigrations []FailedMigration
+	HostOutages      []HostOutage
+	// Assignments are all attempts that the gateways accepted.
+	Assignments []Assignment
 	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
 	AddressLeases []AddressLease
 
@@ -78,9 +83,31 @@ type Fault struct {
 	ScheduledTime int64
 	// Start is just before the action. For a drain, it is the time of the acknowledgment.
 	Start int64
-	// End is the beginning of a gateway's restart, the time after SIGCONT, the time at which the
-	// control plane serves again, or the end of the fault's duration.
+	// End is the beginning of a gateway's restart, the time after SIGCONT, or the end of the fault's duration.
 	End int64
+}
+
+// FailedMigration is a migration that was aborted against the schedule, lost its VM or did not end.
+type FailedMigration struct {
+	Index               int
+	VM                  model.VMID
+	Source, Destination string
+	Start, End          int64 // The announcement, and when the failure was known.
+	Cause               string
+}
+
+// HostOutage is the time from a host's scheduled reboot or loss until it ran again.
+type HostOutage struct {
+	Host       string
+	Start, End int64
+}
+
+// Assignment is a gateway's audit record of an attempt that it accepted.
+type Assignment struct {
+	Gateway        string
+	SessionID      string
+	ClientEndpoint string
+	Tenant, Target string
 }
 
 // AddressLease states that a gateway incarnation held an ingress address at a time.

@@ -24,11 +24,13 @@ type outcome struct {
 	// faultIndex is the gateway fault that ended the session, or -1.
 	faultIndex int
 	lostItsVM  bool
-	// mayTruncate is set if a scheduled fault or client_reset ended the session.
-	mayTruncate bool
-	isCorrupt   bool
-	isLost      bool
+	// truncationTime is the start of the scheduled fault or client_reset that ended the session, or never.
+	truncationTime int64
+	isCorrupt      bool
+	isLost         bool
 }
+
+func (outcome outcome) mayTruncate() bool { return outcome.truncationTime != never }
 
 // getFreezeDuration returns the scheduled duration. The measured one exceeds it by the time that
 // the signals take, which must not turn a harmless freeze into one that may end sessions.
@@ -82,9 +84,18 @@ func (checker *checker) classifyOutcome(session *session) {
 	session.endTime = min(first.endTime, lastTime)
 	session.faultIndex = checker.findGatewayFault(session, resetTime, lastTime)
 	session.lostItsVM = session.vm.GoneTime != 0 && session.vm.GoneTime <= min(resetTime, lastTime)
-	session.mayTruncate = session.faultIndex >= 0 || session.lostItsVM || first.endType == record.EventAborted
-	closedEarly := client.endType == record.EventClosed && client.endTime < session.attempt.CloseTime-getFINClockError(guest, client)
-	session.isLost = !session.mayTruncate && (resetTime != never || closedEarly)
+	session.truncationTime = never
+	if session.faultIndex >= 0 {
+		session.truncationTime = checker.Faults[session.faultIndex].Start
+	}
+	if session.lostItsVM {
+		session.truncationTime = min(session.truncationTime, session.vm.GoneTime)
+	}
+	if first.endType == record.EventAborted {
+		session.truncationTime = min(session.truncationTime, first.endTime)
+	}
+	closedEarly := client.endType == record.EventClosed && checker.isTooEarly(client.endTime, session.attempt.CloseTime, guest, client)
+	session.isLost = !session.mayTruncate() && (resetTime != never || closedEarly)
 
 	switch {
 	case session.isLost:
@@ -104,12 +115,11 @@ func (checker *checker) checkIntegrity(session *session) {
 			checker.addCount(countMisdeliveredBytes, destination.wrongByteCount, session, fmt.Sprintf("the %s read another session's bytes", sender.Peer()))
 		}
 		hasFIN := destination.finReceivedTime != never
-		isFalseFIN := destination.finReceivedTime < source.finSentTime-getFINClockError(source, destination) && hasFIN
-		if isFalseFIN {
+		if checker.isTooEarly(destination.finReceivedTime, source.finSentTime, source, destination) {
 			checker.addCount(countFalseEndOfStream, 1, session, fmt.Sprintf("the %s read an EOF at %.3f s", sender.Peer(), checker.toSeconds(destination.finReceivedTime)))
 		}
 		// A stream may end early only with a reset, whatever the cause.
-		if !session.isCorrupt && (!session.mayTruncate || hasFIN) {
+		if !session.isCorrupt && (!session.mayTruncate() || hasFIN) {
 			missingCount := countBytes(source.frames, func(frame frame) bool { return frame.deliveryTime == never })
 			checker.addCount(countWrongBytes, missingCount, session, fmt.Sprintf("frames with %d bytes from the %s never arrived", missingCount, sender))
 		}
@@ -120,7 +130,7 @@ func (checker *checker) checkIntegrity(session *session) {
 		}
 	}
 	// A guest checks the VM ID that the gateway reported. Only the runner knows whether the target leads to that VM.
-	if !slices.Contains(checker.targetVMs[targetKey{session.attempt.Tenant, session.attempt.Target}], session.vm) {
+	if !slices.Contains(checker.targetVMs[session.getTargetKey()], session.vm) {
 		deliveredCount := countBytes(session.sides[record.Client].frames, func(frame frame) bool { return frame.deliveryTime != never })
 		checker.addCount(countMisdeliveredBytes, deliveredCount, session, fmt.Sprintf("the VM is not %s of tenant %s", session.attempt.Target, session.attempt.Tenant))
 	}

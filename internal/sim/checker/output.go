@@ -14,6 +14,9 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
+// saturatedLagMs is the p99 of the generator's lag above which the summary reports a saturated machine.
+const saturatedLagMs = 50
+
 // WriteJSON writes the report.
 func (report *Report) WriteJSON(writer io.Writer) error {
 	encoder := json.NewEncoder(writer)
@@ -97,6 +100,12 @@ func (report *Report) writeDetails(table io.Writer) {
 	totals := report.Traffic
 	fmt.Fprintf(table, "\n%d sessions from %d attempts, %d open after ramp-up; %d messages, %.1f MB\n",
 		totals.SessionCount, totals.AttemptCount, totals.OpenAfterRampUpCount, totals.MessageCount, float64(totals.ByteCount)/1e6)
+	if report.NetworkRoundTrip.Count > 0 {
+		fmt.Fprintf(table, "%d EOFs and closes were early by no more than the clocks' error\n", report.ClockExcusedEventCount)
+	}
+	if lag := max(report.ClientGeneratorLag.P99, report.GuestGeneratorLag.P99); lag > saturatedLagMs {
+		fmt.Fprintf(table, "the machine was saturated: the load generator's lag is %s ms at p99, and counts as stall\n", lag)
+	}
 	for _, code := range slices.Sorted(maps.Keys(report.FailedAttempts)) {
 		fmt.Fprintf(table, "%d attempts failed with %s\n", report.FailedAttempts[code], code)
 	}
@@ -119,10 +128,10 @@ func (report *Report) writeLimits(table io.Writer) {
 	fmt.Fprintf(table, "reset_max_ms\t%s\nvm_loss_reset_max_ms\t%s\npause_delay_max_ms\t%s\n", report.ResetMaxMs, report.VMLossResetMaxMs, report.PauseDelayMaxMs)
 	fmt.Fprintf(table, "bulk_catch_up_max_ms\t%s\nconnect_p99_ms\t%s\nreconnect_max_ms\t%s\n", report.BulkCatchUpMaxMs, report.ConnectP99Ms, report.ReconnectMaxMs)
 	fmt.Fprintf(table, "gateway_memory_per_session_max_kib\t%.1f\n\n", report.GatewayMemoryPerSessionMaxKiB)
-	fmt.Fprintln(table, "phase\tmigrations\tsamples\tdropped\tstall_p50_ms\tstall_p99_ms\tstall_max_ms\tunaffected_latency_p99_ms\trefusal_fraction")
+	fmt.Fprintln(table, "phase\tmigrations\tsamples\ttruncated\tdropped\ttypical_stall_ms\tstall_p50_ms\tstall_p99_ms\tstall_max_ms\tunaffected_latency_p99_ms\trefusal_fraction")
 	for _, phase := range report.Phases {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%.4f\n", phase.Phase, phase.MigrationCount, phase.SampleCount, phase.DroppedSampleCount,
-			phase.StallP50Ms, phase.StallP99Ms, phase.StallMaxMs, phase.UnaffectedLatencyP99Ms, phase.RefusalFractionMax)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%.4f\n", phase.Phase, phase.MigrationCount, phase.SampleCount, phase.TruncatedSampleCount, phase.DroppedSampleCount,
+			phase.PauseWorst.P50, phase.StallP50Ms, phase.StallP99Ms, phase.StallMaxMs, phase.UnaffectedLatencyP99Ms, phase.RefusalFractionMax)
 	}
 	fmt.Fprintln(table)
 }

@@ -63,6 +63,7 @@ type Report struct {
 	ResumeDelay        Distribution       `json:"resume_delay"`
 	ClientGeneratorLag Distribution       `json:"client_generator_lag"`
 	GuestGeneratorLag  Distribution       `json:"guest_generator_lag"`
+	Connect            Distribution       `json:"connect"` // In the phases without faults.
 	RampUpConnect      Distribution       `json:"ramp_up_connect"`
 	Reconnect          Distribution       `json:"reconnect"`
 	Traffic            Totals             `json:"traffic"`
@@ -75,6 +76,8 @@ type Report struct {
 	// are the client's round-trip time instead.
 	ClockErrorBound      Distribution `json:"clock_error_bound,omitzero"`
 	RoundTripSampleCount int          `json:"round_trip_sample_count,omitempty"`
+	// ClockExcusedEventCount counts the EOFs and closes that were early by no more than the clocks' error.
+	ClockExcusedEventCount int `json:"clock_excused_event_count"`
 
 	Phases []PhaseReport `json:"phases"`
 	Faults []FaultReport `json:"faults"`
@@ -107,20 +110,22 @@ type PhaseReport struct {
 	UnaffectedLatencyP99Ms Milliseconds `json:"unaffected_latency_p99_ms"`
 	RefusalFractionMax     float64      `json:"refusal_fraction_max"`
 
-	DroppedSampleCount int `json:"dropped_sample_count"`
+	// A fault or client_reset ended the sessions of these samples with undelivered frames. A dropped
+	// one ended before the resume. A truncated one counts until then, and is part of SampleCount.
+	DroppedSampleCount   int `json:"dropped_sample_count"`
+	TruncatedSampleCount int `json:"truncated_sample_count"`
 	// EmptySampleCount counts the samples of 0 whose window has no frame.
 	EmptySampleCount  int `json:"empty_sample_count"`
 	FirstAttemptCount int `json:"first_attempt_count"`
 	RefusalCount      int `json:"refusal_count"`
-	// OverloadRefusalCount counts the first attempts that ended with resource_exhausted, which no limit covers.
-	OverloadRefusalCount int                     `json:"overload_refusal_count"`
-	ClientToGuest        Distribution            `json:"stall_client_to_guest"`
-	GuestToClient        Distribution            `json:"stall_guest_to_client"`
-	PauseWorst           Distribution            `json:"stall_worst_of_pause"`
-	HotVMs               Distribution            `json:"stall_hot_vms"`
-	ProbeModes           map[string]Distribution `json:"stall_by_probe_mode"`
-	UnaffectedLatency    Distribution            `json:"unaffected_latency"`
-	Connect              Distribution            `json:"connect"`
+
+	ClientToGuest     Distribution            `json:"stall_client_to_guest"`
+	GuestToClient     Distribution            `json:"stall_guest_to_client"`
+	PauseWorst        Distribution            `json:"stall_worst_of_pause"`
+	HotVMs            Distribution            `json:"stall_hot_vms"`
+	ProbeModes        map[string]Distribution `json:"stall_by_probe_mode"`
+	UnaffectedLatency Distribution            `json:"unaffected_latency"`
+	Connect           Distribution            `json:"connect"`
 	// WorstSamples holds the worst sample of each of the worst pauses.
 	WorstSamples []Sample `json:"worst_samples"`
 }
@@ -210,7 +215,15 @@ func (report *Report) checkNumber(name string, measured float64, limit *float64)
 	}
 }
 
-func (report *Report) applyLimits(expected workload.Expected) {
+// requireSamples adds a violation for a limit that nothing was measured for.
+func (report *Report) requireSamples(name string, sampleCount int, limit *float64) {
+	if limit != nil && sampleCount == 0 {
+		report.addViolation(false, "%s has no sample", name)
+	}
+}
+
+func (report *Report) applyLimits(definition *workload.Workload) {
+	expected := definition.Expected
 	for _, name := range workload.CountNames {
 		if value := expected.Counts[name]; value != nil && report.Counts[name] != *value {
 			report.addViolation(true, "%s is %d, expected %d", name, report.Counts[name], *value)
@@ -221,21 +234,31 @@ func (report *Report) applyLimits(expected workload.Expected) {
 	report.checkDuration("pause_delay_max_ms", report.PauseDelayMaxMs, expected.PauseDelayMaxMs, never)
 	report.checkDuration("bulk_catch_up_max_ms", report.BulkCatchUpMaxMs, expected.BulkCatchUpMaxMs, never)
 	report.checkDuration("connect_p99_ms", report.ConnectP99Ms, expected.ConnectP99Ms, never)
+	report.requireSamples("connect_p99_ms", report.Connect.Count, expected.ConnectP99Ms)
 	report.checkDuration("reconnect_max_ms", report.ReconnectMaxMs, expected.ReconnectMaxMs, never)
 	report.checkNumber("gateway_memory_per_session_max_kib", report.GatewayMemoryPerSessionMaxKiB, expected.GatewayMemoryPerSessionMaxKiB)
 	for _, limits := range expected.Phases {
-		phase := report.Phases[slices.IndexFunc(report.Phases, func(phase PhaseReport) bool { return phase.Phase == limits.Phase })]
-		prefix := "phase " + phase.Phase + ": "
-		if limit := limits.MigrationCountMin; limit != nil && phase.MigrationCount < *limit {
-			report.addViolation(false, "%smigration_count is %d, expected at least %d", prefix, phase.MigrationCount, *limit)
-		}
-		report.checkDuration(prefix+"stall_p99_ms", phase.StallP99Ms, limits.StallP99Ms, promisedMaxStall)
-		report.checkDuration(prefix+"stall_max_ms", phase.StallMaxMs, limits.StallMaxMs, promisedMaxStall)
-		report.checkDuration(prefix+"unaffected_latency_p99_ms", phase.UnaffectedLatencyP99Ms, limits.UnaffectedLatencyP99Ms, never)
-		report.checkNumber(prefix+"refusal_fraction_max", phase.RefusalFractionMax, limits.RefusalFractionMax)
+		index := slices.IndexFunc(report.Phases, func(phase PhaseReport) bool { return phase.Phase == limits.Phase })
+		report.applyPhaseLimits(&report.Phases[index], definition.Timeline.Phases[index], limits)
 	}
 	report.Result = ResultPass
 	if len(report.Violations) > 0 {
 		report.Result = ResultFail
 	}
+}
+
+func (report *Report) applyPhaseLimits(phase *PhaseReport, definition workload.Phase, limits workload.ExpectedPhase) {
+	prefix := "phase " + phase.Phase + ": "
+	if limit := limits.MigrationCountMin; limit != nil && phase.MigrationCount < *limit {
+		report.addViolation(false, "%smigration_count is %d, expected at least %d", prefix, phase.MigrationCount, *limit)
+	}
+	if phase.MigrationCount > 0 || definition.MigrationsPerMinute > 0 {
+		report.requireSamples(prefix+"stall_p99_ms", min(phase.ClientToGuest.Count, phase.GuestToClient.Count), limits.StallP99Ms)
+		report.requireSamples(prefix+"stall_max_ms", phase.SampleCount, limits.StallMaxMs)
+	}
+	report.requireSamples(prefix+"unaffected_latency_p99_ms", phase.UnaffectedLatency.Count, limits.UnaffectedLatencyP99Ms)
+	report.checkDuration(prefix+"stall_p99_ms", phase.StallP99Ms, limits.StallP99Ms, promisedMaxStall)
+	report.checkDuration(prefix+"stall_max_ms", phase.StallMaxMs, limits.StallMaxMs, promisedMaxStall)
+	report.checkDuration(prefix+"unaffected_latency_p99_ms", phase.UnaffectedLatencyP99Ms, limits.UnaffectedLatencyP99Ms, never)
+	report.checkNumber(prefix+"refusal_fraction_max", phase.RefusalFractionMax, limits.RefusalFractionMax)
 }

@@ -21,6 +21,16 @@ const (
 type window struct {
 	pause *Pause
 	end   int64 // Exclusive bound of the scheduled times.
+	// truncationTime is the session's.
+	truncationTime int64
+}
+
+// getWaitEnd returns until when the receiver waited for frame.
+func (window window) getWaitEnd(frame *frame) int64 {
+	if frame.deliveryTime == never {
+		return window.truncationTime
+	}
+	return frame.deliveryTime
 }
 
 func (window window) contains(frame *frame) bool {
@@ -36,6 +46,8 @@ type sample struct {
 	stall   int64
 	// frameIndex is the frame that determines the stall, or -1 if the window is empty.
 	frameIndex int
+	// isTruncated is set if an undelivered frame counts only until the session's truncationTime.
+	isTruncated bool
 }
 
 func (checker *checker) measurePauses() {
@@ -74,31 +86,31 @@ func (checker *checker) appendSamples(samples []sample, session *session, isBulk
 		if session.openTime > pause.ResumeTime || session.endTime < pause.PauseTime {
 			continue
 		}
-		window := window{pause: pause, end: pause.ResumeTime + int64(windowDuration)}
+		window := window{pause: pause, end: pause.ResumeTime + int64(windowDuration), truncationTime: session.truncationTime}
 		if index+1 < len(session.vm.pauses) {
 			window.end = min(window.end, session.vm.pauses[index+1].PauseTime)
 		}
 		for _, sender := range []record.Side{record.Client, record.Guest} {
 			frames := session.sides[sender].frames
 			next := sample{session: session, pause: pause, sender: sender}
-			next.stall, next.frameIndex = measureWindow(frames, window, excluded, isBulk)
-			checker.addClockError(&next, window, excluded)
+			next.measureWindow(frames, window, excluded, isBulk)
 			next.phase = checker.findSamplePhase(frames, window)
-			endsInWindow := session.endTime < window.end
-			switch {
-			case session.mayTruncate && !session.isCorrupt && (next.stall == never || next.frameIndex < 0 && endsInWindow):
+			if session.truncationTime < pause.ResumeTime && !session.isCorrupt && (next.isTruncated || next.frameIndex < 0) {
 				checker.report.Phases[next.phase].DroppedSampleCount++
 				continue
-			case endsInWindow && (session.isLost || session.isCorrupt):
+			}
+			checker.addClockError(&next, window, excluded)
+			if session.endTime < window.end && (session.isLost || session.isCorrupt) {
 				next.stall = never // The rest of the window's schedule was not even sent.
+			}
+			if next.isTruncated {
+				checker.report.Phases[next.phase].TruncatedSampleCount++
 			}
 			samples = append(samples, next)
 			if isBulk {
-				catchUp := excluded.measureOutside(pause.ResumeTime, findCatchUpTime(frames, pause.ResumeTime))
+				catchUp := excluded.measureOutside(pause.ResumeTime, min(findCatchUpTime(frames, pause.ResumeTime), session.truncationTime))
 				if catchUp != never {
 					catchUp -= int64(pause.Blackout)
-				} else if session.mayTruncate {
-					continue
 				}
 				checker.raiseMaximum("bulk_catch_up_max_ms", &checker.report.BulkCatchUpMaxMs, catchUp, session)
 			}
@@ -107,24 +119,26 @@ func (checker *checker) appendSamples(samples []sample, session *session, isBulk
 	return samples
 }
 
-// measureWindow returns the stall and the frame that determines it, and marks the window's frames.
-func measureWindow(frames []frame, window window, excluded intervalSet, isBulk bool) (stall int64, frameIndex int) {
-	frameIndex = -1
+// measureWindow sets the stall and the frame that determines it, and marks the window's frames.
+func (sample *sample) measureWindow(frames []frame, window window, excluded intervalSet, isBulk bool) {
+	sample.frameIndex = -1
 	for index := range frames {
 		frame := &frames[index]
 		if !window.contains(frame) {
 			continue
 		}
 		frame.isInWindow = true
-		start := max(frame.scheduledTime, window.pause.ResumeTime)
-		if isBulk && index > 0 && frame.deliveryTime != never {
+		start, end := max(frame.scheduledTime, window.pause.ResumeTime), window.getWaitEnd(frame)
+		if end != frame.deliveryTime {
+			sample.isTruncated = true
+		}
+		if isBulk && index > 0 {
 			start = max(start, frames[index-1].deliveryTime)
 		}
-		if duration := excluded.measureOutside(start, frame.deliveryTime); duration > stall || frameIndex < 0 {
-			stall, frameIndex = duration, index
+		if duration := excluded.measureOutside(start, end); duration > sample.stall || sample.frameIndex < 0 {
+			sample.stall, sample.frameIndex = duration, index
 		}
 	}
-	return stall, frameIndex
 }
 
 // findCatchUpTime returns the first time from resumeTime at which the oldest frame that has not
@@ -151,8 +165,10 @@ func (checker *checker) findSamplePhase(frames []frame, window window) int {
 	}
 	spans := intervalSet{{window.pause.ResumeTime, window.end}}
 	for index := range frames {
-		if frame := &frames[index]; window.contains(frame) && frame.deliveryTime > window.end && frame.deliveryTime != never {
-			spans = append(spans, interval{frame.scheduledTime, frame.deliveryTime})
+		frame := &frames[index]
+		if waitEnd := window.getWaitEnd(frame); window.contains(frame) && waitEnd > max(window.end, frame.scheduledTime) && waitEnd != never {
+			// The fault that ends a wait has not caused it.
+			spans = append(spans, interval{frame.scheduledTime, waitEnd - 1})
 		}
 	}
 	for _, fault := range checker.Faults {

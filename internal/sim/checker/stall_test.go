@@ -115,7 +115,7 @@ func TestHotVMsCountForTheMaximumOnly(t *testing.T) {
 	report := s.check(nil)
 	expectEqual(t, "hot VMs' p99", report.Phases[0].HotVMs.P99, 300)
 	expectEqual(t, "violations", strings.Join(report.Violations, "|"),
-		"goal: phase first: migration_count is 1, expected at least 2|goal: phase first: stall_max_ms is 300.000, expected at most 200")
+		"goal: phase first: migration_count is 1, expected at least 2|goal: phase first: stall_p99_ms has no sample|goal: phase first: stall_max_ms is 300.000, expected at most 200")
 }
 
 func TestPercentilesEqualThoseOfASort(t *testing.T) {
@@ -134,5 +134,33 @@ func TestPercentilesEqualThoseOfASort(t *testing.T) {
 			return toMilliseconds(sorted[rank-1])
 		}
 		expectEqual(t, "distribution", summarizeDurations(values), Distribution{count, getPercentile(50), getPercentile(99), getPercentile(100)})
+	}
+}
+
+func TestUndeliveredFrameCountsUntilTheFaultOrClientReset(t *testing.T) {
+	for name, endSession := range map[string]func(*testSession){
+		"gateway_kill": func(session *testSession) {
+			session.addFault(workload.FaultGatewayKill, 61100, 70000)
+			session.resetSides(61101, 64000)
+		},
+		"vm_loss": func(session *testSession) {
+			session.input.VMs[0].GoneTime = toTime(61100)
+			session.addEvent(record.Client, record.EventReset, 64000)
+		},
+		"client_reset": func(session *testSession) {
+			session.addEvent(record.Client, record.EventAborted, 61100).addEvent(record.Guest, record.EventReset, 61101)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.addPause(1000, 1100)
+			endSession(s.openSession(bulk, 0).
+				addFrame(record.Client, 800, notDelivered).addFrame(record.Guest, 1050, 2100).addFrame(record.Guest, 1060, notDelivered))
+			report := s.check(nil)
+			expectStalls(t, report, "client_to_guest", 60000)
+			expectStalls(t, report, "guest_to_client", 59000)
+			expectEqual(t, "bulk_catch_up_max_ms", report.BulkCatchUpMaxMs, 59900)
+			expectEqual(t, "truncated_sample_count of the pause's phase", report.Phases[0].TruncatedSampleCount, 2)
+		})
 	}
 }

@@ -148,6 +148,8 @@ type Attempt struct {
 type GatewayDial struct {
 	Endpoint string
 	Time     int64
+	// ClientEndpoint is the local endpoint, if the connection was established.
+	ClientEndpoint string `json:",omitempty"`
 }
 
 // Accept describes a session as its guest sees it.

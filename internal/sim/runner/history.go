@@ -31,11 +31,13 @@ type history struct {
 	mutex sync.Mutex
 	vms   []vmRecord
 	// positions maps a VM index to the element of vms that currently has it.
-	positions  map[int]int
-	statistics map[model.VMID]guest.Statistics
-	pauses     []checker.Pause
-	faults     []checker.Fault
-	violations []string
+	positions        map[int]int
+	statistics       map[model.VMID]guest.Statistics
+	pauses           []checker.Pause
+	faults           []checker.Fault
+	violations       []string
+	failedMigrations []checker.FailedMigration
+	hostOutages      []checker.HostOutage
 	// stoppedHosts are those that a reboot or a fault has stopped and that have not restarted yet.
 	stoppedHosts map[int]bool
 	// counts are events for the report that are no violation, by their name in the report.
@@ -105,6 +107,25 @@ func (h *history) addFault(fault checker.Fault) (setEnd func(end int64)) {
 		defer h.mutex.Unlock()
 		h.faults[index].End = end
 	}
+}
+
+// addHostOutage records an outage, and returns the function that corrects its end time.
+func (h *history) addHostOutage(outage checker.HostOutage) (setEnd func(end int64)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index := len(h.hostOutages)
+	h.hostOutages = append(h.hostOutages, outage)
+	return func(end int64) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.hostOutages[index].End = end
+	}
+}
+
+func (h *history) addFailedMigration(migration checker.FailedMigration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.failedMigrations = append(h.failedMigrations, migration)
 }
 
 func (h *history) addViolation(violation string) {

@@ -99,6 +99,9 @@ func CheckShares(directories []string, external ExternalFaults) (*checker.Report
 func mergeInput(merged *checker.Input, other checker.Input) {
 	merged.Machines = append(merged.Machines, other.Machines...)
 	merged.Pauses = append(merged.Pauses, other.Pauses...)
+	merged.FailedMigrations = append(merged.FailedMigrations, other.FailedMigrations...)
+	merged.HostOutages = append(merged.HostOutages, other.HostOutages...)
+	merged.Assignments = append(merged.Assignments, other.Assignments...)
 	for _, fault := range other.Faults {
 		merged.Faults = mergeFault(merged.Faults, fault)
 	}

@@ -20,6 +20,8 @@ const (
 	// commitTimeout is how long after the source's death its commit may still reach the destination.
 	commitTimeout       = time.Second
 	arrivalPollInterval = 10 * time.Millisecond
+	// resumeTimeout is by how much a migration that the run's end interrupts must be late to count as failed.
+	resumeTimeout = 2 * time.Second
 )
 
 var aborts = map[workload.Outcome]hypervisor.Abort{
@@ -38,24 +40,38 @@ func (r *run) notifyPause(action schedule.Migrate) {
 // migrateVM executes a migration. It returns where the VM runs, and since when.
 func (r *run) migrateVM(ctx context.Context, action schedule.Migrate) (schedule.Position, int64, error) {
 	id, pauseTime, mode := r.history.getVM(action.VM).ID, r.getInstant(action.PauseTime), action.ProbeMode
+	startTime := monotime.Now()
+	recordFailure := func(cause string) {
+		r.printf("migration %d to %s failed: %s", action.Index, cluster.HostName(action.Destination), cause)
+		r.history.addFailedMigration(checker.FailedMigration{
+			Index: action.Index, VM: id, Source: cluster.HostName(action.Source), Destination: cluster.HostName(action.Destination),
+			Start: startTime, End: monotime.Now(), Cause: cause,
+		})
+	}
 	result, err := r.getHypervisor(action.Source).Migrate(ctx, hypervisor.MigrateRequest{
 		VM: id, Destination: r.cluster.HypervisorAddress(cluster.HostName(action.Destination)),
 		PauseTime: pauseTime, Blackout: action.Blackout, Abort: aborts[action.Outcome], ResumeArgument: []byte(mode),
 	})
 	switch {
-	case errors.Is(err, hypervisor.ErrBusy), errors.Is(err, hypervisor.ErrNotFound), ctx.Err() != nil:
+	case errors.Is(err, hypervisor.ErrBusy), errors.Is(err, hypervisor.ErrNotFound):
+		return schedule.OnSource, monotime.Now(), err
+	case ctx.Err() != nil:
+		if monotime.Now() > r.getInstant(action.GetEndTime()+resumeTimeout) {
+			recordFailure("it had not ended at the end of the run")
+		}
 		return schedule.OnSource, monotime.Now(), err
 	case errors.Is(err, hypervisor.ErrLost):
+		recordFailure(err.Error())
 		return schedule.Nowhere, monotime.Now(), nil
 	case err != nil:
 		var hasArrived bool
 		if result, hasArrived = r.waitForArrival(ctx, id, action.Destination); !hasArrived {
+			recordFailure(err.Error())
 			return schedule.Nowhere, monotime.Now(), nil
 		}
 	}
 	if result.Failure != "" {
-		r.printf("migration %d to %s failed: %s", action.Index, cluster.HostName(action.Destination), result.Failure)
-		r.history.incrementCount("failed_migration_count")
+		recordFailure(result.Failure)
 	}
 	if result.Outcome == hypervisor.OutcomeAbortedBeforePause {
 		return schedule.OnSource, monotime.Now(), nil

@@ -68,13 +68,6 @@ func (r *run) killNodes(names ...string) error {
 	return r.cluster.Kill(names...)
 }
 
-func (r *run) restartNodes(ctx context.Context, startTime int64, names ...string) error {
-	if err := sleepUntil(ctx, startTime); err != nil {
-		return err
-	}
-	return r.cluster.StartNodes(ctx, names...)
-}
-
 // isNodeRunning assumes that a node on another machine runs.
 func (r *run) isNodeRunning(name string) bool {
 	processes, _ := r.cluster.Processes(name)
@@ -163,10 +156,14 @@ func (r *run) stopControlPlane(ctx context.Context, fault workload.Fault) error 
 	if err := r.killNodes(names...); err != nil {
 		return err
 	}
-	if err := r.restartNodes(ctx, deadline, names...); err != nil {
+	if err := sleepUntil(ctx, deadline); err != nil {
 		return err
 	}
+	// The restart is the product's time.
 	end()
+	if err := r.cluster.StartNodes(ctx, names...); err != nil {
+		return err
+	}
 	r.printf("the control plane serves again, %.1f s after its restart", -monotime.Until(deadline).Seconds())
 	return nil
 }

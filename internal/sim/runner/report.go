@@ -45,6 +45,10 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 	if err != nil {
 		return checker.Input{}, fmt.Errorf("sample the resource use: %w", err)
 	}
+	assignments, err := r.readAssignments()
+	if err != nil {
+		return checker.Input{}, fmt.Errorf("read the gateways' audit records: %w", err)
+	}
 	history := r.history
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
@@ -52,7 +56,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		Workload: r.workload, Machines: []checker.Machine{{RecordDirectory: r.setup.RecordDirectory}}, Timeline: r.timeline,
 		Pauses: history.pauses, Faults: history.faults, AddressLeases: r.monitor.leases, Violations: history.violations,
 		LeakedSessions: final.gatewaySessionCount + final.guestConnectionCount, LeakedAddresses: final.leakedAddressCount,
-		Resources: figures,
+		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Resources: figures,
 	}
 	if sessionCount := r.workload.Sessions.ConcurrentCount; sessionCount > 0 {
 		growthBytes := r.monitor.peakMemory.getTotalBytes() - r.monitor.baselineMemory.getTotalBytes()
@@ -84,6 +88,9 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 func checkInput(input checker.Input) (*checker.Report, error) {
 	if wallTimeS, limit := input.Resources["wall_time_s"], input.Workload.Resources.WallTimeLimitS; limit > 0 && wallTimeS > limit {
 		input.Violations = append(input.Violations, fmt.Sprintf("goal: wall time is %.1f s, above resources.wall_time_limit_s %v", wallTimeS, limit))
+	}
+	if input.Workload.Sessions.ConcurrentCount > 0 && len(input.Assignments) == 0 {
+		input.Violations = append(input.Violations, "promise: assignments_without_coverage is unknown: no gateway's log has an audit record of an accepted attempt")
 	}
 	report, err := checker.Check(input)
 	if err != nil {

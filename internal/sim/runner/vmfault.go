@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -22,12 +23,18 @@ const (
 
 // rebootHost stops a host, and returns when it runs again if the action restarts it.
 func (r *run) rebootHost(ctx context.Context, action schedule.StopHost, stopTime int64) error {
+	name := cluster.HostName(action.Host)
+	setEnd := r.history.addHostOutage(checker.HostOutage{Host: name, Start: stopTime, End: math.MaxInt64})
 	if err := r.stopHost(ctx, action, stopTime); err != nil || !action.Restarts {
 		return err
 	}
-	if err := r.restartNodes(ctx, stopTime+int64(action.Downtime), cluster.HostName(action.Host)); err != nil {
+	if err := sleepUntil(ctx, stopTime+int64(action.Downtime)); err != nil {
 		return err
 	}
+	if err := r.cluster.StartNodes(ctx, name); err != nil {
+		return err
+	}
+	setEnd(monotime.Now())
 	r.history.setHostStopped(action.Host, false)
 	return nil
 }

@@ -93,6 +93,7 @@ func (dialer *productDialer) dialPublished(ctx context.Context, destination targ
 		if socket, err = dialer.connectSocket(ctx, endpoint); err != nil {
 			continue
 		}
+		attempt.GatewayDials[len(attempt.GatewayDials)-1].ClientEndpoint = socket.LocalAddr().String()
 		connection := &plainConnection{TCPConn: socket}
 		stop := context.AfterFunc(ctx, connection.Abort)
 		_, err = io.ReadFull(connection, attempt.VM[:])
