@@ -27,7 +27,6 @@ linters:
             - "**/internal/packet/*.go"
             - "**/internal/gateway/session/*.go"
             - "**/internal/tcp/*.go"
-            - "**/internal/tcp/restart/*.go"
             - "**/internal/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
             - "**/internal/gateway/locator/*.go"

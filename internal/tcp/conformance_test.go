@@ -28,10 +28,8 @@ type driver struct {
 	stack      *tcp.Stack
 	conn       *tcp.Endpoint
 	now        time.Duration
-	// pollInterval is the longest wait of an iteration.
-	pollInterval time.Duration
-	incoming     chan []byte
-	outgoing     [][]byte
+	incoming   chan []byte
+	outgoing   [][]byte
 	// reordered holds the packets that follow the next one: toward the guest, and from it.
 	reordered [2][][]byte
 	// filter may modify each packet of either direction, and reports whether to pass it on.
@@ -96,14 +94,14 @@ func (d *driver) runUntil(isDone func() bool) {
 			if packet.Parse(data, &packet.Packet{}) == nil {
 				d.transmit(1, data, d.conn.Input)
 			}
-		case <-time.After(d.pollInterval):
+		case <-time.After(time.Millisecond):
 		}
 	}
 }
 
 // startDriver begins a connection from a new stack to port of a new peer.
 func startDriver(t *testing.T, startPeer peerFactory, port uint16) *driver {
-	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, pollInterval: time.Millisecond, incoming: make(chan []byte, 1<<14)}
+	d := &driver{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, incoming: make(chan []byte, 1<<14)}
 	d.peer = startPeer(t, func(data []byte) { d.incoming <- data })
 	d.stack = tcp.NewStack(tcp.StackConfig{Address: gatewayAddress, MTU: testMTU, Now: func() time.Duration { return d.now }})
 	d.conn = d.stack.Connect(40000, netip.AddrPortFrom(guestEndpoint.Addr(), port), d)

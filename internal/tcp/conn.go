@@ -10,7 +10,7 @@
 //   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout.
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
-//   - The window shrinks for a guest's first transmission after a pause that interrupted its bulk data (package restart).
+//   - After an outage, the acknowledgment number can be old, and the window can shrink (restart.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the Owner. Flush then emits the packets.
@@ -23,7 +23,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
-	"github.com/ovgate/ovgate/internal/tcp/restart"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
@@ -56,13 +55,17 @@ type Conn struct {
 	hasSACK  bool
 	// isPassiveClose means that the peer's FIN preceded ours, so that the peer keeps TIME-WAIT.
 	isPassiveClose bool
-	pausedAt       time.Duration
+	// isGuestEstablished means that the guest has sent a segment after its SYN-ACK.
+	isGuestEstablished, isGuestLinux bool
+	pausedAt                         time.Duration
 
 	endpoints
 	timestamps timestamps
 	send       sender
 	receive    receiver
-	guard      restart.Guard
+	write      guestWrite
+	// restart is not nil from a sign of an outage until the guest has recovered from it.
+	restart *restart
 }
 
 // Open starts the handshake. The connection is paused until Resume.
@@ -91,19 +94,16 @@ func (c *Conn) CloseWrite() {
 func (c *Conn) Pause(now time.Duration) {
 	if !c.isPaused {
 		c.isPaused, c.pausedAt = true, now
+		c.pauseRestart(now)
 	}
 }
 
 // Resume makes the next Flush retransmit everything outstanding and repeat the ACK.
 func (c *Conn) Resume(now time.Duration) {
-	if !c.isPaused {
-		c.pausedAt = now
-	}
+	c.Pause(now)
 	c.isPaused = false
 	c.send.handleResume()
-	if c.state == stateSynchronized && !c.receive.hasFin {
-		c.guard.Resume(c.pausedAt, now)
-	}
+	c.resumeRestart(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
 	if c.state == stateSynchronized || c.state == stateTimeWait {
@@ -135,7 +135,7 @@ func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
 	c.send.flights, c.send.timerAt, c.receive.fragments = nil, 0, nil
-	c.guard.Close()
+	c.restart = nil
 }
 
 // finishConnection reports the end of the connection.
@@ -154,7 +154,7 @@ func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
 		return 0
 	}
-	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.guard.GetDeadline())
+	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.getRestartDeadline())
 }
 
 // RunTimers handles the timers that have expired.
@@ -162,6 +162,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.isPaused || c.state == stateClosed {
 		return
 	}
+	c.runRestartTimer(now)
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}

@@ -33,6 +33,8 @@ type script struct {
 	events   []string
 	received []byte
 	isBusy   bool
+	// identification is that in the IP header of the last injected packet.
+	identification uint8
 }
 
 func (s *script) OnConnected()             { s.events = append(s.events, "connected") }
@@ -49,6 +51,9 @@ func (s *script) ReservePacket(size int) []byte {
 }
 
 func (s *script) inject(flags header.TCPFlags, offset, acknowledged int, payload, options []byte) {
+	if len(payload) > 0 {
+		flags |= header.TCPFlagPsh
+	}
 	segment := header.TCP(make([]byte, header.TCPMinimumSize))
 	segment.Encode(&header.TCPFields{
 		SeqNum: guestInitial + 1 + uint32(offset), AckNum: localInitial + 1 + uint32(acknowledged),
@@ -60,7 +65,8 @@ func (s *script) inject(flags header.TCPFlags, offset, acknowledged int, payload
 func (s *script) injectRaw(segment header.TCP) {
 	segment.SetChecksum(0)
 	segment.SetChecksum(^checksum.Sum(segment, s.sumPseudoHeader(len(segment))))
-	s.Input(append([]byte{0: 0x45, ipHeaderSize - 1: 0}, segment...), s.now)
+	s.identification++
+	s.Input(append([]byte{0: 0x45, 5: s.identification, ipHeaderSize - 1: 0}, segment...), s.now)
 }
 
 // expect compares the events and packets since the last call. A packet is "FLAGS offset+size ack N".
@@ -284,7 +290,7 @@ func TestActiveCloseWithEarlyFin(t *testing.T) {
 	s.expect("FA 0+0 ack 0")
 	s.inject(ack|fin, 4, 1, []byte("e"), nil)
 	s.inject(ack, 2, 1, []byte("c"), nil)
-	s.expect("A 1+0 ack 0 [4 5], A 1+0 ack 0 [2 3] [4 5]")
+	s.expect("acked 0, A 1+0 ack 0 [4 5], A 1+0 ack 0 [2 3] [4 5]")
 	s.inject(ack, 0, 1, []byte("abcd"), nil)
 	s.expect("fin, closed: <nil>, A 1+0 ack 6")
 	s.inject(rst, 6, 0, nil, nil)

@@ -70,7 +70,7 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 		send.roundTrip.addSample(now - syn.sentAt)
 	}
 	send.open(in)
-	c.guard.Open(in.sequence, in.options, int(send.mss), now)
+	c.openGuestWrite(in, options)
 	c.state = stateSynchronized
 	c.owner.OnConnected()
 }

@@ -44,7 +44,7 @@ func (c *Conn) handleReset(in *incoming) {
 	case in.sequence == receive.next:
 		c.finishConnection(stateClosed, ErrReset)
 	case in.sequence.InRange(receive.next-1, receive.edge+1):
-		c.guard.Close()
+		c.restart = nil
 		receive.isAckDue = true
 		receive.repeatAck(shortRepeatCount)
 	}

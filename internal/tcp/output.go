@@ -54,23 +54,24 @@ func (c *Conn) FlushWithin(allowance Allowance, now time.Duration) (status Statu
 
 func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status *Status) {
 	send, receive := &c.send, &c.receive
-	if c.guard.IsActive() {
-		c.advanceRestart(now)
-		if c.guard.IsWithholding() {
-			return
-		}
-	}
 	if allowance.WindowIncrement > 0 {
 		status.WindowIncrement = c.openWindow(allowance.WindowIncrement)
 		status.IsGuestBacklogged = receive.isGuestBacklogged
-		receive.isAckDue = receive.isAckDue || receive.isRepeatDue
+		receive.isAckDue = receive.isAckDue || (receive.isRepeatDue && !c.isHoldingAck())
+	}
+	if c.restart != nil {
+		c.advanceRestart(allowance.DataSize > 0, now)
 	}
 	if c.state == stateSynchronized {
 		status.HasSentNewData = c.flushData(allowance.DataSize, now)
 		send.describeData(status)
 	}
 	c.flushAck(now)
-	status.HasBacklog = status.HasBacklog || receive.isRepeatDue || receive.credit > 0
+	isRepeatDue := receive.isRepeatDue
+	if c.isHoldingAck() {
+		isRepeatDue = c.restart.isDue
+	}
+	status.HasBacklog = status.HasBacklog || isRepeatDue || receive.credit > 0
 }
 
 func (s *sender) describeData(status *Status) {
@@ -89,8 +90,6 @@ func (c *Conn) HasUrgentOutput(now time.Duration) bool {
 	if c.isPaused || (c.state != stateSynchronized && c.state != stateTimeWait) {
 		return false
 	}
-	if deadline := c.guard.GetDeadline(); deadline != 0 && deadline <= now {
-		return true
-	}
-	return !c.guard.IsWithholding() && (c.receive.isAckDue || c.receive.isSACKDue || c.send.hasRepair())
+	isAckDue := c.receive.isAckDue || c.receive.isSACKDue
+	return (isAckDue && !c.isHoldingAck()) || c.send.hasRepair() || c.isRestartUrgent()
 }

@@ -45,13 +45,6 @@ func (d *driver) runFor(duration time.Duration) {
 	d.runUntil(func() bool { return d.now >= end })
 }
 
-// idleFor is runFor with little CPU time and late timers.
-func (d *driver) idleFor(duration time.Duration) {
-	d.pollInterval = 100 * time.Millisecond
-	d.runFor(duration)
-	d.pollInterval = time.Millisecond
-}
-
 // pausePath is the network and the host between the gateway and a guest.
 type pausePath struct {
 	windowScale uint8
@@ -106,7 +99,7 @@ type pacingCase struct {
 // measureStall returns the time from the resume, or from a later write, to the end of a reply.
 //
 // BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
-func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
+func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	const startupSize, exchangeCount = 2 << 20, 30
 	mss := testMTU - 52
 	if len(c.disabledOptions) > 0 {
@@ -151,8 +144,7 @@ func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 		writeBytes(1)
 		receiveUpTo(end)
 		path.isPaused, path.dropsAcks = true, false
-		endSetup()
-		d.idleFor(c.freezeTime)
+		d.runFor(c.freezeTime)
 		path.isPaused, path.queue = false, nil
 		path.filterPacket(toGuest, path.lastAck)
 		d.peer.deliver(path.lastAck)
@@ -172,11 +164,10 @@ func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 	path.filterPacket(toGuest, path.lastAck)
 	d.peer.deliver(path.lastAck)
 	path.isPaused, path.edge = true, 0
-	endSetup()
 	if !c.isPauseUnknown {
 		d.conn.Pause()
 	}
-	d.idleFor(c.pause)
+	d.runFor(c.pause)
 
 	path.isPaused = false
 	start := d.now
@@ -191,7 +182,7 @@ func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 		d.conn.Resume()
 	}
 	if c.idleTime != 0 {
-		d.idleFor(c.idleTime)
+		d.runFor(c.idleTime)
 		start = d.now
 		writeBytes(replySize)
 	}
@@ -199,8 +190,8 @@ func (c pacingCase) measureStall(t *testing.T, endSetup func()) time.Duration {
 	return d.now - start
 }
 
-// The test is not parallel, because the other tests' transfers would take the CPU time that the limit assumes.
 func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
+	t.Parallel()
 	const pause = 5 * time.Second
 	cases := []pacingCase{
 		{name: "one segment", algorithm: "bbr", segmentCount: 1, pause: pause},
@@ -218,15 +209,10 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.
 	var group sync.WaitGroup
-	// The transfers before the pauses take turns, which leaves a CPU to the cases that resume.
-	var setupMutex sync.Mutex
 	for _, c := range cases {
 		group.Go(func() {
 			t.Run(c.name, func(t *testing.T) {
-				setupMutex.Lock()
-				endSetup := sync.OnceFunc(setupMutex.Unlock)
-				defer endSetup()
-				stall := c.measureStall(t, endSetup)
+				stall := c.measureStall(t)
 				if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
 					t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
 				}

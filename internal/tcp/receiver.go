@@ -134,6 +134,9 @@ func (r *receiver) handleTimer() {
 }
 
 func (c *Conn) flushAck(now time.Duration) {
+	if c.isHoldingAck() {
+		return
+	}
 	r := &c.receive
 	if r.isAckDue || r.isSACKDue {
 		var options [4 + 8*maxSACKBlockCount]byte
@@ -148,7 +151,7 @@ func (c *Conn) flushAck(now time.Duration) {
 // appendSACKOption starts with the fragment that grew last, and goes on with those before it (RFC 2018, section 4).
 func (c *Conn) appendSACKOption(option []byte) []byte {
 	fragments := c.receive.fragments
-	if !c.hasSACK || len(fragments) == 0 {
+	if !c.hasSACK || len(fragments) == 0 || c.hasSmallRestartWindow() {
 		return nil
 	}
 	count := min(len(fragments), maxSACKBlockCount)
@@ -187,7 +190,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if start != r.next {
 		r.storeFragment(start, data)
 		r.isSACKDue = true
-		if !c.isPaused && !c.guard.IsWithholding() {
+		if !c.isPaused {
 			c.flushAck(now) // Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2).
 		}
 		return
@@ -210,7 +213,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	if c.state == stateSynchronized && r.hasEarlyFin && r.finSequence == r.next {
 		r.next, r.edge, r.fragments = r.next+1, r.edge+1, nil
 		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
-		c.guard.Close()
+		c.restart = nil
 		c.owner.OnFin()
 	}
 }

@@ -1,99 +1,316 @@
 package tcp
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"github.com/ovgate/ovgate/internal/tcp/restart"
 )
 
 const (
 	// fullSize is the payload of a full segment with timestamps.
 	fullSize = testMSS - timestampOptionSize
-	// The guest's timestamps of its data, of the retransmission and of the answer to the probe.
-	dataTimestamp, retransmissionTimestamp, answerTimestamp = 1000, 1200, 4100
+	// minOpenWindow is less than any window that no restart limits.
+	minOpenWindow = 40000
 )
 
-// expectFields is expect for packets whose last one has a window between minWindow and maxWindow, and echoes timestamp.
-func (s *script) expectFields(expected string, minWindow, maxWindow int, timestamp uint32) {
+// restartScript is a script whose guest has a clock.
+type restartScript struct {
+	*script
+	// stoppedTime is the part of the script's time in which that clock did not run.
+	stoppedTime time.Duration
+	// acknowledged is the guest's RCV.NXT.
+	acknowledged int
+}
+
+// startRestartScript returns a connection on which the guest has sent segments of the given sizes, each of them acknowledged.
+func startRestartScript(t *testing.T, hasTimestamps bool, sizes ...int) *restartScript {
+	var options []byte
+	if hasTimestamps {
+		options = encodeTimestamp(1)
+	}
+	s := &restartScript{script: connect(t, options...)}
+	for _, size := range sizes {
+		s.sendSegment(len(s.received), size)
+		s.Flush(s.now)
+	}
+	s.packets = nil
+	return s
+}
+
+func (s *restartScript) sendSegment(offset, size int) {
+	var options []byte
+	if s.timestamps.isEnabled {
+		options = encodeTimestamp(s.getGuestTimestamp())
+	}
+	s.inject(ack, offset, s.acknowledged, make([]byte, size), options)
+}
+
+func (s *restartScript) getGuestTimestamp() uint32 {
+	return uint32((s.now - s.stoppedTime) / time.Millisecond)
+}
+
+// pauseFor resumes after duration. At each of sendTimes into the pause, the guest sends size bytes at offset.
+func (s *restartScript) pauseFor(duration time.Duration, offset, size int, sendTimes ...time.Duration) {
+	start := s.now
+	s.Pause(start)
+	for _, sendTime := range sendTimes {
+		s.now = start + sendTime*time.Millisecond
+		s.sendSegment(offset, size)
+	}
+	s.now = start + duration
+	s.Resume(s.now)
+	s.RunTimers(s.now)
+}
+
+// expectWindow is expect for packets whose last one has window, or an open one for minOpenWindow.
+func (s *restartScript) expectWindow(expected string, window int) {
 	s.t.Helper()
 	s.RunTimers(s.now)
 	s.Flush(s.now)
 	packets := s.packets
 	s.expect(expected)
 	last := header.TCP(header.IPv4(packets[len(packets)-1]).Payload())
-	if window, echo := int(last.WindowSize()), last.ParsedOptions().TSEcr; window < minWindow || window > maxWindow || echo != timestamp {
-		s.t.Fatalf("window %d and echo %d, expected %d to %d and %d", window, echo, minWindow, maxWindow, timestamp)
+	if actual := min(int(last.WindowSize()), minOpenWindow); actual != window {
+		s.t.Fatalf("the window is %d, expected %d", actual, window)
 	}
 }
 
-// pauseWithData resumes after 3 s, in which the guest sent segments of the given sizes and repeated the first with timestamp.
-func pauseWithData(t *testing.T, timestamp uint32, sizes ...int) *script {
-	s := connect(t, encodeTimestamp(100)...)
-	s.now -= time.Minute // The guest's clock has run since the handshake.
-	s.Pause(s.now)
-	offset := 0
-	for _, size := range sizes {
-		s.inject(ack, offset, 0, make([]byte, size), encodeTimestamp(dataTimestamp))
-		offset += size
+// expectUnreachable removes the ICMP errors for the guest's segment at offset from the next output.
+func (s *restartScript) expectUnreachable(offset int) {
+	s.t.Helper()
+	s.RunTimers(s.now)
+	s.Flush(s.now)
+	packetCount := len(s.packets)
+	s.packets = slices.DeleteFunc(s.packets, func(data []byte) bool {
+		ip := header.IPv4(data)
+		if ip.TransportProtocol() != header.ICMPv4ProtocolNumber {
+			return false
+		}
+		quoted := header.IPv4(header.ICMPv4(ip.Payload()).Payload())
+		return header.TCP(quoted.Payload()).SequenceNumber() == guestInitial+1+uint32(offset)
+	})
+	if count := packetCount - len(s.packets); count != unreachableCount {
+		s.t.Fatalf("%d ICMP errors quote offset %d, expected %d", count, offset, unreachableCount)
 	}
-	s.inject(ack, 0, 0, make([]byte, sizes[0]), encodeTimestamp(timestamp))
-	s.now += 3 * time.Second
-	s.Resume(s.now)
-	return s
 }
 
 func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
-	s := pauseWithData(t, retransmissionTimestamp, fullSize, 12)
+	s := startRestartScript(t, true, fullSize)
+	s.pauseFor(3*time.Second, fullSize, 12, 0, 200, 600)
 	s.Write([]byte("x"))
-	s.expect("A -2+1 ack 1000")
-	s.inject(ack, 1000, 0, nil, encodeTimestamp(answerTimestamp))
-	s.expectFields("A 0+1 ack 1000", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
-	s.inject(ack, 1000, 1, nil, encodeTimestamp(answerTimestamp))
+	s.expect("A -2+1 ack 1000, A 0+1 ack 0")
+	s.sendSegment(1000, 0)
+	s.expectWindow("A 1+0 ack 1000", smallRestartWindow)
+	if s.timestamps.recent != s.getGuestTimestamp() {
+		t.Fatalf("the echo is %d, expected %d", s.timestamps.recent, s.getGuestTimestamp())
+	}
+	s.acknowledged = 1
+	s.sendSegment(1000, 0)
 	s.expect("acked 1")
 	s.expectTimer(20*time.Millisecond, "A 1+0 ack 1000")
-	s.expectTimer(40*time.Millisecond, "A 1+0 ack 999")
-	s.now += time.Second
-	s.expectFields("A 1+0 ack 1000", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
+	s.expectTimer(40*time.Millisecond, "A 1+0 ack 1000")
 
-	s.now += 50 * time.Second
+	// The window outlasts a second pause, and data does not restart the guest's persist timer.
+	s.now += 40 * time.Second
+	s.pauseFor(50*time.Millisecond, 0, 0)
+	s.expect("A -1+1 ack 1000")
+	s.sendSegment(1000, 0)
+	s.expectWindow("A 1+0 ack 1000", smallRestartWindow)
 	s.Write([]byte("y"))
-	s.expectFields("A 1+1 ack 999", restart.SmallWindow, restart.SmallWindow, answerTimestamp)
-	s.inject(ack, 1000, 2, make([]byte, restart.SmallWindow), encodeTimestamp(answerTimestamp+1))
-	s.expectFields("acked 1, A 2+0 ack 1032", 60000, 0xFFFF, answerTimestamp+1)
+	s.expectWindow("A 1+1 ack 999", smallRestartWindow)
+	s.acknowledged = 2
+	s.sendSegment(1000, smallRestartWindow)
+	s.expectWindow("acked 1, A 2+0 ack 1032", minOpenWindow)
 }
 
-func TestRestartAcknowledgesAFin(t *testing.T) {
-	s := pauseWithData(t, retransmissionTimestamp, fullSize)
-	s.expect("A -2+1 ack 988")
-	s.inject(ack, fullSize, 0, nil, encodeTimestamp(answerTimestamp))
-	s.expect("A 0+0 ack 988")
-	s.now += 100 * time.Millisecond
-	s.inject(ack|fin, fullSize, 0, nil, encodeTimestamp(answerTimestamp))
-	s.expect("fin, A 0+0 ack 989")
-}
-
-func TestRestartWithoutAnAnswerOffersOneSegment(t *testing.T) {
-	s := pauseWithData(t, retransmissionTimestamp, fullSize)
-	s.expect("A -2+1 ack 988")
-	for _, delay := range []time.Duration{20, 40, 80} {
-		s.expectTimer(delay*time.Millisecond, "A -2+1 ack 988")
+func TestSmallRestartWindowEnds(t *testing.T) {
+	for name, end := range map[string]func(*restartScript){
+		"FIN": func(s *restartScript) {
+			s.inject(ack|fin, 1000, 0, nil, encodeTimestamp(s.getGuestTimestamp()))
+			s.expect("fin, A 0+0 ack 1001")
+		},
+		"timeout": func(s *restartScript) {
+			s.now += smallWindowTimeout
+			s.expectWindow("A 0+0 ack 1000", minOpenWindow)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startRestartScript(t, true, fullSize)
+			s.pauseFor(3*time.Second, fullSize, 12, 0, 200, 600)
+			s.expect("A -2+1 ack 1000")
+			s.sendSegment(1000, 0)
+			s.expectWindow("A 0+0 ack 1000", smallRestartWindow)
+			end(s)
+		})
 	}
-	s.now += 160 * time.Millisecond
-	s.expectFields("A 0+0 ack 988", fullSize, fullSize, retransmissionTimestamp)
 }
 
-func TestRestartOfAnInteractiveGuestOnlyRenewsTheEcho(t *testing.T) {
-	s := pauseWithData(t, retransmissionTimestamp, 10)
+func TestRestartWindowOfARunningClock(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		firstSize      int
+		pause          time.Duration
+		sendTimes      []time.Duration
+		wait           time.Duration
+		expectedWindow int
+	}{
+		{"the flight begins a write", 500, 3 * time.Second, []time.Duration{0, 200, 600}, 0, minOpenWindow},
+		{"short pause", fullSize, time.Second, []time.Duration{0, 200, 600}, 0, fullSize},
+		{"long timeout after a tail loss probe", fullSize, 3 * time.Second, []time.Duration{0, 450, 2650}, 0, fullSize},
+		{"unknown timeout", fullSize, 2 * time.Second, []time.Duration{0, 450}, maxTimeoutMeasurement, fullSize},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := startRestartScript(t, true, test.firstSize)
+			s.pauseFor(test.pause, test.firstSize, 1000-test.firstSize, test.sendTimes...)
+			s.expect("A -2+1 ack 1000")
+			s.sendSegment(1000, 0)
+			if test.wait != 0 {
+				s.expect("")
+				s.now += test.wait
+			}
+			s.expectWindow("A 0+0 ack 1000", test.expectedWindow)
+		})
+	}
+}
+
+func TestStoppedClockGetsItsDataAtOnceAndNoLimit(t *testing.T) {
+	s := startRestartScript(t, true, fullSize)
+	s.pauseFor(8*time.Second, fullSize, 12, 0)
+	s.stoppedTime = 8 * time.Second
+	s.Write([]byte("x"))
+	s.expect("A -2+1 ack 1000, A 0+1 ack 0")
+	s.sendSegment(1000, 0)
+	s.expectWindow("A 1+0 ack 1000", minOpenWindow)
+}
+
+// The pause has lost the last ACK. The guest's tail loss probe has new data, and follows its answer.
+func TestSteppedClockGetsTheSmallWindowAfterItsTimeout(t *testing.T) {
+	s := startRestartScript(t, true, fullSize, fullSize)
+	s.pauseFor(8*time.Second, 0, 0)
+	s.expect("A -2+1 ack 1976")
+	s.sendSegment(2*fullSize, 0)
+	s.expect("")
+	s.sendSegment(2*fullSize, fullSize)
+	s.expect("")
+	s.now += 200 * time.Millisecond
+	s.sendSegment(fullSize, fullSize)
+	s.expectWindow("A 0+0 ack 2964", smallRestartWindow)
+}
+
+func TestGuestWithoutTimestampsMustConfirmTheRevertedBackoff(t *testing.T) {
+	for name, isCopy := range map[string]bool{"guest's retransmissions": false, "host's copies": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startRestartScript(t, false, testMSS)
+			s.pauseFor(3*time.Second, testMSS, 12, 0, 200, 600)
+			s.expect("A -2+1 ack 1012")
+			s.sendSegment(1012, 0)
+			s.expectUnreachable(testMSS)
+			for range 2 {
+				s.expect("")
+				s.now += 200 * time.Millisecond
+				if isCopy {
+					s.identification = 0
+				}
+				s.sendSegment(testMSS, 12)
+				if !isCopy {
+					s.expectUnreachable(testMSS)
+				}
+			}
+			if isCopy {
+				s.now += maxTimeoutMeasurement
+				s.expectWindow("A 0+0 ack 1012", testMSS)
+			} else {
+				s.expectWindow("A 0+0 ack 1012", smallRestartWindow)
+			}
+		})
+	}
+}
+
+func TestDataLostInACutIsRequestedAgain(t *testing.T) {
+	for name, hasTimestamps := range map[string]bool{"timestamps": true, "no timestamps": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startRestartScript(t, hasTimestamps, 10)
+			s.now += time.Minute
+			s.Resume(s.now)
+			s.expect("A -2+1 ack 10")
+			s.sendSegment(15, 0)
+			for range 2 {
+				s.expectUnreachable(10)
+				s.expect("A 0+0 ack 10")
+				s.now += MaxRetransmissionTimeout
+			}
+			s.sendSegment(10, 5)
+			s.expectWindow("A 0+0 ack 15", minOpenWindow)
+		})
+	}
+}
+
+func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
+	s := startRestartScript(t, true, fullSize)
+	s.now += 10 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 988")
+	s.sendSegment(5*fullSize, 0)
+	s.expectUnreachable(fullSize)
+	s.expectWindow("A 0+0 ack 988", smallRestartWindow)
+	s.sendSegment(988, smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1020", smallRestartWindow)
+	s.sendSegment(1020, smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1052", minOpenWindow)
+}
+
+func TestDelayedAckFromThePauseIsNoAnswer(t *testing.T) {
+	s := startRestartScript(t, true, 10)
+	s.Write([]byte("x"))
+	s.expect("A 0+1 ack 10")
+	s.pauseFor(time.Second, 10, 5, 0, 200)
+	s.expect("A -2+1 ack 15, A 0+1 ack 0")
+	s.acknowledged = 1
+	s.sendSegment(15, 0)
+	s.expect("acked 1, A -1+1 ack 15")
+	s.sendSegment(15, 0)
+	s.expectWindow("A 1+0 ack 15", minOpenWindow)
+}
+
+func TestRestartWithoutAnAnswerEnds(t *testing.T) {
+	s := startRestartScript(t, true, 10)
+	s.pauseFor(time.Second, 10, 5, 0, 200)
+	s.expect("A -2+1 ack 15")
+	for _, delay := range []time.Duration{20, 40, 80, 160, 320, 500, 500} {
+		s.expectTimer(delay*time.Millisecond, "A -2+1 ack 15")
+	}
+	s.expectTimer(500*time.Millisecond, "A 0+0 ack 15")
+}
+
+func TestResumeProbesOnlyAfterAPossibleCut(t *testing.T) {
+	s := startRestartScript(t, true, 10)
+	s.pauseFor(time.Second, 0, 10, 0) // The network has duplicated the segment.
+	s.expect("A 0+0 ack 10")
+
+	s.now += time.Minute
+	s.Pause(s.now)
+	s.ConfirmReachable()
+	s.pauseFor(time.Second, 0, 0)
+	s.expect("A 0+0 ack 10")
+
+	s.pauseFor(time.Second, 0, 0)
+	if status := s.FlushWithin(Allowance{}, s.now); !status.HasBacklog || len(s.packets) > 0 {
+		t.Fatalf("an urgent turn sent %d packets with status %+v, expected only a backlog", len(s.packets), status)
+	}
 	s.expect("A -2+1 ack 10")
-	s.inject(ack, 10, 0, nil, encodeTimestamp(answerTimestamp))
-	s.expectFields("A 0+0 ack 10", 60000, 0xFFFF, answerTimestamp)
-}
+	s.sendSegment(10, 0)
+	s.expect("")
+	s.expectTimer(20*time.Millisecond, "A 0+0 ack 10")
 
-func TestDuplicateOfTheNetworkCausesNoRestart(t *testing.T) {
-	pauseWithData(t, dataTimestamp, 10).expectFields("A 0+0 ack 10", 60000, 0xFFFF, dataTimestamp)
+	// The ACK for data replaces the probe's answer.
+	s.pauseFor(time.Second, 0, 0)
+	s.Write([]byte("x"))
+	s.expect("A 0+1 ack 0")
+	s.acknowledged = 1
+	s.sendSegment(10, 5)
+	s.expect("acked 1, A 1+0 ack 15")
 }
 
 func TestEndOfABurstIsAcknowledgedAtOnce(t *testing.T) {

@@ -64,9 +64,9 @@ func (t *timestamps) read(now time.Duration) uint32 { return t.offset + uint32(n
 type segment struct {
 	sequence seqnum.Value
 	flags    header.TCPFlags
-	// payloadSize bytes come from the send queue, or are zeros if isPadding.
+	// payloadSize bytes come from the send queue, or are zeros if isProbe.
 	payloadSize int
-	isPadding   bool
+	isProbe     bool
 	// options follow the timestamps option. Their size is a multiple of 4.
 	options []byte
 }
@@ -90,10 +90,10 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 
 	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
 	if outgoing.flags.Contains(header.TCPFlagAck) {
-		acknowledgment, window = c.receive.advertiseWindow()
-		if c.guard.IsActive() {
-			fields := c.guard.LimitAck(acknowledgment, window, c.receive.windowScale, now)
-			acknowledgment, window, c.timestamps.recent = fields.Acknowledgment, fields.Window, fields.TimestampEcho
+		if c.restart == nil {
+			acknowledgment, window = c.receive.advertiseWindow()
+		} else {
+			acknowledgment, window = c.advertiseRestartWindow(&outgoing)
 		}
 	}
 	data := packet[ipHeaderSize:]
@@ -106,7 +106,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 	}
 	copy(data[headerSize-len(outgoing.options):], outgoing.options)
 	sum := checksum.Sum(data[:headerSize], c.sumPseudoHeader(len(data)))
-	if outgoing.isPadding {
+	if outgoing.isProbe {
 		clear(data[headerSize:])
 	} else if outgoing.payloadSize > 0 {
 		sum = c.send.copyPayload(data[headerSize:], outgoing.sequence, sum)
@@ -151,11 +151,16 @@ type incoming struct {
 	sequence, acknowledgment seqnum.Value
 	flags                    header.TCPFlags
 	window                   uint16
+	identification           uint16
 	hasTimestamp             bool
 	timestamp                uint32
 	options, payload         []byte
 	// sackBlocks holds pairs of big-endian sequence numbers.
 	sackBlocks []byte
+}
+
+func (in *incoming) getPayloadEnd() seqnum.Value {
+	return in.sequence.Add(seqnum.Size(len(in.payload)))
 }
 
 // parseSegment reports whether packet holds a well-formed segment with a correct checksum.
@@ -166,6 +171,7 @@ func (c *Conn) parseSegment(packet []byte, in *incoming) bool {
 		return false
 	}
 	in.sequence, in.acknowledgment = seqnum.Value(data.SequenceNumber()), seqnum.Value(data.AckNumber())
+	in.identification = header.IPv4(packet).ID()
 	in.flags, in.window = data.Flags(), data.WindowSize()
 	in.options, in.payload = data[header.TCPMinimumSize:headerSize], data[headerSize:]
 	for options := in.options; len(options) >= 2 && options[0] != header.TCPOptionEOL; {

@@ -9,6 +9,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tcp"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
@@ -27,6 +28,8 @@ type route struct {
 	// lastHost is the name of the host on which the VM last ran.
 	lastHost  string
 	nextProbe time.Duration
+	// heardAt is the arrival of the last packet from the host of location.
+	heardAt time.Duration
 }
 
 func (r *route) isPaused() bool  { return r.location.State == model.StatePaused }
@@ -117,6 +120,7 @@ func (loop *Loop) timeOutRoute(r *route) {
 
 func (loop *Loop) moveRoute(r *route, location model.Location) {
 	previousHost := r.lastHost
+	wasReachable := r.isRunning() && loop.now-r.heardAt < tcp.MaxReachableAge
 	loop.setLocation(r, location)
 	if !r.isDeleted() && location.Host.Endpoint != r.path.endpoint {
 		r.setPath(loop.getPath(location.Host.Endpoint))
@@ -126,6 +130,9 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 		leg.flow.Reset()
 		if leg.conn != nil {
 			leg.conn.Pause()
+			if wasReachable {
+				leg.conn.ConfirmReachable()
+			}
 		}
 		if leg.isRelaying() && r.lastHost != previousHost {
 			leg.session.migrationCount++

@@ -38,7 +38,9 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		return
 	}
 	r := leg.route
-	if source != r.location.Host.Endpoint && !loop.config.Gateway.IsHostEndpoint(source) {
+	if source == r.location.Host.Endpoint {
+		r.heardAt = loop.now
+	} else if !loop.config.Gateway.IsHostEndpoint(source) {
 		loop.config.Metrics.CountDrop("unregistered_source")
 		return
 	}
