@@ -69,14 +69,12 @@ func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
 }
 
 // forEachDirection runs test in parallel for an upload and a download, each in its own cluster.
-// It uses jumbo frames, because 1% loss limits TCP to about 20 MB/s at an MTU of 1500.
 func forEachDirection(t *testing.T, test func(t *testing.T, c *harness.Cluster, x *transfer)) {
 	for name, isUpload := range map[string]bool{"upload": true, "download": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startClusterWithMTU(t, jumboMTU)
+			c := startCluster(t)
 			g := createGuest(t, c, "box")
-			setJumboMTU(t, c, g)
 			user := openWithConnect(t, c, g.name)
 			x, reverse := newTransfers(user, g.accept(t))
 			if !isUpload {
