@@ -60,7 +60,7 @@ func (flow *Flow) getTime() time.Duration { return flow.vm.path.scheduler.getTim
 
 // CountPacket charges the path for a packet of size bytes, inside or outside a turn.
 func (flow *Flow) CountPacket(size int) {
-	flow.vm.path.window.sentPosition += uint64(size + packetCost)
+	flow.vm.path.window.sentPosition += uint64(size + PacketCost)
 }
 
 // Submit follows each event after which the connection may have output. It sends that output, or queues the flow.
@@ -93,7 +93,7 @@ func (flow *Flow) transmit(allowedCost int) {
 		WindowIncrement: convertToSize(allowedCost, int(flow.receiveSegmentSize)),
 	})
 	if path.window.sentPosition != start {
-		path.window.sentPosition += transmissionCost
+		path.window.sentPosition += TransmissionCost
 	}
 	flow.recordData(&status)
 	if status.WindowIncrement > 0 {
@@ -118,7 +118,7 @@ func (flow *Flow) recordData(status *tcp.Status) {
 	}
 	dataCost := 0
 	if status.PipeSize > 0 && !flow.isOvertaken {
-		dataCost = transmissionCost + convertToCost(status.PipeSize, status.SendSegmentSize)
+		dataCost = TransmissionCost + convertToCost(status.PipeSize, status.SendSegmentSize)
 	}
 	flow.setUnansweredCost(int32(dataCost), flow.updateCost)
 }

@@ -85,7 +85,7 @@ func (path *Path) sendMTURound() {
 			search.setSuspect(0)
 			return
 		}
-		path.window.sentPosition += uint64(size + packetCost)
+		path.window.sentPosition += uint64(size + PacketCost)
 	}
 	search.sentAt = path.scheduler.getTime()
 	search.endPosition = path.window.sentPosition

@@ -20,21 +20,21 @@ import (
 )
 
 const (
-	// packetCost is added to the size of each packet.
-	packetCost = 256
-	// transmissionCost is added for each run of one connection's packets, which is one write to the guest's device.
-	transmissionCost = 4 << 10
+	// PacketCost is added to the size of each packet.
+	PacketCost = 256
+	// TransmissionCost is added for each run of one connection's packets, which is one write to the guest's device.
+	TransmissionCost = 4 << 10
 	// quantum is the cost of one turn.
 	quantum = 128 << 10
 )
 
 // convertToCost returns the cost of size bytes in segments of segmentSize bytes.
-func convertToCost(size, segmentSize int) int { return size + size*packetCost/max(segmentSize, 1) }
+func convertToCost(size, segmentSize int) int { return size + size*PacketCost/max(segmentSize, 1) }
 
 // convertToSize is the inverse of convertToCost. Its result is positive if cost is.
 func convertToSize(cost, segmentSize int) int {
 	segmentSize = max(segmentSize, 1)
-	return (cost*segmentSize + segmentSize + packetCost - 1) / (segmentSize + packetCost)
+	return (cost*segmentSize + segmentSize + PacketCost - 1) / (segmentSize + PacketCost)
 }
 
 // Scheduler holds the paths of one event loop. Nothing in this package is safe for concurrent use.

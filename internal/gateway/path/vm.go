@@ -19,7 +19,7 @@ const (
 	// classUrgent holds the flows with fresh ACKs or loss repairs, without which timers expire. They
 	// send nothing else, and ignore the VM's window.
 	classUrgent class = iota
-	// classSparse holds the flows whose data fits in one turn.
+	// classSparse holds the flows with little data. They may fill the window twice, so that they never wait for bulk data.
 	classSparse
 	// classBulk holds the flows with more data, with a window update or with a repeated ACK.
 	classBulk
@@ -113,10 +113,21 @@ func (vm *VM) getSpace() int { return vm.window - vm.unansweredCost }
 func (vm *VM) canServe(first class) bool {
 	for index := first; index < classCount; index++ {
 		if !vm.queues[index].isEmpty() {
-			return index == classUrgent || vm.getSpace() > 0
+			return vm.hasSpaceFor(index)
 		}
 	}
 	return false
+}
+
+func (vm *VM) hasSpaceFor(selected class) bool {
+	switch selected {
+	case classUrgent:
+		return true
+	case classSparse:
+		return vm.unansweredCost < 2*vm.window
+	default:
+		return vm.unansweredCost < vm.window
+	}
 }
 
 // requestTurn follows each event after which a waiting flow may be able to send.
