@@ -127,7 +127,7 @@ func TestSilentConnectionHoldsNoSlot(t *testing.T) {
 func TestRefusalCarriesRetryDelay(t *testing.T) {
 	for reason, config := range map[Reason]Config{
 		ReasonFull:         {IsFull: func() bool { return true }},
-		ReasonOverloaded:   {GetRateLimit: func() rate.Limit { return 0 }},
+		ReasonOverloaded:   {GetRateLimit: func(string) rate.Limit { return 0 }},
 		ReasonQueueTimeout: {MaxActive: 1, MaxWait: time.Millisecond},
 		ReasonQueueFull:    {MaxActive: 1, MaxConnections: 1},
 	} {

@@ -29,6 +29,8 @@ const (
 	minQueueLimit = 128
 	// burstsPerSecond makes a burst at MaxRate last 10 ms, well above the resolution of timers.
 	burstsPerSecond = 100
+	// limitedBurstSize lets connections that arrive together use the rate of Config.GetRateLimit.
+	limitedBurstSize = 8
 	// classWithoutHello holds the connections whose ClientHello has not arrived. No tenant has this name.
 	classWithoutHello = "\x00"
 )
@@ -59,19 +61,21 @@ type Config struct {
 	Classify func(hint string) (tenant string)
 	// IsFull, if set, refuses every handshake while it returns true.
 	IsFull func() bool
-	// GetRateLimit, if set, returns a further limit on the handshakes per second. 0 refuses all as overloaded.
-	GetRateLimit func() rate.Limit
+	// GetRateLimit, if set, returns a further limit on the handshakes per second, which the tenants
+	// with a finite one share. The excess is refused as overloaded.
+	GetRateLimit func(tenant string) rate.Limit
 	// OnRefusal, if set, is called once for each connection that is evicted or does not complete its handshake.
 	OnRefusal func(Reason)
 }
 
 // Controller runs the server handshakes of one listener.
 type Controller struct {
-	config     Config
-	tlsConfig  *tls.Config
-	limiter    *rate.Limiter
-	handle     func(*tls.Conn)
-	goroutines sync.WaitGroup
+	config    Config
+	tlsConfig *tls.Config
+	// limiter applies MaxRate, and tenantLimiter GetRateLimit.
+	limiter, tenantLimiter *rate.Limiter
+	handle                 func(*tls.Conn)
+	goroutines             sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections fairQueue[*admittedConn]
@@ -94,7 +98,7 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	if config.OnRefusal == nil {
 		config.OnRefusal = func(Reason) {}
 	}
-	return &Controller{config: config, tlsConfig: tlsConfig, limiter: rate.NewLimiter(rate.Limit(config.MaxRate), computeBurstSize(rate.Limit(config.MaxRate)))}
+	return &Controller{config: config, tlsConfig: tlsConfig, tenantLimiter: rate.NewLimiter(0, limitedBurstSize), limiter: rate.NewLimiter(rate.Limit(config.MaxRate), computeBurstSize(rate.Limit(config.MaxRate)))}
 }
 
 func computeBurstSize(limit rate.Limit) int { return max(1, int(limit/burstsPerSecond)) }
@@ -141,20 +145,13 @@ func (controller *Controller) admitConnection(conn *admittedConn) {
 		conn.sendRefusal(ReasonFull)
 		return
 	}
-	if controller.config.GetRateLimit != nil {
-		limit := controller.config.GetRateLimit()
-		if limit == 0 {
-			conn.sendRefusal(ReasonOverloaded)
-			return
-		}
-		if limit = min(limit, rate.Limit(controller.config.MaxRate)); limit != controller.limiter.Limit() {
-			controller.limiter.SetLimit(limit)
-			controller.limiter.SetBurst(computeBurstSize(limit))
-		}
-	}
 	tenant := parseHint(parseServerName(conn.hello))
 	if controller.config.Classify != nil {
 		tenant = controller.config.Classify(tenant)
+	}
+	if controller.config.GetRateLimit != nil && !AllowAtRate(controller.tenantLimiter, controller.config.GetRateLimit(tenant)) {
+		conn.sendRefusal(ReasonOverloaded)
+		return
 	}
 	if excess := controller.requestSlot(conn, tenant, controller.getConnectionLimit()); excess != nil {
 		excess.sendRefusal(ReasonQueueFull)

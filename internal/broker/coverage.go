@@ -95,15 +95,17 @@ func (gateway *Gateway) GetState(now time.Time) string {
 	return "unavailable"
 }
 
-// checkCoverage evaluates every condition for a VM on host, in an overlay created at overlayRevision.
-func (gateway *Gateway) checkCoverage(overlayRevision int64, host string, now time.Time) Reason {
+// checkCoverage evaluates every condition for vm, in an overlay created at overlayRevision.
+func (gateway *Gateway) checkCoverage(overlayRevision int64, vm *ovgatev1.StoredVM, now time.Time) Reason {
 	if reason := gateway.CheckAvailability(now); reason != "" {
 		return reason
 	}
 	switch {
+	case slices.Contains(gateway.Report.RefusedTenants, vm.Tenant):
+		return ReasonOverloaded
 	case gateway.Report.OverlayRevision < overlayRevision, gateway.revisionLimit != 0 && gateway.revisionLimit < overlayRevision:
 		return ReasonOverlayPending
-	case !gateway.HeardHosts[host]:
+	case !gateway.HeardHosts[vm.Location.Host]:
 		return ReasonHostUnheard
 	}
 	return ""

@@ -125,7 +125,7 @@ func selectPublicGateways(state *directory.State, service *ovgatev1.Service, gat
 		ports := gateway.Report.GetPublicPorts()
 		if port/8 < len(ports) && ports[port/8]&(1<<(port%8)) != 0 && slices.ContainsFunc(service.Backends, func(name string) bool {
 			vm := state.GetBackend(service, name)
-			return vm != nil && gateway.checkCoverage(state.Overlays[vm.Vni].Revision, vm.Location.Host, now) == ""
+			return vm != nil && gateway.checkCoverage(state.Overlays[vm.Vni].Revision, vm, now) == ""
 		}) {
 			candidates = append(candidates, gateway)
 		}

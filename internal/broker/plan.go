@@ -108,7 +108,7 @@ func planOffers(target destination, user string, gateways []Gateway, now time.Ti
 	for index := range gateways {
 		gateway := &gateways[index]
 		if slices.ContainsFunc(target.vms, func(vm *ovgatev1.StoredVM) bool {
-			return gateway.checkCoverage(target.overlayRevision, vm.Location.Host, now) == ""
+			return gateway.checkCoverage(target.overlayRevision, vm, now) == ""
 		}) {
 			candidates = append(candidates, gateway)
 		}
@@ -144,7 +144,7 @@ func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *r
 	}
 	counts := map[Reason]int{}
 	for _, gateway := range gateways {
-		counts[gateway.checkCoverage(target.overlayRevision, vm.Location.Host, now)]++
+		counts[gateway.checkCoverage(target.overlayRevision, vm, now)]++
 	}
 	var parts []string
 	for _, reason := range slices.Sorted(maps.Keys(counts)) {

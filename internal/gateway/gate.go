@@ -64,11 +64,11 @@ func (g *gate) setReady() {
 }
 
 // updateLoad takes one sample of the loops' state, and returns the status before and after it.
-func (g *gate) updateLoad(isOverloaded bool, medianDelay time.Duration) (previous, current gateStatus) {
+func (g *gate) updateLoad(sample loadSample) (previous, current gateStatus) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	previous = g.status
-	g.status.addSample(isOverloaded, medianDelay, g.status.sessionCount)
+	g.status.addSample(sample, g.status.sessionCount)
 	return previous, g.status
 }
 
@@ -100,6 +100,13 @@ func (g *gate) applyOverlay(overlay *ovgatev1.OverlayRecord) {
 	if overlay.AdmissionHint != "" {
 		g.hintTenants[overlay.AdmissionHint] = overlay.Tenant
 	}
+}
+
+// getOverlayTenant returns the tenant of the overlay with vni, or "".
+func (g *gate) getOverlayTenant(vni model.VNI) string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.overlays[vni].GetTenant()
 }
 
 // classifyHint returns the tenant of an admission hint, or "".
@@ -143,7 +150,7 @@ func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
-	case g.status.isOverloaded:
+	case g.status.isOverloaded && g.status.isLimited(ticket.Tenant):
 		return errOverloaded
 	}
 	for _, target := range ticket.Targets {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 // journal/loop-overload.md has the measurements for these values. A sample is taken in each locator.ProbeInterval.
@@ -27,6 +28,11 @@ const (
 	minRecoveryRate         = 20
 	maxRecoveryRate         = 10000
 	recoveryGrowthFactor    = 1.15
+
+	// costDecayFactor ages the tenants' costs at each sample, so that they cover about half a second.
+	costDecayFactor = 0.8
+	// maxLimitedTenantCount bounds the list in a report. An overload with more causes limits all tenants.
+	maxLimitedTenantCount = 32
 )
 
 // overloadDetector decides, without I/O, whether one loop is overloaded. It counts up for a delay of
@@ -47,6 +53,39 @@ func (detector *overloadDetector) addSample(delay time.Duration) {
 	}
 }
 
+// tenantCosts holds the recent work of all loops for each tenant, while a loop is delayed.
+type tenantCosts map[string]float64
+
+// selectCauses returns the sorted names of the tenants that cause an overload, or nil if it has no
+// particular cause. A cause has at least half the cost of the tenant to which a random unit of work
+// belongs, which ignores any number of small tenants. Together, the causes have most of the cost.
+func (costs tenantCosts) selectCauses() (names []string) {
+	var total, sumOfSquares, selectedTotal float64
+	for _, cost := range costs {
+		total += cost
+		sumOfSquares += cost * cost
+	}
+	for name, cost := range costs {
+		if 2*cost*total >= sumOfSquares {
+			names = append(names, name)
+			selectedTotal += cost
+		}
+	}
+	if 2*selectedTotal <= total || len(names) > maxLimitedTenantCount {
+		return nil
+	}
+	slices.Sort(names)
+	return names
+}
+
+// loadSample is the state of all loops at one time.
+type loadSample struct {
+	isOverloaded bool
+	medianDelay  time.Duration
+	// causes is the result of tenantCosts.selectCauses.
+	causes []string
+}
+
 // loadControl limits a gateway's new connections, without I/O. After an overload it raises the limit
 // gradually, because the refused clients would return together and overload the gateway again.
 type loadControl struct {
@@ -54,12 +93,15 @@ type loadControl struct {
 	// recoveryRate is zero once the recovery has ended. isRecoveryPaused suspends it for one sample.
 	recoveryRate     rate.Limit
 	isRecoveryPaused bool
+	// limitedTenants names the causes of the latest overload. If it is nil, the limit applies to all tenants.
+	limitedTenants []string
 }
 
-func (control *loadControl) addSample(isOverloaded bool, delay time.Duration, sessionCount int) {
-	control.isOverloaded, control.isRecoveryPaused = isOverloaded, delay >= maxRecoveryDelay
+func (control *loadControl) addSample(sample loadSample, sessionCount int) {
+	control.isOverloaded, control.isRecoveryPaused = sample.isOverloaded, sample.medianDelay >= maxRecoveryDelay
 	switch {
-	case isOverloaded:
+	case sample.isOverloaded:
+		control.limitedTenants = sample.causes
 		control.recoveryRate = max(minRecoveryRate, initialRecoveryFraction*rate.Limit(sessionCount))
 	case control.isRecoveryPaused:
 	case control.recoveryRate >= maxRecoveryRate:
@@ -69,9 +111,26 @@ func (control *loadControl) addSample(isOverloaded bool, delay time.Duration, se
 	}
 }
 
+// isLimited reports whether the admission rate applies to the named tenant. An unknown tenant, "", may be any.
+func (control loadControl) isLimited(tenant string) bool {
+	return control.limitedTenants == nil || tenant == "" || slices.Contains(control.limitedTenants, tenant)
+}
+
+// listRefusedTenants returns nil if the gateway refuses no tenant, or all.
+func (control loadControl) listRefusedTenants() []string {
+	if control.isRefusing() {
+		return control.limitedTenants
+	}
+	return nil
+}
+
+func (control loadControl) isRefusingAll() bool {
+	return control.isRefusing() && control.limitedTenants == nil
+}
+
 func (control loadControl) isRefusing() bool { return control.getAdmissionRate() == 0 }
 
-// getAdmissionRate applies to TLS connections, and separately to public ones.
+// getAdmissionRate applies to the limited tenants' TLS connections, and separately to their public ones.
 func (control loadControl) getAdmissionRate() rate.Limit {
 	switch {
 	case control.recoveryRate == 0:
@@ -86,6 +145,8 @@ func (control loadControl) getAdmissionRate() rate.Limit {
 type monitoredLoop struct {
 	*loop.Loop
 	overloadDetector
+	// costs holds the aged costs of the overlays since the loop was last without a delay.
+	costs map[model.VNI]float64
 }
 
 // sampleLoopDelays closes the gate while at least half of the loops are overloaded. Fewer are probably
@@ -100,19 +161,57 @@ func (inc *incarnation) sampleLoopDelays() {
 		}
 	}
 	slices.Sort(delays)
-	previous, current := inc.gate.updateLoad(2*overloadedCount >= len(inc.loops), delays[len(delays)/2])
-	if current.isRefusing() != previous.isRefusing() {
+	sample := loadSample{isOverloaded: 2*overloadedCount >= len(inc.loops), medianDelay: delays[len(delays)/2], causes: inc.sampleTenantCosts().selectCauses()}
+	previous, current := inc.gate.updateLoad(sample)
+	if current.isRefusing() != previous.isRefusing() || !slices.Equal(current.listRefusedTenants(), previous.listRefusedTenants()) {
 		inc.reporter.Trigger()
 	}
 	if current.isOverloaded && previous.recoveryRate == 0 {
-		slog.Warn("event loops overloaded; limiting new sessions", "overloaded_loop_count", overloadedCount, "session_count", current.sessionCount)
+		slog.Warn("event loops overloaded; limiting new sessions", "overloaded_loop_count", overloadedCount, "session_count", current.sessionCount, "tenants", sample.causes)
 	} else if current.recoveryRate == 0 && previous.recoveryRate != 0 {
 		slog.Info("event loops recovered from the overload", "session_count", current.sessionCount)
 	}
 }
 
+// sampleTenantCosts returns the costs in the loops that are delayed.
+func (inc *incarnation) sampleTenantCosts() tenantCosts {
+	costs := tenantCosts{}
+	for _, loop := range inc.loops {
+		loop.sampleCosts()
+		for vni, cost := range loop.costs {
+			costs[inc.gate.getOverlayTenant(vni)] += cost
+		}
+	}
+	return costs
+}
+
+func (loop *monitoredLoop) sampleCosts() {
+	isDelayed := loop.count > 0
+	intervals := loop.TakeOverlayCosts(isDelayed)
+	if !isDelayed {
+		loop.costs = nil
+		return
+	}
+	if loop.costs == nil {
+		loop.costs = map[model.VNI]float64{}
+	}
+	for vni := range loop.costs {
+		loop.costs[vni] *= costDecayFactor
+	}
+	for _, interval := range intervals {
+		for vni, cost := range interval {
+			loop.costs[vni] += float64(cost)
+		}
+	}
+}
+
 // GetAdmissionRate implements public.Gateway.
-func (inc *incarnation) GetAdmissionRate() rate.Limit { return inc.gate.getStatus().getAdmissionRate() }
+func (inc *incarnation) GetAdmissionRate(tenant string) rate.Limit {
+	if status := inc.gate.getStatus(); status.isLimited(tenant) {
+		return status.getAdmissionRate()
+	}
+	return rate.Inf
+}
 
 // selectLoop returns the loop with the fewest sessions, and an overloaded one only if all are.
 func (inc *incarnation) selectLoop() *monitoredLoop {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func TestAdmissionRateRecoversGradually(t *testing.T) {
 	var control loadControl
 	expectRate := func(isOverloaded bool, delay time.Duration, low, high rate.Limit) {
 		t.Helper()
-		control.addSample(isOverloaded, delay, sessionCount)
+		control.addSample(loadSample{isOverloaded: isOverloaded, medianDelay: delay}, sessionCount)
 		if limit := control.getAdmissionRate(); limit < low || limit > high {
 			t.Fatalf("the rate is %g after a delay of %s with isOverloaded %t, expected %g to %g", limit, delay, isOverloaded, low, high)
 		}
@@ -50,10 +52,34 @@ func TestAdmissionRateRecoversGradually(t *testing.T) {
 		}
 	}
 	for range 24 {
-		control.addSample(false, 0, sessionCount)
+		control.addSample(loadSample{}, sessionCount)
 	}
 	expectRate(false, 0, rate.Inf, rate.Inf)
 	expectRate(false, maxRecoveryDelay, rate.Inf, rate.Inf)
+}
+
+func TestOverloadIsAttributedToItsCauses(t *testing.T) {
+	for name, test := range map[string]struct {
+		large tenantCosts
+		// smallCount further tenants have a cost of 1 each.
+		smallCount int
+		expected   []string
+	}{
+		"no work":                    {tenantCosts{}, 0, nil},
+		"one tenant":                 {tenantCosts{"a": 5}, 0, []string{"a"}},
+		"one of two":                 {tenantCosts{"a": 80, "b": 20}, 0, []string{"a"}},
+		"two of three":               {tenantCosts{"a": 50, "b": 40, "c": 10}, 0, []string{"a", "b"}},
+		"one beside many":            {tenantCosts{"a": 1500, "b": 100}, 1000, []string{"a"}},
+		"the largest is a minority":  {tenantCosts{"a": 300}, 1000, nil},
+		"many tenants with one cost": {tenantCosts{}, 1000, nil},
+	} {
+		for index := range test.smallCount {
+			test.large[fmt.Sprint("small-", index)] = 1
+		}
+		if causes := test.large.selectCauses(); !slices.Equal(causes, test.expected) {
+			t.Errorf("%s: the causes are %v, expected %v", name, causes, test.expected)
+		}
+	}
 }
 
 func TestNewSessionsAvoidAnOverloadedLoop(t *testing.T) {

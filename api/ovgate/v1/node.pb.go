@@ -298,8 +298,10 @@ type ReportGatewayRequest struct {
 	PublicPorts []byte `protobuf:"bytes,13,opt,name=public_ports,json=publicPorts,proto3" json:"public_ports,omitempty"`
 	// The incarnations of control nodes whose tickets may carry a message authentication code.
 	TicketIssuers []uint64 `protobuf:"fixed64,14,rep,packed,name=ticket_issuers,json=ticketIssuers,proto3" json:"ticket_issuers,omitempty"`
-	// Set while the gateway refuses sessions because input waits too long for its event loops.
+	// Set while the gateway refuses all sessions because input waits too long for its event loops.
 	Overloaded bool `protobuf:"varint,15,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The tenants whose sessions the gateway refuses for that reason, if it admits the others.
+	RefusedTenants []string `protobuf:"bytes,40,rep,name=refused_tenants,json=refusedTenants,proto3" json:"refused_tenants,omitempty"`
 	// The operator's newest decision that the gateway knows.
 	Drain *Drain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// The public ports whose publication a recent snapshot lacked.
@@ -441,6 +443,13 @@ func (x *ReportGatewayRequest) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *ReportGatewayRequest) GetRefusedTenants() []string {
+	if x != nil {
+		return x.RefusedTenants
+	}
+	return nil
 }
 
 func (x *ReportGatewayRequest) GetDrain() *Drain {
@@ -999,7 +1008,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xaf\x05\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xd8\x05\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1019,7 +1028,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x0f \x01(\bR\n" +
-	"overloaded\x12&\n" +
+	"overloaded\x12'\n" +
+	"\x0frefused_tenants\x18( \x03(\tR\x0erefusedTenants\x12&\n" +
 	"\x05drain\x18\x1e \x01(\v2\x10.ovgate.v1.DrainR\x05drain\x126\n" +
 	"\n" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\"h\n" +

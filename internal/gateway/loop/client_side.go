@@ -19,6 +19,7 @@ type clientSide struct {
 	timers                  *timerwheel.Wheel
 	bulk                    bulkScheduler
 	clientGroup             *clientleg.Group
+	overlayCosts            overlayCosts
 }
 
 func (loop *Loop) initializeClientSide() {

@@ -36,8 +36,8 @@ const (
 type Gateway interface {
 	// CheckAvailability fails unless the gateway is ready, not draining and current with its feed.
 	CheckAvailability() error
-	// GetAdmissionRate returns the limit on new connections, which is 0 during an overload.
-	GetAdmissionRate() rate.Limit
+	// GetAdmissionRate returns the limit on a tenant's new connections, which is 0 during an overload that it causes.
+	GetAdmissionRate(tenant string) rate.Limit
 	// LocateVM returns a VM's newest location, and whether the gateway covers the VM.
 	LocateVM(vm model.VMID) (model.Location, bool)
 	// AdmitPublicSession counts a session, which StartPublicSession or ReleasePublicSession must follow.

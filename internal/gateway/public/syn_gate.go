@@ -145,16 +145,14 @@ func (server *Server) selectServedSYNs(syns []heldSYN) []heldSYN {
 	})
 }
 
-// refuseExcessSYNs removes the SYNs beyond the gateway's admission rate. It answers them like a
+// refuseExcessSYNs removes the SYNs beyond their tenant's admission rate. It answers them like a
 // closed port, which makes a client try the next address of its DNS answer.
 func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []heldSYN {
-	limit := server.config.Gateway.GetAdmissionRate()
-	limiter.SetLimit(limit)
 	return slices.DeleteFunc(syns, func(syn heldSYN) bool {
-		if limit > 0 && limiter.Allow() {
+		clientAddress, clientPort, publicPort := syn.tuple.getParts()
+		if admission.AllowAtRate(limiter, server.config.Gateway.GetAdmissionRate(server.getPortTenant(publicPort))) {
 			return false
 		}
-		clientAddress, clientPort, publicPort := syn.tuple.getParts()
 		sendSegment(server.synSocket, packet.EmptySegment{
 			Source: server.address.As4(), Destination: clientAddress, SourcePort: publicPort, DestinationPort: clientPort,
 			Acknowledgment: header.TCP(header.IPv4(syn.data).Payload()).SequenceNumber() + 1, Flags: header.TCPFlagRst | header.TCPFlagAck,
@@ -162,6 +160,16 @@ func (server *Server) refuseExcessSYNs(syns []heldSYN, limiter *rate.Limiter) []
 		server.config.Gateway.CountRefusal(string(admission.ReasonOverloaded))
 		return true
 	})
+}
+
+// getPortTenant returns the tenant of the service on a public port, or "".
+func (server *Server) getPortTenant(port uint16) string {
+	server.servicesMutex.Lock()
+	defer server.servicesMutex.Unlock()
+	if service := server.services[port]; service != nil {
+		return service.pool.Load().record.Tenant
+	}
+	return ""
 }
 
 func (server *Server) releaseSYN(syn heldSYN) {
