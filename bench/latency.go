@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ovgate/ovgate/bench/load"
+	"github.com/ovgate/ovgate/bench/scenario"
 	"github.com/ovgate/ovgate/bench/testbed"
 )
 
@@ -25,7 +26,7 @@ func (r *runner) measureSetup(ctx context.Context) error {
 			brokerCosts = append(brokerCosts, w.controlSeconds/microsecondsPerCount.getDivisor(w))
 		}
 		if w, err = r.measureLoad(ctx, d, r.duration/2, load.Spec{Pattern: load.PatternReconnect, SessionCount: 1, FreshBrokerConnection: true}); err == nil {
-			latency.addSample(d.System, computePercentileMilliseconds(w.reports[0].Latencies, 50), w)
+			latency.addSample(d.System, scenario.ComputePercentile(w.reports[0].Latencies, 50), w)
 		}
 		return err
 	})
@@ -42,7 +43,7 @@ func (r *runner) measureConnectStart(ctx context.Context) error {
 		endpoint := load.Endpoint{Transport: load.TransportCommand, Command: d.GetOneShotCommand(load.EchoPort)}
 		w, err := r.measureLoad(ctx, d, r.duration/2, load.Spec{Pattern: load.PatternReconnect, SessionCount: 1, Endpoints: []load.Endpoint{endpoint}})
 		if err == nil {
-			result.addSample(d.System, computePercentileMilliseconds(w.reports[0].Latencies, 50), w)
+			result.addSample(d.System, scenario.ComputePercentile(w.reports[0].Latencies, 50), w)
 		}
 		return err
 	})
@@ -68,7 +69,7 @@ func (r *runner) measureKeystrokes(ctx context.Context) error {
 		}
 		w, err := r.measureLoad(ctx, d, r.duration, specs...)
 		if err == nil {
-			latency.addSample(d.System, computePercentileMilliseconds(w.reports[0].Latencies, 99), w)
+			latency.addSample(d.System, scenario.ComputePercentile(w.reports[0].Latencies, 99), w)
 			w.reports = slices.Delete(w.reports, 0, 1)
 			bulk.addSample(d.System, w.computeGbitPerSecond(), w)
 		}

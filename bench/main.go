@@ -1,5 +1,5 @@
-// Command bench measures ovgate beside HAProxy with TLS over kernel VXLAN. It needs root.
-// docs/performance.md describes the rows and the method.
+// Command bench measures ovgate beside HAProxy with TLS over kernel VXLAN, or in load scenarios.
+// It needs root. docs/performance.md describes the rows and the method.
 package main
 
 import (
@@ -17,15 +17,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ovgate/ovgate/bench/load"
+	"github.com/ovgate/ovgate/bench/scenario"
 	"github.com/ovgate/ovgate/bench/testbed"
 )
 
 // options are the command's flags.
 type options struct {
 	binaryDirectory, reportFile, cpuList, holdSystem string
-	benchmarkNames                                   []string
+	benchmarkNames, scenarioNames                    []string
 	gatewayFlags, haproxySettings, haproxySysctls    []string
-	runCount, hostCount                              int
+	runCount, hostCount, gatewayCount                int
 	duration                                         time.Duration
 }
 
@@ -43,7 +44,8 @@ func newRootCommand() *cobra.Command {
 		Short: "Measure ovgate beside HAProxy with TLS over kernel VXLAN",
 		Example: `  make bench BENCH_REPORT=report.json
   make bench BENCH_FLAGS='--rows round_trips,memory --cpus 16-31'
-  make bench BENCH_FLAGS='--rows bulk_upload --hold ovgate'`,
+  make bench BENCH_FLAGS='--rows bulk_upload --hold ovgate'
+  make bench BENCH_FLAGS='--scenarios hot_vm_10000,host_overload --gateways 16'`,
 		Args:          cobra.NoArgs,
 		SilenceUsage:  true,
 		SilenceErrors: true,
@@ -55,9 +57,11 @@ func newRootCommand() *cobra.Command {
 	}
 	command.CompletionOptions.DisableDefaultCmd = true
 	flags := command.Flags()
-	flags.StringVar(&o.binaryDirectory, "bin", "bin", "`directory` with the ovgate and ovgated to measure")
+	flags.StringVar(&o.binaryDirectory, "bin", "bin", "`directory` with the ovgate, ovgated and ovgate-sim to measure")
 	flags.StringVar(&o.reportFile, "report", "", "`file` for the rows as JSON")
-	flags.StringSliceVar(&o.benchmarkNames, "rows", nil, "`names` of the benchmarks to run (default: all): "+strings.Join(listBenchmarkNames(), ", "))
+	flags.StringSliceVar(&o.benchmarkNames, "rows", nil, "`names` of the benchmarks to run (default: all, unless --scenarios is given): "+strings.Join(listBenchmarkNames(), ", "))
+	flags.StringSliceVar(&o.scenarioNames, "scenarios", nil, "`names` of the load scenarios to run, or "+allScenarios+": "+strings.Join(scenario.ListNames(), ", "))
+	flags.IntVar(&o.gatewayCount, "gateways", 1, "`count` of gateways in the load scenarios")
 	flags.StringVar(&o.cpuList, "cpus", "", "`list` of the CPUs to use, such as 16-31 (default: all allowed)")
 	flags.IntVar(&o.runCount, "runs", 3, "`count` of runs of each system for each row")
 	flags.DurationVar(&o.duration, "duration", 2*time.Second, "measured time of one run")
@@ -66,7 +70,8 @@ func newRootCommand() *cobra.Command {
 	flags.StringArrayVar(&o.haproxySettings, "haproxy-setting", nil, "further `line` of HAProxy's global section, which overrides the row's (repeatable)")
 	flags.StringArrayVar(&o.haproxySysctls, "haproxy-sysctl", nil, "`NAME=VALUE` for HAProxy's network namespace, which overrides the row's (repeatable)")
 	flags.StringVar(&o.holdSystem, "hold", "", "keep the first steady load on this `system` (ovgate or haproxy) until an interrupt, for profiling")
-	addChildCommand(command, testbed.GuestCommand, 0, func([]string) error { return load.ServeGuest(os.Stdout) })
+	addChildCommand(command, testbed.GuestCommand, 1, func(arguments []string) error { return load.ServeGuest(arguments[0], os.Stdout) })
+	addChildCommand(command, testbed.RecorderCommand, 0, func([]string) error { return load.RunRecorder(os.Stdin, os.Stdout) })
 	addChildCommand(command, testbed.WorkerCommand, 0, func([]string) error { return load.RunWorker(os.Stdin, os.Stdout) })
 	addChildCommand(command, testbed.PollCommand, 0, func([]string) error { return testbed.PollBacklog() })
 	addChildCommand(command, testbed.ConnectCommand, 2, func(arguments []string) error { return load.Connect(arguments[0], arguments[1], os.Stdin, os.Stdout) })
@@ -88,7 +93,14 @@ func (o *options) validate() error {
 			return fmt.Errorf("--rows names %q, expected some of %s", name, strings.Join(listBenchmarkNames(), ", "))
 		}
 	}
+	for _, name := range o.scenarioNames {
+		if name != allScenarios && !slices.Contains(scenario.ListNames(), name) {
+			return fmt.Errorf("--scenarios names %q, expected %s or some of %s", name, allScenarios, strings.Join(scenario.ListNames(), ", "))
+		}
+	}
 	switch {
+	case o.gatewayCount < 1:
+		return fmt.Errorf("--gateways is %d, expected at least 1", o.gatewayCount)
 	case o.runCount < 1 || o.duration < minDuration:
 		return fmt.Errorf("--runs is %d and --duration %s, expected at least 1 and %s", o.runCount, o.duration, minDuration)
 	case o.hostCount < 1 || o.hostCount > testbed.MaxHostCount:
@@ -98,7 +110,14 @@ func (o *options) validate() error {
 	case os.Geteuid() != 0:
 		return errors.New("network namespaces and linux VMs need root: run `sudo make bench`")
 	}
-	if err := testbed.RequirePrograms("haproxy", "openssl", "ip", "bridge", "sysctl", "taskset", filepath.Join(o.binaryDirectory, "ovgated")); err != nil {
+	programs := []string{"ip", "sysctl", "taskset", filepath.Join(o.binaryDirectory, "ovgated")}
+	if o.benchmarkNames != nil {
+		programs = append(programs, "haproxy", "openssl", "bridge")
+	}
+	if o.scenarioNames != nil {
+		programs = append(programs, "nsenter", filepath.Join(o.binaryDirectory, "ovgate-sim"))
+	}
+	if err := testbed.RequirePrograms(programs...); err != nil {
 		return fmt.Errorf("%w\ninstall haproxy, iproute2, openssl, procps and util-linux, and build ovgate with `make build`", err)
 	}
 	return nil
@@ -121,6 +140,9 @@ func runBenchmarks(ctx context.Context, o options) (err error) {
 	if o.binaryDirectory, err = filepath.Abs(o.binaryDirectory); err != nil {
 		return err
 	}
+	if o.benchmarkNames == nil && o.scenarioNames == nil {
+		o.benchmarkNames = listBenchmarkNames()
+	}
 	if err := o.validate(); err != nil {
 		return err
 	}
@@ -128,7 +150,7 @@ func runBenchmarks(ctx context.Context, o options) (err error) {
 	if r.cpus, err = o.selectCPUs(); err != nil {
 		return err
 	}
-	if err := testbed.NewLayout(r.cpus, 1).Control.PinProcess(); err != nil {
+	if err := testbed.NewLayout(r.cpus, 1).Control.PinProcess(os.Getpid()); err != nil {
 		return err
 	}
 	if r.directory, err = os.MkdirTemp("", "ovgate-bench-"); err != nil {
@@ -136,11 +158,16 @@ func runBenchmarks(ctx context.Context, o options) (err error) {
 	}
 	var failures error
 	for _, b := range benchmarks {
-		if ctx.Err() == nil && (o.benchmarkNames == nil || slices.Contains(o.benchmarkNames, b.name)) {
+		if ctx.Err() == nil && slices.Contains(o.benchmarkNames, b.name) {
 			failures = errors.Join(failures, r.runBenchmark(ctx, b))
 		}
 	}
-	r.report.writeTable(os.Stdout, r.describeSetup())
+	if o.benchmarkNames != nil {
+		r.report.writeTable(os.Stdout, r.describeSetup())
+	}
+	if o.scenarioNames != nil {
+		failures = errors.Join(failures, r.runScenarios(ctx))
+	}
 	if o.reportFile != "" {
 		err = r.report.writeJSON(o.reportFile)
 	}

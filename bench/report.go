@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
-	"time"
 
 	"github.com/ovgate/ovgate/bench/testbed"
 )
@@ -19,10 +18,10 @@ import (
 type sample struct {
 	Value float64 `json:"value"`
 	// GatewayLoad is the non-idle fraction of the gateway's CPUs.
-	GatewayLoad float64 `json:"gateway_load"`
+	GatewayLoad float64 `json:"gateway_load,omitempty"`
 	// HostCPU includes the guests. It and ClientCPU are in the row's CPUUnit.
-	HostCPU   float64 `json:"host_cpu"`
-	ClientCPU float64 `json:"client_cpu"`
+	HostCPU   float64 `json:"host_cpu,omitempty"`
+	ClientCPU float64 `json:"client_cpu,omitempty"`
 }
 
 // cpuUnit turns the CPU-seconds of a window into a cost.
@@ -84,18 +83,13 @@ func (r *row) computeAdvantage() float64 {
 	return ovgate / haproxy
 }
 
-// computePercentileMilliseconds returns the nearest rank. It needs at least one latency.
-func computePercentileMilliseconds(latencies []time.Duration, percent int) float64 {
-	rank := (len(latencies)*percent + 99) / 100
-	return slices.Sorted(slices.Values(latencies))[rank-1].Seconds() * 1e3
-}
-
 // report collects the rows, and the notes below the table.
 type report struct {
 	// rowPrefix precedes the names of the rows that are added.
-	rowPrefix string
-	rows      []*row
-	notes     []string
+	rowPrefix    string
+	rows         []*row
+	notes        []string
+	scenarioRows []*scenarioRow
 }
 
 // addRow appends a row that has no samples yet.
@@ -146,25 +140,31 @@ func (r *report) writeTable(output io.Writer, setup string) {
 	}
 }
 
-// jsonRow is an element of the report file. Ovgate and HAProxy are medians.
+// jsonRow is an element of the report file. Ovgate and HAProxy are medians. A scenario's row
+// has Limit and Goal instead of HAProxy's figures.
 type jsonRow struct {
 	Name        string   `json:"name"`
 	Ovgate      float64  `json:"ovgate"`
-	HAProxy     float64  `json:"haproxy"`
+	HAProxy     float64  `json:"haproxy,omitempty"`
 	Unit        string   `json:"unit"`
-	Advantage   float64  `json:"advantage"`
-	CPUUnit     string   `json:"cpu_unit"`
+	Advantage   float64  `json:"advantage,omitempty"`
+	CPUUnit     string   `json:"cpu_unit,omitempty"`
 	OvgateRuns  []sample `json:"ovgate_runs"`
-	HAProxyRuns []sample `json:"haproxy_runs"`
+	HAProxyRuns []sample `json:"haproxy_runs,omitempty"`
+	Limit       *float64 `json:"limit,omitempty"`
+	Goal        *float64 `json:"goal,omitempty"`
 }
 
 func (r *report) writeJSON(path string) error {
 	rows := []jsonRow{}
 	for _, line := range r.listCompleteRows() {
 		rows = append(rows, jsonRow{
-			line.name, line.computeMedian(testbed.Ovgate, getValue), line.computeMedian(testbed.HAProxy, getValue), line.unit,
-			line.computeAdvantage(), line.cpuUnit.name, line.samples[testbed.Ovgate], line.samples[testbed.HAProxy],
+			Name: line.name, Ovgate: line.computeMedian(testbed.Ovgate, getValue), HAProxy: line.computeMedian(testbed.HAProxy, getValue), Unit: line.unit,
+			Advantage: line.computeAdvantage(), CPUUnit: line.cpuUnit.name, OvgateRuns: line.samples[testbed.Ovgate], HAProxyRuns: line.samples[testbed.HAProxy],
 		})
+	}
+	for _, line := range r.scenarioRows {
+		rows = append(rows, line.convertToJSON())
 	}
 	content, err := json.MarshalIndent(rows, "", "  ")
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/bench/scenario"
 	"github.com/ovgate/ovgate/bench/testbed"
 )
 
@@ -40,7 +41,7 @@ func TestPercentileIsNearestRank(t *testing.T) {
 	for value := 200; value > 0; value-- {
 		latencies = append(latencies, time.Duration(value)*time.Second)
 	}
-	if p99 := computePercentileMilliseconds(latencies, 99); p99 != 198e3 {
+	if p99 := scenario.ComputePercentile(latencies, 99); p99 != 198e3 {
 		t.Errorf("p99 is %g ms, expected 198000", p99)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/bench/load"
+	"github.com/ovgate/ovgate/bench/scenario"
 	"github.com/ovgate/ovgate/bench/testbed"
 )
 
@@ -109,7 +110,7 @@ func (r *runner) measureStallCells(ctx context.Context, d *testbed.Deployment, r
 				if err != nil {
 					return fmt.Errorf("blackout of %s: %w", blackouts[index], err)
 				}
-				record(index, computePercentileMilliseconds(stalls, 99), w)
+				record(index, scenario.ComputePercentile(stalls, 99), w)
 			}
 			return nil
 		})

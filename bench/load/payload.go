@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ const (
 	payloadPeriod = 1<<20 - 3
 	chunkBytes    = 256 << 10
 )
+
+var errWrongBytes = errors.New("wrong bytes")
 
 // getPayloadTable returns one period followed by its first chunk, so that every chunk is contiguous.
 var getPayloadTable = sync.OnceValue(func() []byte {
@@ -37,7 +40,7 @@ func (offset *payload) takeBytes(size int) []byte {
 // verifyBytes compares received with the next bytes.
 func (offset *payload) verifyBytes(received []byte) error {
 	if start := *offset; !bytes.Equal(received, offset.takeBytes(len(received))) {
-		return fmt.Errorf("the %d bytes received at payload offset %d differ from those sent", len(received), start)
+		return fmt.Errorf("%w: the %d bytes received at payload offset %d differ from those sent", errWrongBytes, len(received), start)
 	}
 	return nil
 }

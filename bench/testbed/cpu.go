@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,9 +91,9 @@ func (cpus CPUSet) GetShare(index, shareCount int) CPUSet {
 	return cpus[start:max(start+1, (index+1)*len(cpus)/shareCount)]
 }
 
-// PinProcess moves every thread of this process to cpus.
-func (cpus CPUSet) PinProcess() error {
-	if output, err := newCommand("taskset", "--all-tasks", "--pid", "--cpu-list", cpus.String(), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+// PinProcess moves every thread of the process pid to cpus.
+func (cpus CPUSet) PinProcess(pid int) error {
+	if output, err := newCommand("taskset", "--all-tasks", "--pid", "--cpu-list", cpus.String(), strconv.Itoa(pid)).CombinedOutput(); err != nil {
 		return fmt.Errorf("move to CPUs %s: %w: %s", cpus, err, output)
 	}
 	return nil

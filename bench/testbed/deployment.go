@@ -10,8 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,11 +22,12 @@ import (
 
 // The subcommands that the benchmark's executable must offer to this package.
 const (
-	GuestCommand   = "guest"
-	WorkerCommand  = "worker"
-	PollCommand    = "poll"
-	ConnectCommand = "connect"
-	ForwardCommand = "forward"
+	GuestCommand    = "guest"
+	WorkerCommand   = "worker"
+	RecorderCommand = "recorder"
+	PollCommand     = "poll"
+	ConnectCommand  = "connect"
+	ForwardCommand  = "forward"
 )
 
 // System is the gateway under test.
@@ -87,7 +86,7 @@ type Driver interface {
 type Deployment struct {
 	Config
 	Driver
-	Directory       string
+	resources
 	Gateway, Client *Machine
 
 	executable       string
@@ -95,9 +94,6 @@ type Deployment struct {
 	fabric           *Machine
 	hosts            []*Machine
 	gatewayProcesses []*Process
-
-	mutex    sync.Mutex
-	cleanups []func() error
 }
 
 var deploymentCount atomic.Int64
@@ -105,7 +101,7 @@ var deploymentCount atomic.Int64
 // Deploy returns when every guest serves the ports of package load. The end of ctx closes the Deployment.
 func Deploy(ctx context.Context, config Config) (_ *Deployment, err error) {
 	name := fmt.Sprintf("%d-%s", deploymentCount.Add(1), config.System)
-	d := &Deployment{Config: config, Directory: filepath.Join(config.ParentDirectory, name), namespacePrefix: fmt.Sprintf("ovgate-bench-%d-%s-", os.Getpid(), name)}
+	d := &Deployment{Config: config, resources: resources{Directory: filepath.Join(config.ParentDirectory, name)}, namespacePrefix: fmt.Sprintf("ovgate-bench-%d-%s-", os.Getpid(), name)}
 	d.Driver = map[System]Driver{Ovgate: &ovgateDriver{Deployment: d}, HAProxy: &haproxyDriver{Deployment: d}}[config.System]
 	if d.executable, err = os.Executable(); err != nil {
 		return nil, err
@@ -158,7 +154,7 @@ func getGuestAddress(index int) netip.Addr {
 }
 
 func (d *Deployment) startGuestServer(index int) error {
-	process, err := d.StartInGuest(index, "guest", "sh", "-ec", tcpSettings+`; exec "$0" `+GuestCommand, d.executable)
+	process, err := d.StartInGuest(index, "guest", "sh", "-ec", tcpSettings+`; exec "$0" `+GuestCommand+" reno", d.executable)
 	if err == nil {
 		_, err = process.ReadLine()
 	}
@@ -200,21 +196,4 @@ func (d *Deployment) GetGatewayPIDs() (pids []int) {
 		pids = append(pids, process.command.Process.Pid)
 	}
 	return pids
-}
-
-func (d *Deployment) addCleanup(cleanup func() error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.cleanups = append(d.cleanups, cleanup)
-}
-
-// Close ends all processes and removes the namespaces. It keeps the directory, and may be repeated.
-func (d *Deployment) Close() (err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, cleanup := range slices.Backward(d.cleanups) {
-		err = errors.Join(err, cleanup())
-	}
-	d.cleanups = nil
-	return err
 }

@@ -8,18 +8,46 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
 
 const (
-	// outputTimeout covers the opening of the largest number of sessions.
-	outputTimeout = 2 * time.Minute
+	// outputTimeout covers the opening of the largest number of sessions, and the longest recording.
+	outputTimeout = 3 * time.Minute
 	logTailBytes  = 1000
 )
 
-// Process is a child that ends at the latest with its Deployment.
+// resources owns the processes and namespaces of a Deployment or a Cluster.
+type resources struct {
+	// Directory holds the logs.
+	Directory string
+
+	mutex    sync.Mutex
+	cleanups []func() error
+}
+
+func (owner *resources) addCleanup(cleanup func() error) {
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	owner.cleanups = append(owner.cleanups, cleanup)
+}
+
+// Close ends all processes and removes the namespaces. It keeps the directory, and may be repeated.
+func (owner *resources) Close() (err error) {
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	for _, cleanup := range slices.Backward(owner.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	owner.cleanups = nil
+	return err
+}
+
+// Process is a child that ends at the latest with its Deployment or Cluster.
 type Process struct {
 	Input   io.Writer
 	command *exec.Cmd
@@ -37,10 +65,19 @@ func newCommand(arguments ...string) *exec.Cmd {
 }
 
 func runCommand(arguments ...string) error {
-	if output, err := newCommand(arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("run %s: %w: %s", strings.Join(arguments, " "), err, bytes.TrimSpace(output))
+	_, err := readCommandOutput(arguments...)
+	return err
+}
+
+func readCommandOutput(arguments ...string) ([]byte, error) {
+	var standardError bytes.Buffer
+	command := newCommand(arguments...)
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("run %s: %w: %s", strings.Join(arguments, " "), err, bytes.TrimSpace(standardError.Bytes()))
 	}
-	return nil
+	return bytes.TrimSpace(output), nil
 }
 
 func pinArguments(cpus CPUSet, arguments []string) []string {
@@ -48,8 +85,8 @@ func pinArguments(cpus CPUSet, arguments []string) []string {
 }
 
 // startProcess sends the standard error of command to a log file named after label.
-func (d *Deployment) startProcess(label string, command *exec.Cmd, start func(*exec.Cmd) error) (*Process, error) {
-	log, err := os.CreateTemp(d.Directory, label+"-*.log")
+func (owner *resources) startProcess(label string, command *exec.Cmd, start func(*exec.Cmd) error) (*Process, error) {
+	log, err := os.CreateTemp(owner.Directory, label+"-*.log")
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +108,7 @@ func (d *Deployment) startProcess(label string, command *exec.Cmd, start func(*e
 		defer close(process.exited)
 		_ = command.Wait() // Wait reports it.
 	}()
-	d.addCleanup(func() error { process.Stop(); return nil })
+	owner.addCleanup(func() error { process.Stop(); return nil })
 	return process, nil
 }
 
