@@ -139,7 +139,7 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 	return loop.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Service: ticket.Service, Port: uint16(ticket.Port), Targets: targets}, nil
 }
 
-// selectTargets returns the ticket's VMs that exist, and are paused or on a host that the gateway hears.
+// selectTargets returns the ticket's VMs that exist, and are paused or on a host that answers the gateway.
 func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.Target, failure *ovgatev1.Failure) {
 	failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, errors.New("the ticket has no valid target"))
 	for _, target := range ticket.Targets {
@@ -151,8 +151,8 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 		switch location = inc.locations.applyLocation(location); {
 		case location.State == model.StateDeleted:
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was deleted or lost", target.Name))
-		case location.State == model.StateRunning && !inc.IsHostHeard(location.Host.Name):
-			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("the gateway does not hear host %s", location.Host.Name))
+		case location.State == model.StateRunning && !inc.isHostAnswering(location.Host.Name):
+			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("host %s does not answer on the gateway's data ports", location.Host.Name))
 			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		default:
 			targets = append(targets, loop.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})

@@ -12,6 +12,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/coverage"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -60,6 +61,8 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 			if query := message.GetAddressQuery(); query != nil {
 				inc.answerAddressQuery(sender, query)
+			} else if string(message.GetUnknownVm().GetVmId()) == coverageVMID {
+				inc.handleCoverageAnswer(sender, coverage.AllPorts)
 			} else {
 				inc.handlePeerMessage(sender, message)
 			}
@@ -86,10 +89,14 @@ func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.Addr
 	inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_AddressReply{AddressReply: reply}})
 }
 
+// refreshHeardHosts tells the locator which hosts are heard, and the brokers which of them also answer.
 func (inc *incarnation) refreshHeardHosts() {
-	names := map[string]bool{}
+	heard, names := map[string]bool{}, map[string]bool{}
 	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
 		if inc.mesh.IsHeard(host) {
+			heard[host.Name] = true
+		}
+		if heard[host.Name] && inc.isHostAnswering(host.Name) {
 			names[host.Name] = true
 		}
 	}
@@ -97,7 +104,7 @@ func (inc *incarnation) refreshHeardHosts() {
 		inc.peers.heardHosts.Store(&heardHosts{version: previous.version + 1, names: names, message: &ovgatev1.HeardHosts{Names: slices.Collect(maps.Keys(names))}})
 		inc.reporter.Trigger()
 	}
-	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.UpdateHosts(names, now) })
+	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.UpdateHosts(heard, now) })
 }
 
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is

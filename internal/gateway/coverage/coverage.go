@@ -16,6 +16,9 @@ const (
 // PortSet has bit i set for the data port with index i.
 type PortSet uint64
 
+// AllPorts has every port.
+const AllPorts = ^PortSet(0)
+
 // Host is the state of one host. The first check covers all ports, and later ones take them in turn,
 // so that the cost does not grow with their number.
 type Host struct {

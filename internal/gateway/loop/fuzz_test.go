@@ -48,6 +48,7 @@ func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.
 }
 func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)  {}
 func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)  {}
+func (*fuzzPeer) HandleCoverageReceipt(netip.AddrPort, int) {}
 func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool       { return true }
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool        { return true }
 func (*fuzzPeer) IsUnknownToHost(model.VMID) bool           { return false }

@@ -60,6 +60,8 @@ type Gateway interface {
 	// ProbeEndpoint asks the host at endpoint about a VM.
 	ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID)
 	IsHostEndpoint(endpoint netip.AddrPort) bool
+	// HandleCoverageReceipt takes a receipt with tunnel.PurposeCoverage.
+	HandleCoverageReceipt(source netip.AddrPort, loopIndex int)
 	// ExpectsReceipts reports whether the host at endpoint answers a tunnel.Probe.
 	ExpectsReceipts(endpoint netip.AddrPort) bool
 	IsHostHeard(name string) bool

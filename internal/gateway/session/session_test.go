@@ -275,6 +275,7 @@ func TestScripts(t *testing.T) {
 		},
 		"a refusal moves on to the next backend": {"backends fail => guest-rst next-target", "connected fail => guest-rst vm_gone Failed"},
 		"a pause restarts the connect timeout":   {"paused 1m running 4900ms =>", "100ms => guest-rst connection_refused Failed"},
+		"a silent host ends the attempt early":   {"host-silent 1900ms =>", "100ms => guest-rst connection_refused Failed"},
 		"a slow guest has no timeout while the client waits": {
 			"connected guest-fin data fin close => fin guest-data guest-fin Delivering", "24h ack-data 24h =>",
 			"ack-all guest-closed => success ClientClosing", "eof => release:closed Closed",

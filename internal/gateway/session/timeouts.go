@@ -5,7 +5,7 @@ import "time"
 const (
 	// ConnectTimeout bounds all attempts of a session to connect. A pause restarts it.
 	ConnectTimeout = 5 * time.Second
-	// BackendTimeout bounds one attempt while a service has further backends.
+	// BackendTimeout bounds one attempt while a service has further backends, or the host is silent.
 	BackendTimeout = 2 * time.Second
 	// guestResetTimeout is the time that a client has to take the bytes that preceded the guest's RST.
 	guestResetTimeout = 10 * time.Second
@@ -71,11 +71,14 @@ func (s *Session) OnTimer(now time.Duration) {
 }
 
 func (s *Session) checkAttempt(now time.Duration) {
+	status := s.owner.GetGuestStatus()
+	// The client's next offer may have a working path to a host that is silent here.
+	hasAlternative := s.owner.HasNextTarget() || status == GuestHostSilent
 	switch {
-	case s.owner.GetGuestStatus() == GuestPaused:
+	case status == GuestPaused:
 		s.connectDeadline = now + ConnectTimeout
 		s.startAttempt(now)
-	case now >= s.connectDeadline || (now >= s.deadline && s.owner.HasNextTarget()):
+	case now >= s.connectDeadline || (now >= s.deadline && hasAlternative):
 		s.FailAttempt(s.owner.DiagnoseConnectTimeout(), now)
 	default:
 		s.owner.ScheduleTimer(now + pauseCheckInterval)
