@@ -26,17 +26,22 @@ type Queue struct {
 func (queue *Queue) Len() int { return int(queue.length) }
 
 // Append copies data to the end of the queue, which must stay below 1 GiB.
-func (queue *Queue) Append(data []byte) {
+func (queue *Queue) Append(data []byte) { queue.CopyFrom(data, queue.Len()) }
+
+// CopyFrom copies data to offset, and extends the queue as needed. The bytes between its previous
+// end and offset are those of the ring's previous user, so the caller must overwrite or skip them.
+func (queue *Queue) CopyFrom(data []byte, offset int) {
 	if len(data) == 0 {
 		return
 	}
-	if needed := queue.Len() + len(data); queue.ring == nil || needed > len(queue.ring.data) {
-		queue.growRing(needed)
+	length := max(queue.Len(), offset+len(data))
+	if queue.ring == nil || length > len(queue.ring.data) {
+		queue.growRing(length)
 	}
 	buffer := queue.ring.data
-	end := int(queue.start+queue.length) & (len(buffer) - 1)
-	copy(buffer, data[copy(buffer[end:], data):])
-	queue.length += int32(len(data))
+	index := (int(queue.start) + offset) & (len(buffer) - 1)
+	copy(buffer, data[copy(buffer[index:], data):])
+	queue.length = int32(length)
 	queue.wasHalfFull = queue.wasHalfFull || queue.Len() > len(buffer)/2
 }
 

@@ -58,6 +58,8 @@ type Conn struct {
 	// isGuestEstablished means that the guest has sent a segment after its SYN-ACK.
 	isGuestEstablished, isGuestLinux bool
 	pausedAt                         time.Duration
+	// keepaliveAt is the earliest time of the next keepalive probe.
+	keepaliveAt time.Duration
 
 	endpoints
 	timestamps timestamps
@@ -134,7 +136,7 @@ func (c *Conn) Release() {
 func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
-	c.send.flights, c.send.timerAt, c.receive.fragments = nil, 0, nil
+	c.send.flights, c.send.timerAt, c.receive.reassembly = nil, 0, nil
 	c.restart = nil
 }
 

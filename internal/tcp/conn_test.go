@@ -115,6 +115,14 @@ func encodeTimestamp(value uint32) []byte {
 }
 
 func connect(t testing.TB, options ...byte) *script {
+	s := runHandshake(t, options...)
+	s.confirmConnection(s.now)
+	s.now += time.Minute
+	return s
+}
+
+// runHandshake returns a connection that the guest has not confirmed.
+func runHandshake(t testing.TB, options ...byte) *script {
 	s := &script{t: t, now: time.Hour, window: 60000}
 	s.Open(Config{Local: netip.MustParseAddrPort("198.19.240.1:2000"), Remote: netip.MustParseAddrPort("192.0.2.2:22"), MTU: 1424, InitialSequence: localInitial}, s)
 	s.expect("")
@@ -127,7 +135,6 @@ func connect(t testing.TB, options ...byte) *script {
 	s.expect("connected, A 0+0 ack 0")
 	s.expectTimer(20*time.Millisecond, "A 0+0 ack 0")
 	s.expectTimer(40*time.Millisecond, "A 0+0 ack 0")
-	s.now += time.Minute
 	return s
 }
 
@@ -307,8 +314,8 @@ func TestReassemblyOfOverlappingSegments(t *testing.T) {
 			offset := min(len(sent)-1, max(0, len(s.received)-300+random.IntN(6000)))
 			s.inject(ack, offset, 0, sent[offset:min(len(sent), offset+1+random.IntN(200))], nil)
 		}
-		if !bytes.Equal(s.received, sent) || s.receive.fragments != nil {
-			t.Fatalf("seed %d: the stream differs, or %d fragments remain", seed, len(s.receive.fragments))
+		if !bytes.Equal(s.received, sent) || s.receive.reassembly != nil {
+			t.Fatalf("seed %d: the stream differs, or fragments remain", seed)
 		}
 	}
 }

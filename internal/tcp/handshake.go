@@ -33,7 +33,7 @@ func (c *Conn) flushSyn(now time.Duration) {
 		send.flights[0].isRetransmitted = true
 		send.retransmissionCount++
 	}
-	send.timer, send.timerAt = timerRetransmission, now+min(synTimeout<<send.backoff, MaxRetransmissionTimeout)
+	send.timer, send.timerAt = timerRetransmission, now+c.spreadInterval(min(synTimeout<<send.backoff, MaxRetransmissionTimeout))
 }
 
 // handleSynSent follows RFC 9293, section 3.10.7.3.
@@ -71,6 +71,8 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	}
 	send.open(in)
 	c.openGuestWrite(in, options)
+	send.isUnconfirmed = true
+	c.keepaliveAt = now + keepaliveDelay
 	c.state = stateSynchronized
 	c.owner.OnConnected()
 }

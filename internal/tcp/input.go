@@ -69,6 +69,7 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
 	}
+	c.confirmConnection(now)
 	previous := c.send.unacknowledged
 	if count := c.send.handleAck(in, c.hasSACK, now); c.send.unacknowledged != previous {
 		c.owner.OnAcknowledged(count)

@@ -2,7 +2,6 @@ package tcp
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -21,17 +20,7 @@ const (
 	recentActivityPeriod = time.Second
 	// smallWindow is a window that may keep the guest from sending.
 	smallWindow = InitialWindow / 4
-	// maxFragmentCount bounds the work for a segment that arrives out of order.
-	maxFragmentCount = 128
 )
-
-// fragment is data that arrived out of order.
-type fragment struct {
-	start seqnum.Value
-	data  []byte
-}
-
-func (f *fragment) getEnd() seqnum.Value { return f.start.Add(seqnum.Size(len(f.data))) }
 
 type receiver struct {
 	// next is RCV.NXT, and edge the end of the window.
@@ -57,9 +46,8 @@ type receiver struct {
 	timerAt                  time.Duration
 	lastData, nextChallenge  time.Duration
 
-	// fragments are ordered, and neither overlap nor touch. latestFragment lies in the one that grew last.
-	fragments      []fragment
-	latestFragment seqnum.Value
+	// reassembly is nil unless data has arrived beyond a gap.
+	reassembly *reassembly
 	// finSequence is valid if hasEarlyFin.
 	finSequence seqnum.Value
 	hasEarlyFin bool
@@ -79,6 +67,22 @@ func (c *Conn) GrantWindow(increment int) {
 	if !c.receive.hasFin {
 		c.receive.credit += int32(increment)
 	}
+}
+
+// ShrinkWindow takes back decrement bytes that were granted and have not been used, unless data has
+// arrived out of order. A guest that has missed the smaller window retransmits what lay beyond it.
+func (c *Conn) ShrinkWindow(decrement int) bool {
+	r := &c.receive
+	if r.reassembly != nil {
+		return false
+	}
+	if !r.hasFin {
+		fromCredit := min(r.credit, int32(decrement))
+		r.credit -= fromCredit
+		r.edge -= seqnum.Value(int32(decrement) - fromCredit)
+		r.isAckDue = true
+	}
+	return true
 }
 
 // openWindow moves the right edge by the credit, within limit, and returns the distance.
@@ -143,31 +147,30 @@ func (c *Conn) flushAck(now time.Duration) {
 		c.emitSegment(segment{sequence: c.send.getAcceptableSequence(), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
 	}
-	if r.timerAt == 0 && r.repeatsLeft > 0 && !r.isRepeatDue {
+	switch {
+	case r.timerAt != 0 || r.isRepeatDue:
+	case r.repeatsLeft > 0:
 		r.timerAt = now + min(repeatInterval<<r.repeatShift, MaxRetransmissionTimeout)
+	case c.send.isUnconfirmed:
+		r.timerAt = c.getConfirmationTime(now)
 	}
 }
 
 // appendSACKOption starts with the fragment that grew last, and goes on with those before it (RFC 2018, section 4).
 func (c *Conn) appendSACKOption(option []byte) []byte {
-	fragments := c.receive.fragments
-	if !c.hasSACK || len(fragments) == 0 || c.hasSmallRestartWindow() {
+	stored := c.receive.reassembly
+	if !c.hasSACK || stored == nil || c.hasSmallRestartWindow() {
 		return nil
 	}
+	fragments := stored.fragments
 	count := min(len(fragments), maxSACKBlockCount)
 	option = append(option, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACK, byte(2+8*count))
-	first := c.receive.findFragment(c.receive.latestFragment)
+	first := stored.findFragment(stored.latest)
 	for offset := range count {
 		f := &fragments[(first+len(fragments)-offset)%len(fragments)]
-		option = binary.BigEndian.AppendUint64(option, uint64(f.start)<<32|uint64(f.getEnd()))
+		option = binary.BigEndian.AppendUint64(option, uint64(f.start)<<32|uint64(f.end))
 	}
 	return option
-}
-
-// findFragment returns the index of the first fragment that does not end before sequence.
-func (r *receiver) findFragment(sequence seqnum.Value) int {
-	index, _ := slices.BinarySearchFunc(r.fragments, sequence, func(f fragment, target seqnum.Value) int { return int(int32(f.getEnd() - target)) })
-	return index
 }
 
 // receiveData handles the payload and the FIN of an acceptable segment.
@@ -196,22 +199,15 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		return
 	}
 	if len(data) > 0 {
-		r.isSACKDue = r.isSACKDue || len(r.fragments) > 0
+		r.isSACKDue = r.isSACKDue || r.reassembly != nil
 		r.scheduleAck(now)
 		r.measureSegment(len(data), int(c.send.mss))
 		c.deliverData(data)
 	}
-	for len(r.fragments) > 0 && r.fragments[0].start.LessThanEq(r.next) {
-		first := r.fragments[0]
-		if r.fragments = slices.Delete(r.fragments, 0, 1); len(r.fragments) == 0 {
-			r.fragments = nil
-		}
-		if r.next.LessThan(first.getEnd()) {
-			c.deliverData(first.data[first.start.Size(r.next):])
-		}
-	}
+	c.deliverFragments()
 	if c.state == stateSynchronized && r.hasEarlyFin && r.finSequence == r.next {
-		r.next, r.edge, r.fragments = r.next+1, r.edge+1, nil
+		r.next, r.edge = r.next+1, r.edge+1
+		r.reassembly = nil
 		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
 		c.restart = nil
 		c.owner.OnFin()
@@ -237,28 +233,4 @@ func (r *receiver) scheduleAck(now time.Duration) {
 	r.isAckDue = r.isAckDue || r.unackedSegmentCount > 0 || !r.isInteractive
 	r.isRepeatDue = false
 	r.unackedSegmentCount = 1
-}
-
-// storeFragment merges data, which lies beyond next, into the fragments.
-func (r *receiver) storeFragment(start seqnum.Value, data []byte) {
-	index := r.findFragment(start)
-	isSeparate := index == len(r.fragments) || start.LessThan(r.fragments[index].start)
-	if len(data) == 0 || isSeparate && len(r.fragments) == maxFragmentCount {
-		return
-	}
-	if isSeparate {
-		r.fragments = slices.Insert(r.fragments, index, fragment{start: start})
-	}
-	merged := &r.fragments[index]
-	merged.appendData(start, data)
-	end := index + 1
-	for ; end < len(r.fragments) && r.fragments[end].start.LessThanEq(merged.getEnd()); end++ {
-		merged.appendData(r.fragments[end].start, r.fragments[end].data)
-	}
-	r.fragments, r.latestFragment = slices.Delete(r.fragments, index+1, end), start
-}
-
-// appendData appends the part of data that lies beyond f. start must lie within f or at its end.
-func (f *fragment) appendData(start seqnum.Value, data []byte) {
-	f.data = append(f.data, data[min(len(data), int(start.Size(f.getEnd()))):]...)
 }

@@ -29,6 +29,8 @@ type sender struct {
 	mss        int32
 
 	isFinQueued, hasSentFin, isFinAcknowledged bool
+	// isUnconfirmed lasts from the SYN-ACK until the guest's next segment.
+	isUnconfirmed bool
 
 	congestionWindow, slowStartThreshold int32
 	// avoidanceCredit counts acknowledged bytes toward the next increase in congestion avoidance.
@@ -73,6 +75,9 @@ func (s *sender) getOutstanding() int32 { return int32(s.next - s.unacknowledged
 // getAcceptableSequence returns the sequence number for a bare ACK. Window scaling can shrink the
 // guest's window to below SND.NXT (RFC 7323, section 2.4), where the guest would discard every ACK.
 func (s *sender) getAcceptableSequence() seqnum.Value {
+	if s.isUnconfirmed {
+		return s.unacknowledged
+	}
 	return s.unacknowledged.Add(seqnum.Size(min(uint32(s.getOutstanding()), s.window)))
 }
 
@@ -184,7 +189,7 @@ func (s *sender) hasRepair() bool {
 
 // hasBacklog reports whether flushData would send with an unlimited allowance.
 func (s *sender) hasBacklog() bool {
-	isFinDue := s.isFinQueued && !s.hasSentFin && s.getUnsent() == 0
+	isFinDue := s.isFinQueued && !s.hasSentFin && s.getUnsent() == 0 && !s.mustAwaitConfirmation()
 	return s.isProbeDue || isFinDue || s.canRetransmit() || s.getSendableSize(s.congestionWindow) > 0
 }
 
@@ -192,7 +197,12 @@ func (s *sender) hasBacklog() bool {
 func (s *sender) getSendableSize(pipeLimit int32) int32 {
 	unsent := s.getUnsent()
 	size := max(0, min(unsent, int32(s.window)-s.getOutstanding(), min(s.congestionWindow, pipeLimit)-s.getPipe()))
-	if size < unsent && len(s.flights) > 0 {
+	switch {
+	case s.mustAwaitConfirmation():
+		size = 0
+	case s.isUnconfirmed:
+		size = min(size, s.mss)
+	case size < unsent && len(s.flights) > 0:
 		size -= size % s.mss // Avoids the silly window syndrome. An ACK will follow.
 	}
 	return size
@@ -209,7 +219,7 @@ func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
 	s := &c.send
 	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
 	size := s.getSendableSize(pipeLimit)
-	if size == unsent && s.isFinQueued && !s.hasSentFin {
+	if size == unsent && s.isFinQueued && !s.hasSentFin && !s.mustAwaitConfirmation() {
 		s.hasSentFin = true
 		size++
 	}
@@ -259,7 +269,7 @@ func (c *Conn) retransmitFlight(index int, now time.Duration) {
 func (c *Conn) sendProbe(now time.Duration) {
 	s := &c.send
 	if len(s.flights) == 0 {
-		c.emitSegment(segment{sequence: s.unacknowledged - 1, flags: header.TCPFlagAck}, now)
+		c.emitSegment(segment{sequence: s.getProbeSequence(), flags: header.TCPFlagAck}, now)
 		return
 	}
 	index := len(s.flights) - 1

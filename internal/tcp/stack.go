@@ -138,6 +138,12 @@ func (e *Endpoint) GrantWindow(increment int) {
 	e.markPending()
 }
 
+// ShrinkWindow is Conn.ShrinkWindow.
+func (e *Endpoint) ShrinkWindow(decrement int) bool {
+	e.markPending()
+	return e.Conn.ShrinkWindow(decrement)
+}
+
 // Pause stops all output and timers. Input and Write continue to work.
 func (e *Endpoint) Pause() { e.Conn.Pause(e.stack.config.Now()) }
 

@@ -47,15 +47,15 @@ func (s *sender) getRetransmissionTimeout() time.Duration {
 	return min(timeout<<s.backoff, MaxRetransmissionTimeout)
 }
 
-// getProbeTimeout follows RFC 8985, section 7.2. After a resume, a user is waiting, so the probe
-// does not allow for a delayed ACK, and the smoothed time may include such delays.
+// getProbeTimeout follows RFC 8985, section 7.2. After a resume, or with data that waits for the
+// confirmation, a user is waiting. So the probe does not allow for a delayed ACK, and the smoothed time may include such delays.
 func (s *sender) getProbeTimeout() time.Duration {
 	timeout := 2*s.roundTrip.smoothed + minProbeTimeout
 	switch {
 	case s.probeCount > 0:
 		// A duplicate segment is acknowledged without delay.
 		timeout = max(timeout, minProbeInterval) << (s.probeCount - 1)
-	case s.isResuming:
+	case s.isResuming || (s.isUnconfirmed && s.getUnsent() > 0):
 		timeout = 2*s.roundTrip.minimum + minProbeTimeout
 	case s.getPipe() <= s.mss && s.sackedBytes == 0:
 		timeout += guestAckDelay

@@ -31,6 +31,8 @@ type guestLeg struct {
 	// After an abort, tickleCount counts the tickle ACKs and resetRoundCount the tickle intervals.
 	tickleCount     uint8
 	resetRoundCount uint16
+	// The tickles carry the connection's own numbers, since a guest's firewall drops others.
+	tickleSequence, tickleAcknowledgment uint32
 }
 
 // connectGuest opens a connection to the session's current target.
@@ -163,6 +165,7 @@ func (leg *guestLeg) OnClosed(err error) {
 // abort resets the connection, and keeps the port until the guest confirms that it has none.
 func (leg *guestLeg) abort() {
 	leg.conn.Abort()
+	leg.tickleSequence, leg.tickleAcknowledgment = leg.conn.GetProbeNumbers()
 	leg.flow.Reset()
 	leg.session, leg.conn = nil, nil
 	if leg.route.isDeleted() {

@@ -139,6 +139,8 @@ func (leg *guestLeg) sendTickle() {
 		return
 	}
 	leg.tickleCount++
-	tickle := packet.NewTickle(leg.loop.config.IngressAddress.As4(), leg.remote.Addr().As4(), leg.port, leg.remote.Port()).Encode()
-	copy(leg.ReservePacket(len(tickle)), tickle[:])
+	tickle := packet.NewTickle(leg.loop.config.IngressAddress.As4(), leg.remote.Addr().As4(), leg.port, leg.remote.Port())
+	tickle.Sequence, tickle.Acknowledgment = leg.tickleSequence, leg.tickleAcknowledgment
+	encoded := tickle.Encode()
+	copy(leg.ReservePacket(len(encoded)), encoded[:])
 }

@@ -100,7 +100,7 @@ func (s *relay) ScheduleTimer(due time.Duration) {
 	}
 }
 
-// HandleTimer sends a heartbeat if one is due, and runs the session's timer.
+// HandleTimer sends the heartbeat and the keepalive that are due, and runs the session's timer.
 func (s *relay) HandleTimer() {
 	now := s.loop.now
 	if now < s.nextVisit || s.isRemoved() {
@@ -109,6 +109,9 @@ func (s *relay) HandleTimer() {
 	s.nextVisit = 0
 	s.ScheduleTimer(s.sendHeartbeat())
 	s.machine.OnTimer(now)
+	if s.guest != nil {
+		s.guest.conn.KeepAlive()
+	}
 }
 
 // sendHeartbeat returns the time of its next call.

@@ -71,7 +71,9 @@ func (s *relay) GrantGuestWindow(increment int) {
 	}
 }
 
-func (s *relay) ShrinkGuestWindow(int) bool { return s.guest == nil }
+func (s *relay) ShrinkGuestWindow(decrement int) bool {
+	return s.guest == nil || s.guest.conn.ShrinkWindow(decrement)
+}
 
 func (s *relay) AbortGuest() {
 	if s.guest != nil {

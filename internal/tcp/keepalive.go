@@ -1,0 +1,93 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// A guest can be without a connection that the gateway has, and send nothing that would show it: it has
+// lost the socket in a reboot, or it dropped the last ACK of the handshake because its accept queue
+// was full. A connection is unconfirmed until the guest's first segment after its SYN-ACK
+// (journal/silent-guests.md).
+const (
+	// keepaliveDelay is the guest's silence before the first keepalive probe.
+	keepaliveDelay = time.Minute
+	// keepaliveInterval exceeds Linux's tcp_invalid_ratelimit of 500 ms.
+	keepaliveInterval = time.Second
+	// After the short repeats, the ACK of an unconfirmed connection is repeated at half of its age, up to this interval.
+	maxConfirmationInterval = 4 * time.Second
+	// cookieSequenceRange is the distance from the true sequence number at which no ACK matches a SYN
+	// cookie any more. Linux takes a smaller distance for another MSS, and accepts a shifted stream.
+	cookieSequenceRange = 8
+)
+
+// confirmConnection takes an acceptable segment as proof that the guest has the connection.
+func (c *Conn) confirmConnection(now time.Duration) {
+	c.keepaliveAt = now + keepaliveDelay
+	if c.send.isUnconfirmed {
+		c.send.isUnconfirmed = false
+		c.receive.repeatsLeft, c.receive.timerAt = 0, 0
+	}
+}
+
+// KeepAlive makes the next Flush probe a guest that has been silent for keepaliveDelay, and calls
+// Owner.OnTimeout if the previous probe had no answer. The owner calls it every few seconds. It
+// reports whether a probe is due.
+//
+// After its FIN, a guest may close and forget its socket. The RST for a probe would then end a
+// session whose client is still reading, so there is none.
+func (c *Conn) KeepAlive(now time.Duration) bool {
+	s := &c.send
+	if now < c.keepaliveAt || c.state != stateSynchronized || c.isPaused || c.receive.hasFin || s.queue.Len() > 0 || len(s.flights) > 0 {
+		return false
+	}
+	isUnanswered := s.probeCount > 0
+	s.isProbeDue, s.probeCount = true, 1
+	c.keepaliveAt = now + keepaliveInterval
+	if isUnanswered {
+		c.owner.OnTimeout()
+	}
+	return true
+}
+
+// KeepAlive is Conn.KeepAlive.
+func (e *Endpoint) KeepAlive() {
+	if e.Conn.KeepAlive(e.stack.config.Now()) {
+		e.markPending()
+	}
+}
+
+// GetProbeNumbers returns the sequence and acknowledgment numbers of an ACK that the guest must answer,
+// and that its firewall accepts. They remain valid after Abort.
+func (c *Conn) GetProbeNumbers() (sequence, acknowledgment uint32) {
+	return uint32(c.send.getProbeSequence()), uint32(c.receive.next)
+}
+
+// getProbeSequence returns an old sequence number, which makes the guest repeat its ACK and window.
+func (s *sender) getProbeSequence() seqnum.Value {
+	if s.isUnconfirmed {
+		return s.unacknowledged - cookieSequenceRange
+	}
+	return s.unacknowledged - 1
+}
+
+// mustAwaitConfirmation keeps every segment at the first sequence number until the guest has the
+// connection. A listener would reset a later one, or take it for the first.
+func (s *sender) mustAwaitConfirmation() bool { return s.isUnconfirmed && len(s.flights) > 0 }
+
+// getConfirmationTime returns the time after now at which an unconfirmed connection repeats its ACK.
+func (c *Conn) getConfirmationTime(now time.Duration) time.Duration {
+	handshakeTime := c.receive.lastData
+	age := repeatInterval << (shortRepeatCount - 1)
+	for handshakeTime+age <= now {
+		age += c.spreadInterval(min(age/2, maxConfirmationInterval))
+	}
+	return handshakeTime + age
+}
+
+// spreadInterval shortens interval by a share of up to a half that is constant for the connection.
+// Connections that overflowed an accept queue together would otherwise do so at every attempt.
+func (c *Conn) spreadInterval(interval time.Duration) time.Duration {
+	return interval - interval*time.Duration(uint8(c.timestamps.offset))/512
+}

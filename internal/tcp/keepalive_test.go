@@ -1,0 +1,78 @@
+package tcp
+
+import (
+	"testing"
+	"time"
+)
+
+func (s *script) expectKeepalive(delay time.Duration, expected string) {
+	s.t.Helper()
+	s.now += delay
+	s.KeepAlive(s.now)
+	s.expect(expected)
+}
+
+func TestKeepaliveFindsALostSocket(t *testing.T) {
+	s := connect(t)
+	s.inject(ack, 0, 0, nil, nil)
+	s.expectKeepalive(59*time.Second, "")
+	s.expectKeepalive(time.Second, "A -1+0 ack 0")
+	s.inject(ack, 0, 0, nil, nil)
+	s.expectKeepalive(59*time.Second, "")
+	s.expectKeepalive(time.Second, "A -1+0 ack 0")
+	s.expectKeepalive(100*time.Millisecond, "")
+	s.expectKeepalive(time.Second, "timeout, A -1+0 ack 0")
+	s.inject(rst, 0, 0, nil, nil)
+	s.expect("closed: the guest reset the connection")
+}
+
+func TestNoKeepaliveInAPauseOrAfterTheGuestsFin(t *testing.T) {
+	paused, finished := connect(t), connect(t)
+	paused.Pause(paused.now)
+	finished.inject(ack|fin, 0, 0, nil, nil)
+	finished.expect("fin, A 0+0 ack 1")
+	for range 2 {
+		paused.expectKeepalive(time.Hour, "")
+		finished.expectKeepalive(time.Hour, "")
+	}
+}
+
+func TestHandshakeAckIsRepeatedUntilTheGuestAnswers(t *testing.T) {
+	s := runHandshake(t)
+	start, count := s.now, 0
+	for ; s.now-start < keepaliveDelay; count++ {
+		delay := s.GetDeadline() - s.now
+		if delay <= 0 || delay > maxConfirmationInterval {
+			t.Fatalf("the next ACK is due after %s, expected at most %s", delay, maxConfirmationInterval)
+		}
+		s.expectTimer(delay.Round(time.Millisecond), "A 0+0 ack 0")
+	}
+	if count > 30 {
+		t.Errorf("the ACK was repeated %d times, expected at most 30", count)
+	}
+	s.expectKeepalive(0, "A -8+0 ack 0")
+	s.inject(ack, 0, 0, nil, nil)
+	s.expect("")
+	if deadline := s.GetDeadline(); deadline != 0 {
+		t.Errorf("a confirmed idle connection has a timer after %s", deadline-s.now)
+	}
+}
+
+func TestOnlyTheFirstSegmentPrecedesTheConfirmation(t *testing.T) {
+	s := runHandshake(t)
+	s.Write(make([]byte, 1500))
+	s.CloseWrite()
+	s.expect("A 0+1000 ack 0")
+	// The duplicate spares the rest the wait for a delayed ACK.
+	s.expectTimer(5*time.Millisecond, "A 0+1000 ack 0")
+	s.inject(syn|ack, -1, 0, nil, nil)
+	s.expect("A 0+0 ack 0")
+	s.inject(ack, 0, 1000, nil, nil)
+	s.expect("acked 1000, FA 1000+500 ack 0")
+
+	s = runHandshake(t)
+	s.Write([]byte("x"))
+	s.expect("A 0+1 ack 0")
+	s.CloseWrite()
+	s.expect("")
+}
