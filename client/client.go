@@ -19,13 +19,14 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 
 // Defaults of Options.
 const (
 	DefaultConnectTimeout = 10 * time.Second
-	DefaultClientTimeout  = 10 * time.Minute
+	DefaultClientTimeout  = model.DefaultClientTimeout
 )
 
 // Options adjusts a Client. A zero field selects its default.
@@ -44,6 +45,7 @@ type Options struct {
 	// ConnectTimeout limits the time for which Dial looks for a gateway.
 	ConnectTimeout time.Duration
 	// ClientTimeout is the silence of its gateway after which a session is reset without a verdict.
+	// The default is DefaultClientTimeout, and 12 hours for a session without bytes in transit.
 	ClientTimeout time.Duration
 	// StateDirectory keeps the list of removed nodes for later processes. By default, a Client knows
 	// only those that a broker has named to it.
@@ -51,6 +53,8 @@ type Options struct {
 	// Logger receives retries at debug level and a warning when the network is down. The default
 	// discards them.
 	Logger *slog.Logger
+
+	idleClientTimeout time.Duration
 }
 
 func (options Options) withDefaults() Options {
@@ -61,6 +65,7 @@ func (options Options) withDefaults() Options {
 		options.Proxy = http.ProxyFromEnvironment
 	}
 	options.ConnectTimeout = cmp.Or(options.ConnectTimeout, DefaultConnectTimeout)
+	options.idleClientTimeout = cmp.Or(options.ClientTimeout, model.IdleClientTimeout)
 	options.ClientTimeout = cmp.Or(options.ClientTimeout, DefaultClientTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return options

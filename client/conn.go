@@ -46,6 +46,8 @@ type Conn struct {
 	// Owned by the receiving goroutine.
 	decoder          frame.Decoder
 	gatewayWitnesses unique.Handle[string]
+	// gatewayTimeoutMillis is Opened.ClientTimeoutMs.
+	gatewayTimeoutMillis uint32
 
 	// writeMutex orders Write and CloseWrite. It precedes the locks of crypto/tls, which precede
 	// mutex: no method of the TLS connection may be called with mutex held.
@@ -60,6 +62,7 @@ type Conn struct {
 	finReceived bool
 	isClosed    bool // by Close or Abort
 	hasEnded    bool
+	isActive    bool          // from stream data or a FIN in either direction until the next heartbeat
 	failure     *Error        // nil after an orderly end
 	endedAt     time.Duration // a value of readClock
 
@@ -178,6 +181,14 @@ func (conn *Conn) markClosed() bool {
 	conn.writeDeadline.set(time.Time{}, &conn.writable)
 	conn.updateSocketDeadline()
 	return true
+}
+
+// isIdle reports whether no caller is known to wait for the gateway.
+func (conn *Conn) isIdle() bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	isEnding := conn.isClosed || conn.finReceived
+	return conn.isOpened && !conn.isActive && !isEnding && conn.credit > 0
 }
 
 func (conn *Conn) failSession(code Code, format string, arguments ...any) {

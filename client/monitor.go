@@ -242,7 +242,10 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 		delete(monitor.watches, watch.incarnation)
 	}
 	for conn, silence := range watch.sessions {
-		if next := silence.decideAction(now, state, monitor.options.ClientTimeout); next != actionWait {
+		if !conn.isIdle() {
+			silence.markActive(now)
+		}
+		if next := silence.decideAction(now, state, &monitor.options); next != actionWait {
 			actions[conn] = next
 		}
 	}
@@ -271,7 +274,7 @@ func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
 	case actionResetDead:
 		conn.failSession(CodeGatewayLost, "gateway %s was declared dead", gateway)
 	case actionResetTimeout:
-		conn.failSession(CodeClientTimeout, "gateway %s was silent for %v", gateway, monitor.options.ClientTimeout)
+		conn.failSession(CodeClientTimeout, "gateway %s was silent for at least %v", gateway, monitor.options.ClientTimeout)
 	case actionResetMoved:
 		conn.failSession(CodeConnectionReset, "the client's address has changed")
 	}

@@ -303,7 +303,7 @@ func TestSilenceActions(t *testing.T) {
 			if now >= networkReturn {
 				observed = evidence{answeredAt: now, gatewayAnsweredAt: now, clientAddress: test.reportedAddress, localAddress: test.localAddress}
 			}
-			if got := state.decideAction(now, observed, DefaultClientTimeout); got != test.expected[now-networkReturn] {
+			if got := state.decideAction(now, observed, new(Options{}.withDefaults())); got != test.expected[now-networkReturn] {
 				t.Errorf("%s: action at %v is %d, expected %d", name, now, got, test.expected[now-networkReturn])
 			}
 		}
@@ -337,7 +337,7 @@ func TestAddressChangeNeedsUnansweredRetransmissions(t *testing.T) {
 		for now = changeTime; now < testDuration && resetTime == 0; now += queryInterval {
 			// A late process sees every answer after queryTimeout.
 			observed := evidence{answeredAt: now - queryTimeout, gatewayAnsweredAt: now - queryTimeout, clientAddress: "192.0.2.2"}
-			if next := state.decideAction(now, observed, DefaultClientTimeout); next == actionResetMoved {
+			if next := state.decideAction(now, observed, new(Options{}.withDefaults())); next == actionResetMoved {
 				resetTime = now
 			} else if next == actionProbe {
 				probeTime = now

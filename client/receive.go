@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ func (conn *Conn) receiveFrames() {
 	var (
 		firstByte [1]byte
 		scratch   *chunk
+		heard     contacts
 		isSilent  bool
 		isOverdue bool // The first of the two read deadlines has passed.
 		armedAt   = conn.armSilenceTimer(silenceThreshold - recheckDuration)
@@ -53,6 +55,7 @@ func (conn *Conn) receiveFrames() {
 			if isSilent {
 				conn.monitor.remove(conn)
 			}
+			heard.recordContact(time.Now())
 			isSilent, isOverdue, armedAt = false, false, conn.armSilenceTimer(silenceThreshold-recheckDuration)
 		}
 		if err := conn.handleFrames(buffer[:count]); err != nil {
@@ -74,7 +77,7 @@ func (conn *Conn) receiveFrames() {
 			err = conn.transport.SetReadDeadline(time.Time{})
 		}
 		if err != nil {
-			conn.handleDisconnect(err)
+			conn.handleDisconnect(err, &heard)
 			break
 		}
 	}
@@ -90,7 +93,7 @@ func (conn *Conn) armSilenceTimer(timeout time.Duration) time.Duration {
 	return now
 }
 
-func (conn *Conn) handleDisconnect(err error) {
+func (conn *Conn) handleDisconnect(err error, heard *contacts) {
 	conn.mutex.Lock()
 	isComplete := conn.finSent && (conn.finReceived || conn.isClosed)
 	conn.mutex.Unlock()
@@ -100,6 +103,11 @@ func (conn *Conn) handleDisconnect(err error) {
 	}
 	if operationError, ok := errors.AsType[*net.OpError](err); ok {
 		err = operationError.Err
+	}
+	gatewayTimeout := cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
+	if outage := heard.findOutage(time.Now(), gatewayTimeout); outage > 0 && conn.Err() == nil && !conn.monitor.hasVerdict(conn.info.Incarnation) {
+		conn.failSession(CodeClientTimeout, "the connection to gateway %s ended while this machine was unreachable for %v", conn.info.Gateway, outage.Round(time.Second))
+		return
 	}
 	conn.failSession(CodeGatewayLost, "the connection to gateway %s ended: %v", conn.info.Gateway, err)
 }
@@ -114,6 +122,12 @@ func (conn *Conn) handleFrames(input []byte) error {
 		switch received.Type {
 		case frame.TypeData, frame.TypeFin, frame.TypeCredit, frame.TypeOpened:
 			err = conn.handleStreamFrame(received)
+		case frame.TypeHeartbeat:
+			conn.mutex.Lock()
+			conn.isActive = false
+			conn.mutex.Unlock()
+		case frame.TypeReclaim:
+			err = conn.releaseCredit(received.Payload)
 		case frame.TypePaused:
 			conn.recordPause()
 		case frame.TypeReset:
@@ -154,6 +168,7 @@ func (conn *Conn) handleStreamFrame(received frame.Frame) error {
 			return err
 		}
 		conn.isOpened, conn.clientAddress = true, opened.ClientAddress
+		conn.gatewayTimeoutMillis = opened.ClientTimeoutMs
 		conn.info.SessionID, conn.info.IngressEndpoint = formatSessionID(opened.SessionId), opened.IngressEndpoint
 		conn.info.VM, conn.info.VMID = opened.Vm, hex.EncodeToString(opened.VmId)
 	case received.Type == frame.TypeFin:
@@ -163,6 +178,7 @@ func (conn *Conn) handleStreamFrame(received frame.Frame) error {
 			return err
 		}
 		conn.received.write(received.Payload)
+		conn.isActive = true
 	}
 	conn.readable.Broadcast()
 	return nil

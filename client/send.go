@@ -182,12 +182,28 @@ func (conn *Conn) reserveCredit(size int) (int, error) {
 		case conn.credit > 0 && conn.flusher == flusherNone:
 			size = min(size, conn.credit)
 			conn.credit -= size
+			conn.isActive = true
 			conn.flusher = flusherWriter
 			conn.updateSocketDeadline()
 			return size, nil
 		}
 		conn.writable.Wait()
 	}
+}
+
+// releaseCredit answers a Reclaim frame, if the session has not used the credit that payload names.
+func (conn *Conn) releaseCredit(payload []byte) error {
+	size, err := frame.ParseCredit(payload)
+	conn.mutex.Lock()
+	isUnused := err == nil && conn.credit >= size && !conn.finSent
+	if isUnused {
+		conn.credit -= size
+	}
+	conn.mutex.Unlock()
+	if isUnused {
+		conn.queueFrame(frame.AppendSize(nil, frame.TypeRelease, size))
+	}
+	return err
 }
 
 // Write implements net.Conn. It blocks while the gateway grants no credit, for example during a
@@ -231,7 +247,7 @@ func (conn *Conn) CloseWrite() error {
 func (conn *Conn) sendFin() error {
 	conn.mutex.Lock()
 	failure, wasSent := conn.failure, conn.finSent
-	conn.finSent = true
+	conn.finSent, conn.isActive = true, true
 	conn.mutex.Unlock()
 	if failure != nil {
 		return failure

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// probeInterval separates the Heartbeat frames that a silent session sends while the network works.
@@ -27,6 +30,8 @@ type silence struct {
 	clientAddress string // from Opened; empty before it
 	localAddress  string
 	probedAt      time.Duration
+	// activeAt is 0, or the time since which the session has had bytes or a probe in transit.
+	activeAt time.Duration
 	// readTCPState returns false if the state is not available.
 	readTCPState func() (tcpState, bool)
 	// newAddress is empty, or the address that has replaced the session's since changedAt.
@@ -46,6 +51,10 @@ const (
 	actionResetTimeout
 	actionResetMoved
 )
+
+func (silence *silence) markActive(now time.Duration) {
+	silence.activeAt = cmp.Or(silence.activeAt, now)
+}
 
 // findNewAddress returns the client's address if the network works and that is not the session's.
 func (silence *silence) findNewAddress(now time.Duration, evidence evidence) string {
@@ -81,7 +90,7 @@ func (silence *silence) checkPeerUnreachable(now time.Duration) bool {
 }
 
 // decideAction returns what a silent session must do at now.
-func (silence *silence) decideAction(now time.Duration, evidence evidence, clientTimeout time.Duration) action {
+func (silence *silence) decideAction(now time.Duration, evidence evidence, options *Options) action {
 	if address := silence.findNewAddress(now, evidence); address != silence.newAddress {
 		silence.newAddress, silence.changedAt, silence.stalledAt = address, now, 0
 	}
@@ -89,7 +98,7 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, clien
 	switch {
 	case evidence.isDead:
 		return actionResetDead
-	case now-silence.start >= clientTimeout:
+	case now-silence.start >= options.idleClientTimeout, silence.activeAt != 0 && now-silence.activeAt >= options.ClientTimeout:
 		return actionResetTimeout
 	case hasNewAddress && silence.checkPeerUnreachable(now) && now-silence.changedAt >= addressChangeDelay:
 		return actionResetMoved
@@ -97,6 +106,7 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, clien
 		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only
 		// start TCP's retransmission backoff, which would delay the recovery.
 		silence.probedAt = now
+		silence.markActive(now)
 		return actionProbe
 	}
 	return actionWait

@@ -92,7 +92,7 @@ func (app *application) newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			if app.connectTimeout <= 0 || app.clientTimeout <= 0 {
+			if app.connectTimeout <= 0 || app.clientTimeout < 0 {
 				return fmt.Errorf("--connect-timeout is %v and --client-timeout is %v, expected positive durations", app.connectTimeout, app.clientTimeout)
 			}
 			err := command.ValidateRequiredFlags()
@@ -108,7 +108,7 @@ func (app *application) newRootCommand() *cobra.Command {
 	flags.StringVar(&app.configPath, "config", "", "configuration `FILE` (default: $"+configVariable+", or ovgate/config.yaml in the user's configuration directory)")
 	flags.StringVar(&app.tenant, "tenant", "", "`TENANT` to act on with an operator's token")
 	flags.DurationVar(&app.connectTimeout, "connect-timeout", client.DefaultConnectTimeout, "time for which to retry while no broker or gateway is available")
-	flags.DurationVar(&app.clientTimeout, "client-timeout", client.DefaultClientTimeout, "time for which a session waits while the network is down")
+	flags.DurationVar(&app.clientTimeout, "client-timeout", 0, "time for which a session waits while the network is down (default: 10m, and 12h while idle)")
 	app.output.defineFlag(root, flags, "output", "o", "output `FORMAT`", "table", "json")
 	app.logLevel.defineFlag(root, flags, "log-level", "", "least `LEVEL` of the messages on stderr", "warn", "debug", "info", "error")
 	mustSucceed(root.RegisterFlagCompletionFunc("tenant", completeNames(app, listTenants)))

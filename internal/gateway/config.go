@@ -25,10 +25,8 @@ const (
 	reservedDescriptors = 256
 	// handshakeDescriptors stay free for handshakes, so that a full gateway can still refuse.
 	handshakeDescriptors = 256
-	// sessionMemory is the budget for a session with its initial windows full in both directions.
-	sessionMemory = 160 << 10
-	minMTU        = 576 + tunnel.Overhead
-	maxMTU        = 65535
+	minMTU               = 576 + tunnel.Overhead
+	maxMTU               = 65535
 )
 
 // engineName is the only value of the setting engine, which existing configuration files may have.
@@ -64,14 +62,13 @@ type Options struct {
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
 	return Config{
-		Listen:        "0.0.0.0:7446",
-		Engine:        engineName,
-		MTU:           1500,
-		HostTimeout:   5 * time.Minute,
-		ClientTimeout: 10 * time.Minute,
-		MaxSessions:   loop.MaxSessionCount,
-		MemoryMiB:     16 << 10,
-		Public:        public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
+		Listen:      "0.0.0.0:7446",
+		Engine:      engineName,
+		MTU:         1500,
+		HostTimeout: 5 * time.Minute,
+		MaxSessions: loop.MaxSessionCount,
+		MemoryMiB:   16 << 10,
+		Public:      public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
 }
 
@@ -87,7 +84,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
 	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
-	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client")
+	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client (default: 10m, and 12h for an idle session outside a drain)")
 	flags.IntVar(&config.MaxSessions, "max-sessions", config.MaxSessions, "session limit; the descriptor limit and --memory-mib may lower it")
 	config.Public.AddFlags(flags)
 	flags.IntVar(&config.MemoryMiB, "memory-mib", config.MemoryMiB, "memory budget for sessions whose buffers are all full")
@@ -106,7 +103,7 @@ func (config *Config) validate() error {
 	require(config.Loops >= 0 && config.Loops <= loop.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", loop.MaxLoopCount))
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(config.HostTimeout >= time.Second, "host-timeout", config.HostTimeout.String(), "at least 1s")
-	require(config.ClientTimeout >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
+	require(config.getClientTimeout() >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
 	require(config.MaxSessions > 0 && config.MaxSessions <= loop.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", loop.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
 	config.Public.Validate(&validator)
@@ -140,11 +137,4 @@ func (config *Config) GetLoopCount() int {
 // ComputeSessionCapacity returns the number of sessions that a process with the given descriptor limit can hold.
 func ComputeSessionCapacity(descriptorLimit int) int {
 	return min(loop.MaxSessionCount, descriptorLimit-min(descriptorLimit/2, reservedDescriptors+handshakeDescriptors))
-}
-
-// divideMemory returns the session capacity, and the bytes that remain for the growth of windows.
-func (config *Config) divideMemory(descriptorLimit int) (capacity int, growthBudget int64) {
-	memory := int64(config.MemoryMiB) << 20
-	capacity = min(config.MaxSessions, ComputeSessionCapacity(descriptorLimit), int(memory*3/4/sessionMemory))
-	return capacity, memory - int64(capacity)*sessionMemory
 }

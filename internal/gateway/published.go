@@ -17,7 +17,7 @@ func (inc *incarnation) createPublicServer() (err error) {
 	if inc.config.Public.Address != "" {
 		inc.public, err = public.NewServer(public.Config{
 			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
-			ClientTimeout: inc.config.ClientTimeout, GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
+			ClientTimeout: inc.config.getClientTimeout(), GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
 		})
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 
 const (
 	// VerdictRetention exceeds the client timeout, so that a client that returns finds the verdict.
-	VerdictRetention = time.Hour
+	VerdictRetention = model.IdleClientTimeout + time.Hour
 	// verdictRepeatCount is the number of broadcasts after the first. A node that misses all of them asks.
 	verdictRepeatCount = 2
 )

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func TestOnlyAnIdleSessionOutlastsTheDefaultClientTimeout(t *testing.T) {
+	const start, never = time.Minute, 1000 * time.Hour
+	for name, test := range map[string]struct{ clientTimeout, writeTime, networkReturn, expected time.Duration }{
+		"idle":                             {0, never, never, model.IdleClientTimeout},
+		"configured timeout":               {DefaultClientTimeout, never, never, DefaultClientTimeout},
+		"write during the outage":          {0, time.Hour, never, time.Hour + DefaultClientTimeout},
+		"silent after the network returns": {0, never, time.Hour, time.Hour + DefaultClientTimeout},
+	} {
+		options, state := Options{ClientTimeout: test.clientTimeout}.withDefaults(), &silence{start: start}
+		var elapsed time.Duration
+		for ; elapsed < never; elapsed += time.Minute {
+			var observed evidence
+			if elapsed >= test.networkReturn {
+				observed.answeredAt = start + elapsed
+			}
+			if elapsed >= test.writeTime {
+				state.markActive(start + elapsed)
+			}
+			if state.decideAction(start+elapsed, observed, &options) == actionResetTimeout {
+				break
+			}
+		}
+		if elapsed != test.expected {
+			t.Errorf("%s: the session was reset after %v, expected %v", name, elapsed, test.expected)
+		}
+	}
+}
+
+func TestOutageIncludesASuspendBeforeTheLastFrames(t *testing.T) {
+	start := time.Now().Round(0)
+	for _, test := range []struct{ contactGap, silence, expected time.Duration }{
+		{frame.HeartbeatInterval, frame.HeartbeatInterval, 0},
+		{frame.HeartbeatInterval, time.Hour, time.Hour},
+		{time.Hour, time.Second, time.Hour},
+	} {
+		var heard contacts
+		heard.recordContact(start)
+		heard.recordContact(start.Add(test.contactGap))
+		if actual := heard.findOutage(start.Add(test.contactGap+test.silence), time.Second); actual != test.expected {
+			t.Errorf("%+v: the outage is %v", test, actual)
+		}
+	}
+}
+
+func TestOnlyUnusedCreditIsReleased(t *testing.T) {
+	t.Parallel()
+	conn, leg := openSession(t)
+	leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit+1))
+	leg.send(frame.AppendSize(nil, frame.TypeReclaim, frame.InitialCredit-10))
+	answer, err := leg.readFrame()
+	check(t, err)
+	if size, _ := frame.ParseCredit(answer.Payload); answer.Type != frame.TypeRelease || size != frame.InitialCredit-10 {
+		t.Fatalf("the answer has type %d and size %d, expected the release of the second request", answer.Type, size)
+	}
+	check(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
+	if count, _ := conn.Write(make([]byte, 11)); count != 10 {
+		t.Errorf("the session wrote %d bytes, expected its remaining credit of 10", count)
+	}
+}
