@@ -3,12 +3,17 @@ package host
 import (
 	"maps"
 	"net/netip"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
+
+// mtuCheckPeriod is the time in which a path gets at most one request to check its MTU.
+const mtuCheckPeriod = 50 * time.Millisecond
 
 // pathKey identifies the path from one event loop of a gateway.
 type pathKey struct {
@@ -21,6 +26,36 @@ type pathKey struct {
 type pathMTUs struct {
 	// reduced is immutable. The goroutine that receives from the tunnel replaces it.
 	reduced atomic.Pointer[map[pathKey]int]
+
+	// mutex guards the paths with a request in the period that ends at the uptime periodEnd.
+	mutex     sync.Mutex
+	requested map[pathKey]bool
+	periodEnd time.Duration
+}
+
+// allowCheck reports whether this is the path's first request in the current period.
+func (mtus *pathMTUs) allowCheck(key pathKey, now time.Duration) bool {
+	mtus.mutex.Lock()
+	defer mtus.mutex.Unlock()
+	if now >= mtus.periodEnd {
+		mtus.requested = map[pathKey]bool{}
+		mtus.periodEnd = now + mtuCheckPeriod
+	}
+	isFirst := !mtus.requested[key]
+	mtus.requested[key] = true
+	return isFirst
+}
+
+// countReducedPaths omits those of dead gateways, which leave the table only at its next change.
+func (agent *Agent) countReducedPaths() (count int) {
+	if reduced := agent.gateways.mtus.reduced.Load(); reduced != nil {
+		for key := range *reduced {
+			if agent.mesh.GetPeer(key.incarnation) != nil {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (agent *Agent) getInnerMTU(key pathKey) int {
@@ -58,8 +93,12 @@ func (batch *outboundBatch) getInnerMTU(gatewayPort uint16) int {
 // requestMTUCheck follows a guest's retransmission of a large segment. If the path drops all of
 // those, the gateway sees no sign of a loss.
 func (agent *Agent) requestMTUCheck(gateway *mesh.Peer, gatewayPort uint16) {
+	endpoint := gateway.GetDataEndpoint(gatewayPort)
+	if !agent.gateways.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, agent.getUptime()) {
+		return
+	}
 	request := tunnel.Probe{IsReceipt: true, Purpose: tunnel.PurposeMTUCheck, Incarnation: gateway.Incarnation, Size: tunnel.ProbeSize}
 	datagram := make([]byte, tunnel.ProbeSize)
 	request.Encode(datagram)
-	agent.socket.Send(gateway.GetDataEndpoint(gatewayPort), datagram)
+	agent.socket.Send(endpoint, datagram)
 }
