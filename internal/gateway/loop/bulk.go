@@ -1,10 +1,10 @@
 package loop
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 )
 
 // An iteration does all small work at once, and then a bounded amount of bulk work, so that a keystroke
@@ -31,9 +31,9 @@ const (
 	eventBulkSize     = 16 << 10
 )
 
-// bulkScheduler gives turns to the sessions with bulk work, in round-robin order.
+// bulkScheduler gives turns to the sessions with bulk work, in round-robin order of tenants and then sessions.
 type bulkScheduler struct {
-	queue []*relay
+	queue path.TenantQueue[*relay]
 	// flushing is the session in flushBacklog, which may send allowance more bytes.
 	flushing         *relay
 	allowance        int
@@ -62,23 +62,21 @@ func (s *relay) countClientData(size int) {
 func (s *relay) queueBulkWork() {
 	if !s.isBulkQueued {
 		s.isBulkQueued = true
-		s.loop.bulk.queue = append(s.loop.bulk.queue, s)
+		s.loop.bulk.queue.Push(s.request.Tenant, s)
 	}
 }
 
-// runBulkTurns gives each session one turn at most.
+// runBulkTurns gives at most as many turns as sessions wait.
 func (loop *Loop) runBulkTurns(eventCount int) {
 	bulk, counters := &loop.bulk, &loop.counters
 	end := counters.getByteCount() + iterationBulkSize + eventCount*eventBulkSize
-	turnCount := 0
-	for queuedCount := len(bulk.queue); turnCount < queuedCount && counters.getByteCount() < end; turnCount++ {
-		s := bulk.queue[turnCount]
+	for remainingCount := bulk.queue.Len(); remainingCount > 0 && counters.getByteCount() < end; remainingCount-- {
+		s := bulk.queue.Pop()
 		s.isBulkQueued = false
 		s.relayPending(bulk.getTurnSizes(loop.now))
 		// The send queue's new bytes are still in the cache.
 		loop.flushTunnel()
 	}
-	bulk.queue = slices.Delete(bulk.queue, 0, turnCount)
 }
 
 // flushBacklog sends up to size bytes of the stream's backlog, and queues a turn for the rest.

@@ -5,6 +5,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
 
@@ -14,12 +15,13 @@ type clientSide struct {
 	sessions map[*relay]int32
 	// clients is indexed by descriptor.
 	clients []*relay
+	// eventQueue holds the sessions whose socket events exceed one iteration's share.
+	eventQueue path.TenantQueue[*relay]
 	// deferred holds the sessions with work for the end of this iteration or the next one.
 	deferred, spareDeferred []*relay
 	timers                  *timerwheel.Wheel
 	bulk                    bulkScheduler
 	clientGroup             *clientleg.Group
-	overlayCosts            overlayCosts
 }
 
 func (loop *Loop) initializeClientSide() {
@@ -31,10 +33,35 @@ func (loop *Loop) initializeClientSide() {
 	)
 }
 
-func (loop *Loop) handleClientEvents(descriptor int, events uint32) {
-	if descriptor < len(loop.clients) && loop.clients[descriptor] != nil {
-		loop.clients[descriptor].client.HandleEvents(events)
+// acceptClientEvents handles the events of a client's socket, or queues them if isBacklogged. In the
+// kernel's queue, one tenant's thousands of sockets would delay all others.
+func (loop *Loop) acceptClientEvents(descriptor int, events uint32, isBacklogged bool) {
+	if descriptor >= len(loop.clients) || loop.clients[descriptor] == nil {
+		return
 	}
+	s := loop.clients[descriptor]
+	if !isBacklogged {
+		s.client.HandleEvents(events)
+		return
+	}
+	if s.queuedEvents == 0 {
+		loop.eventQueue.Push(s.request.Tenant, s)
+	}
+	s.queuedEvents |= events
+}
+
+// handleQueuedEvents returns the number of sessions that it has taken from the queue.
+func (loop *Loop) handleQueuedEvents() int {
+	count := min(loop.eventQueue.Len(), eventBatchSize)
+	for range count {
+		s := loop.eventQueue.Pop()
+		events := s.queuedEvents
+		s.queuedEvents = 0
+		if s.client.Descriptor() >= 0 {
+			s.client.HandleEvents(events)
+		}
+	}
+	return count
 }
 
 func (loop *Loop) flushClients() { loop.clientGroup.Flush() }

@@ -6,15 +6,16 @@ import (
 )
 
 // delayProbe measures the time for which input waits for a loop. A probe is an event in the loop's
-// epoll queue, which is first in, first out. It is complete when the loop has reached it, has then
-// emptied the tunnel socket and has sent the output. That includes the loop's wait for a processor,
+// epoll queue. It is complete when the loop has handled as many client events as preceded it, has read
+// the datagrams that preceded it and has sent the output. That includes the loop's wait for a processor,
 // but no bulk data that flow control holds back (journal/loop-overload.md).
 type delayProbe struct {
 	descriptor int
 	// sentAt is zero unless a probe is incomplete. delay is that of the last complete one.
 	sentAt, delay atomic.Int64
-	// isReached belongs to the loop's goroutine.
-	isReached bool
+	// The remaining fields belong to the loop's goroutine. reachedAt is zero unless it has seen an incomplete probe.
+	reachedAt           time.Duration
+	precedingEventCount int
 }
 
 // SampleDelay returns the delay of the previous probe and sends the next, or returns the age of a
@@ -33,7 +34,7 @@ func (loop *Loop) SampleDelay(now time.Duration) time.Duration {
 }
 
 func (probe *delayProbe) recordCompletion(now time.Duration) {
-	probe.isReached = false
+	probe.reachedAt = 0
 	probe.delay.Store(int64(now) - probe.sentAt.Load())
 	probe.sentAt.Store(0)
 }

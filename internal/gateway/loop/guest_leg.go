@@ -92,6 +92,7 @@ func (leg *guestLeg) HasUrgentOutput() bool {
 
 func (leg *guestLeg) Transmit(allowance tcp.Allowance) tcp.Status {
 	if leg.conn != nil {
+		leg.loop.overlayCosts.addCost(leg.route.vni, path.TransmissionCost)
 		leg.conn.SetMTU(leg.route.path.GetMTU() - tunnel.Overhead)
 		return leg.conn.Transmit(allowance)
 	}
@@ -108,6 +109,7 @@ func (leg *guestLeg) ReservePacket(size int) []byte {
 	*(*[tunnel.HeaderSize]byte)(datagram) = route.header
 	leg.loop.counters.packetsToGuests++
 	leg.flow.CountPacket(size)
+	leg.loop.overlayCosts.addCost(route.vni, size+path.PacketCost)
 	return datagram[tunnel.HeaderSize:]
 }
 

@@ -34,13 +34,16 @@ import (
 const MaxLoopCount = 64
 
 const (
+	// An iteration fetches up to maxEventCount socket events, and handles eventBatchSize of the clients'.
+	maxEventCount    = 8192
 	eventBatchSize   = 256
 	receiveBatchSize = 64
 	// receiveBatchLimit and receivePacketLimit end an iteration's tunnel batches, so that clients get a turn.
 	// They cover the answers to eventBatchSize client events, so that new work cannot crowd them out.
 	receiveBatchLimit  = 16
 	receivePacketLimit = receiveBatchLimit * receiveBatchSize
-	// maxTimerDelay bounds the time for which a backlog of datagrams postpones the TCP timers.
+	// A backlog of datagrams that may be older than maxTunnelLag postpones the TCP timers, by maxTimerDelay at most.
+	maxTunnelLag  = 25 * time.Millisecond
 	maxTimerDelay = time.Second
 	// strayResetRate bounds, per second, the answers to packets without a connection.
 	strayResetRate = 20000
@@ -99,6 +102,7 @@ type Loop struct {
 	// needsIteration and isSleeping let wake skip its system call while the loop runs.
 	needsIteration, isSleeping atomic.Bool
 	probe                      delayProbe
+	overlayCosts               overlayCosts
 
 	mutex    sync.Mutex
 	tasks    []func()
@@ -107,12 +111,14 @@ type Loop struct {
 	// The remaining fields belong to the goroutine in Run.
 	now          time.Duration
 	lastTimerRun time.Duration
-	isStopping   bool
-	stack        *tcp.Stack
-	receiver     *tunnel.Receiver
-	sender       *tunnel.Sender
-	strayResets  *rate.Limiter
-	counters     counters
+	// tunnelReadUntil is a time before which all datagrams have been read: the socket was empty, or an answered probe left.
+	tunnelReadUntil time.Duration
+	isStopping      bool
+	stack           *tcp.Stack
+	receiver        *tunnel.Receiver
+	sender          *tunnel.Sender
+	strayResets     *rate.Limiter
+	counters        counters
 	clientSide
 
 	ports     portTable
@@ -216,7 +222,7 @@ func (loop *Loop) Discard() { loop.shutDown() }
 
 // Run serves sessions until Stop.
 func (loop *Loop) Run() {
-	events := make([]unix.EpollEvent, eventBatchSize)
+	events := make([]unix.EpollEvent, maxEventCount)
 	handleDatagram := loop.handleDatagram
 	var deadline, lastYield time.Duration
 	for !loop.isStopping {
@@ -227,34 +233,29 @@ func (loop *Loop) Run() {
 		}
 		loop.timers.Advance(loop.now)
 		loop.runTasks()
-		hasDatagrams := count == len(events)
-		for _, event := range events[:count] {
-			switch descriptor := int(event.Fd); {
-			case descriptor == loop.config.Socket.Descriptor():
-				hasDatagrams = true
-			case descriptor == loop.probe.descriptor:
-				loop.probe.isReached = true
-			default:
-				loop.handleClientEvents(descriptor, event.Events)
-			}
-		}
+		eventCount, hasDatagrams := loop.handleEvents(events[:count])
 		for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {
 			// Sending first lets the guests work while the loop relays their earlier answers.
 			loop.flushTunnel()
 			loop.now = time.Since(loop.config.StartTime)
 			hasDatagrams = loop.receiver.Poll(handleDatagram)
 		}
+		if !hasDatagrams {
+			loop.tunnelReadUntil = loop.now
+		}
 		// The answer that a timer waits for may be among the unread datagrams. Retransmitting then
 		// would add work faster than an overloaded loop can read the acknowledgments.
-		if !hasDatagrams || loop.now-loop.lastTimerRun >= maxTimerDelay {
+		if loop.now-loop.tunnelReadUntil <= maxTunnelLag || loop.now-loop.lastTimerRun >= maxTimerDelay {
 			loop.lastTimerRun = loop.now
 			loop.stack.RunTimers()
 		}
 		loop.scheduler.RunTimers()
-		deadline = loop.finishIteration(count)
-		if loop.probe.isReached && !hasDatagrams {
-			loop.probe.recordCompletion(time.Since(loop.config.StartTime))
-		} else if loop.probe.isReached {
+		deadline = loop.finishIteration(eventCount)
+		switch probe := &loop.probe; {
+		case probe.reachedAt == 0:
+		case probe.precedingEventCount <= 0 && loop.tunnelReadUntil >= probe.reachedAt:
+			probe.recordCompletion(time.Since(loop.config.StartTime))
+		default:
 			// A socket that the last batch has just emptied causes no further event.
 			deadline = loop.now
 		}
@@ -264,6 +265,28 @@ func (loop *Loop) Run() {
 		}
 	}
 	loop.shutDown()
+}
+
+// handleEvents returns the number of events that it has handled, and whether the tunnel socket is readable.
+func (loop *Loop) handleEvents(events []unix.EpollEvent) (handledCount int, hasDatagrams bool) {
+	isBacklogged := len(events) > eventBatchSize || loop.eventQueue.Len() > 0
+	hasDatagrams = len(events) == maxEventCount
+	for _, event := range events {
+		switch descriptor := int(event.Fd); descriptor {
+		case loop.config.Socket.Descriptor():
+			hasDatagrams = true
+		case loop.probe.descriptor:
+			loop.probe.reachedAt, loop.probe.precedingEventCount = loop.now, loop.eventQueue.Len()
+		default:
+			loop.acceptClientEvents(descriptor, event.Events, isBacklogged)
+		}
+	}
+	if !isBacklogged {
+		return len(events), hasDatagrams
+	}
+	handledCount = loop.handleQueuedEvents()
+	loop.probe.precedingEventCount -= handledCount
+	return handledCount, hasDatagrams
 }
 
 // waitForEvents blocks until deadline at most. A zero deadline means none.
@@ -298,13 +321,13 @@ func (loop *Loop) finishIteration(eventCount int) time.Duration {
 	deadline := loop.expireClosedLegs()
 	deadline = timerwheel.GetEarlier(deadline, loop.flushTunnel())
 	loop.flushClients()
-	if len(loop.bulk.queue) > 0 {
+	if loop.bulk.queue.Len() > 0 {
 		loop.runBulkTurns(eventCount)
 		deadline = timerwheel.GetEarlier(deadline, loop.flushTunnel())
 		loop.flushClients()
 	}
 	loop.counters.publishCounts(loop.config.Metrics)
-	if len(loop.deferred)+len(loop.bulk.queue) > 0 {
+	if len(loop.deferred)+loop.bulk.queue.Len()+loop.eventQueue.Len() > 0 {
 		return loop.now
 	}
 	return timerwheel.GetEarlier(deadline, loop.timers.GetDeadline())

@@ -96,6 +96,9 @@ func (loop *Loop) handleReceipt(source netip.AddrPort, datagram []byte) {
 	case probe.Purpose == tunnel.PurposeMTUCheck:
 		p.CheckMTU()
 	case probe.Purpose == tunnel.PurposeWindow:
+		if probe.SentAt <= loop.now {
+			loop.tunnelReadUntil = max(loop.tunnelReadUntil, probe.SentAt)
+		}
 		p.HandleReceipt(path.Receipt{Position: probe.Position, SentAt: probe.SentAt, BusyTime: probe.BusyTime + loop.receiver.GetBusyTime()})
 	}
 }

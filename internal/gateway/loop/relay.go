@@ -25,8 +25,10 @@ type relay struct {
 	ingressPort uint16
 	// previousByteCount is the wrapped total of both directions before the client's previous data.
 	previousByteCount uint32
-	witnessVersion    uint32
-	migrationCount    uint32
+	// queuedEvents holds the socket events that wait in Loop.eventQueue.
+	queuedEvents   uint32
+	witnessVersion uint32
+	migrationCount uint32
 	// nextVisit is the time of the earliest scheduled HandleTimer, or zero.
 	nextVisit time.Duration
 	startedAt time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -29,6 +30,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		loop.config.Metrics.CountDrop("invalid_inner_packet")
 		return
 	}
+	loop.overlayCosts.addCost(outer.VNI, len(payload)+path.PacketCost)
 	leg := loop.ports.getLeg(inner.GetDestinationPort())
 	if leg == nil || !leg.matchesPacket(&outer, &inner) {
 		loop.config.Metrics.CountDrop("no_connection")
