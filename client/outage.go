@@ -16,22 +16,17 @@ type contacts struct {
 	previousGap time.Duration
 }
 
-func (c *contacts) getSilence(now time.Time) time.Duration {
-	if c.latest.IsZero() {
-		return 0
-	}
-	return now.Sub(c.latest)
-}
+func newContacts(now time.Time) contacts { return contacts{latest: now.Round(0)} }
 
 func (c *contacts) recordContact(now time.Time) {
-	c.previousGap = c.getSilence(now)
+	c.previousGap = now.Sub(c.latest)
 	c.latest = now.Round(0)
 }
 
 // findOutage returns the length of a recent silence after which a gateway with clientTimeout may
 // have reset the session, or zero.
 func (c *contacts) findOutage(now time.Time, clientTimeout time.Duration) time.Duration {
-	if outage := max(c.previousGap, c.getSilence(now)); outage >= max(clientTimeout, silenceThreshold) {
+	if outage := max(c.previousGap, now.Sub(c.latest)); outage >= max(clientTimeout, silenceThreshold) {
 		return outage
 	}
 	return 0

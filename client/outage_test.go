@@ -43,8 +43,7 @@ func TestOutageIncludesASuspendBeforeTheLastFrames(t *testing.T) {
 		{frame.HeartbeatInterval, time.Hour, time.Hour},
 		{time.Hour, time.Second, time.Hour},
 	} {
-		var heard contacts
-		heard.recordContact(start)
+		heard := newContacts(start)
 		heard.recordContact(start.Add(test.contactGap))
 		if actual := heard.findOutage(start.Add(test.contactGap+test.silence), time.Second); actual != test.expected {
 			t.Errorf("%+v: the outage is %v", test, actual)

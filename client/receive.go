@@ -40,7 +40,7 @@ func (conn *Conn) receiveFrames() {
 	var (
 		firstByte [1]byte
 		scratch   *chunk
-		heard     contacts
+		heard     = newContacts(time.Now())
 		isSilent  bool
 		isOverdue bool // The first of the two read deadlines has passed.
 		armedAt   = conn.armSilenceTimer(silenceThreshold - recheckDuration)

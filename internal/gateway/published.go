@@ -56,7 +56,7 @@ func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
 	inc.locations.mutex.Lock()
 	location := inc.locations.table.GetLocation(vm)
 	inc.locations.mutex.Unlock()
-	return location, location.State == model.StatePaused || location.State == model.StateRunning && inc.IsHostHeard(location.Host.Name)
+	return location, location.State == model.StatePaused || location.State == model.StateRunning && inc.isHostAnswering(location.Host.Name)
 }
 
 // AdmitPublicSession implements public.Gateway.
