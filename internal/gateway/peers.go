@@ -136,6 +136,9 @@ func (inc *incarnation) GetWitnesses() ([]byte, uint32) {
 	return witnesses.encoded, witnesses.version
 }
 
+// MayBeSuspected implements loop.Gateway.
+func (inc *incarnation) MayBeSuspected() bool { return inc.mesh.MayBeSuspected() }
+
 // IsHostHeard implements loop.Gateway.
 func (inc *incarnation) IsHostHeard(name string) bool {
 	// The summary may not yet have a host that has just started.

@@ -44,3 +44,21 @@ func TestGatewayLossWithMostHostsDown(t *testing.T) {
 		})
 	}
 }
+
+// The gateway still reaches its clients and other nodes, and cannot learn its verdict.
+func TestLosingSideOfAPartitionResetsBothEnds(t *testing.T) {
+	t.Parallel()
+	for name, side := range map[string]string{
+		"with_a_control_node": victim + ",control-0",
+		"with_most_hosts":     victim + ",host-1,host-2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := duplex.StartFleet(t)
+			survivors, sessions := fleet.OpenEachState("gateway-1"), fleet.OpenEachState(victim)
+			requireGatewayLoss(t, sessions, injectFault(fleet, sessions, "fault", "partition", side, "gateways,controls,hosts"))
+			fleet.RunSim("fault", "heal")
+			exchangeFor(t, survivors, 2*time.Second)
+		})
+	}
+}

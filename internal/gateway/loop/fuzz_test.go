@@ -52,6 +52,7 @@ func (*fuzzPeer) HandleCoverageReceipt(netip.AddrPort, int) {}
 func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool       { return true }
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool        { return true }
 func (*fuzzPeer) IsUnknownToHost(model.VMID) bool           { return false }
+func (*fuzzPeer) MayBeSuspected() bool                      { return false }
 func (*fuzzPeer) IsHostHeard(string) bool                   { return true }
 func (peer *fuzzPeer) IsFenced(time.Duration) bool          { return peer.isFenced }
 func (*fuzzPeer) GetWitnesses() ([]byte, uint32)            { return nil, 0 }

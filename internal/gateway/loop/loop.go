@@ -71,6 +71,8 @@ type Gateway interface {
 	IsUnknownToHost(vm model.VMID) bool
 	// IsFenced reports that the process was frozen for so long that it may have been declared dead.
 	IsFenced(now time.Duration) bool
+	// MayBeSuspected reports that the nodes that it does not hear could issue a verdict on the gateway.
+	MayBeSuspected() bool
 	// GetWitnesses returns the current Witnesses frame and its version.
 	GetWitnesses() (encoded []byte, version uint32)
 	// EndSession is called once for each Request, when it holds no more resources.

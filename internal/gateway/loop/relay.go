@@ -116,9 +116,15 @@ func (s *relay) HandleTimer() {
 	}
 }
 
+// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
+const suspectHeartbeatInterval = 8 * time.Second
+
 // sendHeartbeat returns the time of its next call.
 func (s *relay) sendHeartbeat() time.Duration {
 	interval := frame.HeartbeatInterval - timerResolution
+	if s.loop.config.Gateway.MayBeSuspected() {
+		interval = suspectHeartbeatInterval
+	}
 	if s.client.IsBlocked() || s.machine.IsClientUnreachable() {
 		return s.loop.now + interval
 	}
