@@ -32,6 +32,12 @@ Observers ask each other before they poll all hosts, so a side without a quorum 
 
 If no sampled host answers, the poll starts 500 ms late. Without an answer the round trip is unknown, and all groups would poll slow hosts at once. The verdict then takes 4.05 s instead of 3.5.
 
+## The heal
+
+We had noticed that witnesses of several sides could add up to a quorum in the moment of a heal, and wrongly took that for rare. The independent check hit it with its first seed: three sides without a quorum, and two live gateways ended 30 ms after the heal.
+
+Counting a witness only after some time of contact would cost an ordinary verdict nothing, but a control node has no steady contact with hosts. So an observer with a quorum now asks the suspect itself for 200 ms (`failures.TestHealWithoutAQuorumEndsNoGateway`). Every time above is that much later.
+
 ## The losing side
 
 A gateway that hears some node neither ends itself nor learns its verdict, and its heartbeats keep its clients from asking.

@@ -71,9 +71,9 @@ func measureVerdictTime(script string, memberCount int) time.Duration {
 }
 
 func TestQuorums(t *testing.T) {
-	const never, withHosts, withoutHosts = 0, 3 * time.Second, 3500 * time.Millisecond
+	const never, withHosts, withoutHosts = 0, 3200 * time.Millisecond, 3700 * time.Millisecond
 	// The sample gets a round trip, and the observer is in the second group.
-	const afterPoll = withoutHosts + maxRoundTrip + minRoundTrip
+	const afterPoll = withoutHosts + maxRoundTrip + lastRequestTimeout + minRoundTrip
 	const tenHostsDown = " h0- h1- h2- h3- h4- h5- h6- h7- h8- h9-"
 	for name, test := range map[string]struct {
 		script      string

@@ -26,6 +26,9 @@ const (
 	// minRoundTrip and maxRoundTrip bound the time between two groups.
 	minRoundTrip = observerTick
 	maxRoundTrip = ConfirmationLifetime / 2
+	// lastRequestTimeout is the time that a suspect gets to answer once a quorum has confirmed. When a
+	// partition heals, the witnesses of several sides can make a quorum before its next heartbeat arrives.
+	lastRequestTimeout = 200 * time.Millisecond
 	// rankThreshold is the silence after which another observer is not expected to poll.
 	rankThreshold = 3 * PeerInterval
 )
@@ -36,6 +39,8 @@ type suspicion struct {
 	startTime, lastSample, lastObserverQuery, lastPoll time.Duration
 	// unopposedSince is the running time of the first poll after the last objection's expiry, or 0.
 	unopposedSince time.Duration
+	// quorumSince and lastQuorum are the first and the last running time of the latest quorum.
+	quorumSince, lastQuorum time.Duration
 
 	// confirmations maps a witness to the monotonic time of the last query that it has confirmed.
 	confirmations map[model.IncarnationID]time.Duration
@@ -112,9 +117,9 @@ func (monitor *Monitor) SetLacksMajority(observer model.IncarnationID, lacksMajo
 	}
 }
 
-// getPollGroup returns the number of groups that poll about subject before this observer.
+// getTurnDelay returns the time that the groups before this observer's need for a verdict on subject.
 // Incarnation IDs are random, so each subject gives another order.
-func (monitor *Monitor) getPollGroup(subject model.IncarnationID, running time.Duration) time.Duration {
+func (monitor *Monitor) getTurnDelay(subject model.IncarnationID, running, roundTrip time.Duration) time.Duration {
 	var rank uint
 	for _, other := range monitor.observers {
 		isEarlier := other.ID^subject < monitor.self.ID^subject
@@ -125,7 +130,10 @@ func (monitor *Monitor) getPollGroup(subject model.IncarnationID, running time.D
 			rank++
 		}
 	}
-	return time.Duration(bits.Len(rank+1) - 1)
+	if rank == 0 {
+		return 0
+	}
+	return lastRequestTimeout + time.Duration(bits.Len(rank+1)-1)*roundTrip
 }
 
 // tickSuspicion appends what is due for a gateway that has been silent for SilenceThreshold.
@@ -144,7 +152,7 @@ func (monitor *Monitor) tickSuspicion(actions []Action, suspect *peer, now time.
 	}
 	mayReachQuorum := now < state.hostConfirmationExpiry || now >= state.objectionExpiry
 	// Observers answer within a tick, however loaded the hosts are.
-	turn := state.startTime + monitor.getPollGroup(suspect.ID, running)*observerTick
+	turn := state.startTime + monitor.getTurnDelay(suspect.ID, running, observerTick)
 	if mayReachQuorum && hasReached(running, turn) && isDue(&state.lastObserverQuery, running, PeerInterval) {
 		for _, witness := range monitor.observers {
 			// Control nodes exchange no heartbeats, so they do not know which of them run.
@@ -174,7 +182,7 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 	})
 	isUnopposed := state.unopposedSince != 0 && running-state.unopposedSince >= ObjectionTimeout
 	if votes.hasHostQuorum() || (votes.hasObserverMajorities() && isUnopposed) {
-		return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})
+		return appendVerdict(actions, suspect, running)
 	}
 	dueTime := state.startTime
 	switch {
@@ -190,6 +198,22 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 	return monitor.appendPoll(actions, suspect, dueTime, now)
 }
 
+// appendVerdict appends the last requests to a suspect that has a quorum against it, and then the verdict.
+func appendVerdict(actions []Action, suspect *peer, running time.Duration) []Action {
+	state := suspect.suspicion
+	if running-state.lastQuorum > ConfirmationLifetime {
+		state.quorumSince = running
+	}
+	state.lastQuorum = running
+	if hasReached(running, state.quorumSince+lastRequestTimeout) {
+		return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})
+	}
+	if isDue(&suspect.lastSent, running, observerTick) {
+		actions = append(actions, Action{Kind: SendHeartbeatRequest, To: suspect.ID})
+	}
+	return actions
+}
+
 // appendPoll appends the queries of a poll, if one is due. The first group's first poll is due at dueTime.
 func (monitor *Monitor) appendPoll(actions []Action, suspect *peer, dueTime, now time.Duration) []Action {
 	state, running := suspect.suspicion, monitor.clock.Read(now)
@@ -197,7 +221,7 @@ func (monitor *Monitor) appendPoll(actions []Action, suspect *peer, dueTime, now
 	if state.lastPoll != 0 {
 		dueTime = state.lastPoll + max(roundTrip, PeerInterval)
 	}
-	if !hasReached(running, dueTime+monitor.getPollGroup(suspect.ID, running)*roundTrip) {
+	if !hasReached(running, dueTime+monitor.getTurnDelay(suspect.ID, running, roundTrip)) {
 		return actions
 	}
 	state.recordPoll(running, now)

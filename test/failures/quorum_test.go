@@ -28,6 +28,21 @@ func TestCutOffHostsEndNoGateway(t *testing.T) {
 	}
 }
 
+// At the heal, the witnesses of two sides confirm a silence before the next heartbeat ends it.
+func TestHealWithoutAQuorumEndsNoGateway(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t)
+	sessions := fleet.OpenEachState(threeGateways...)
+	for range 3 {
+		fleet.RunSim("fault", "partition", "control-2,gateway-0,hosts", "controls,gateways")
+		fleet.RunSim("fault", "partition", "control-1", "controls,gateways")
+		time.Sleep(4 * time.Second)
+		fleet.RunSim("fault", "heal")
+		exchangeFor(t, sessions, time.Second)
+	}
+	requireNoVerdict(t, fleet, sessions)
+}
+
 func TestGatewayLossWithMostHostsDown(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ hostCount, killed string }{
