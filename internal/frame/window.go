@@ -73,18 +73,15 @@ func (window *Window) TakeIncrement() int {
 // MayGrow reports whether Consume with size decides on the window's growth.
 func (window *Window) MayGrow(size int) bool { return int(window.periodBytes)+size >= window.Size() }
 
-// GetUnusedGrowth returns the size beyond InitialCredit of an empty window that was not consumed within shrinkPeriod.
-func (window *Window) GetUnusedGrowth(now time.Duration) int {
-	if window.buffered > 0 || now-window.periodStart < shrinkPeriod {
-		return 0
-	}
-	return int(window.growth)
+// IsUnused reports whether the window is empty and was not consumed within shrinkPeriod.
+func (window *Window) IsUnused(now time.Duration) bool {
+	return window.buffered == 0 && now-window.periodStart >= shrinkPeriod
 }
 
 // Shrink removes size bytes of credit that the sender has given up. It fails if the sender
-// has less, or if the window would fall below InitialCredit.
-func (window *Window) Shrink(size int) error {
-	if limit := min(window.getCredit(), int(window.growth)); size > limit {
+// has less, or if the window would fall below minSize.
+func (window *Window) Shrink(size, minSize int) error {
+	if limit := min(window.getCredit(), window.Size()-minSize); size > limit {
 		return fmt.Errorf("released %d bytes of credit, expected at most %d", size, limit)
 	}
 	window.growth -= int32(size)

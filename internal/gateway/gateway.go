@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	watchContext, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatching()
 	go credentials.Watch(watchContext, config.Credentials, nil)
-	config.applyMemoryLimit()
+	config.applyMemoryLimit(p.descriptorLimit)
 	go adjustGCPercent(watchContext)
 
 	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", monitoring.Addr)

@@ -6,13 +6,18 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 const (
-	// sessionMemory is the budget for a session with its initial windows full in both directions.
-	sessionMemory = 160 << 10
+	// sessionMemory is the most that a session with its initial windows takes, apart from the guest's
+	// window: 32 KiB of state, and the client's credit in both the kernel's buffer and the gateway's.
+	sessionMemory = 32<<10 + 2*frame.InitialCredit
+	// smallGuestWindow replaces tcp.InitialWindow if the budget does not cover that for every session.
+	smallGuestWindow = 16 << 10
 	// processMemory is the resident size of a gateway without sessions.
 	processMemory = 32 << 20
 	// minMemoryLimit keeps a very small budget from running the garbage collector all the time.
@@ -22,9 +27,14 @@ const (
 // computeLimits returns the session capacity of an incarnation, and the limits that its sessions share.
 func (config *Config) computeLimits(descriptorLimit int, isDraining func() bool) (capacity int, limits *session.Limits) {
 	memory := int64(config.MemoryMiB) << 20
-	capacity = min(config.MaxSessions, ComputeSessionCapacity(descriptorLimit), int(memory*3/4/sessionMemory))
-	remainder := memory - int64(capacity)*sessionMemory
+	capacity = config.computeCapacity(descriptorLimit)
+	guestWindow := tcp.InitialWindow
+	if int64(capacity)*(sessionMemory+tcp.InitialWindow) > memory*7/8 {
+		guestWindow = smallGuestWindow
+	}
+	remainder := memory - int64(capacity)*int64(sessionMemory+guestWindow)
 	return capacity, &session.Limits{
+		GuestWindow: guestWindow,
 		// A buffer's size is a power of two, so it takes up to twice its content.
 		GrowthBudget:      max(remainder-processMemory, remainder/4) / 2,
 		ClientTimeout:     config.getClientTimeout(),
@@ -33,13 +43,18 @@ func (config *Config) computeLimits(descriptorLimit int, isDraining func() bool)
 	}
 }
 
+func (config *Config) computeCapacity(descriptorLimit int) int {
+	return min(config.MaxSessions, ComputeSessionCapacity(descriptorLimit), int(int64(config.MemoryMiB)<<20*3/4/sessionMemory))
+}
+
 func (config *Config) getClientTimeout() time.Duration {
 	return cmp.Or(config.ClientTimeout, model.DefaultClientTimeout)
 }
 
 // applyMemoryLimit keeps garbage from taking the process beyond its budget. It leaves an operator's GOMEMLIMIT in effect.
-func (config *Config) applyMemoryLimit() {
+func (config *Config) applyMemoryLimit(descriptorLimit int) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(int64(config.MemoryMiB)<<20-processMemory, minMemoryLimit))
+		kernelMemory := int64(config.computeCapacity(descriptorLimit)) * frame.InitialCredit
+		debug.SetMemoryLimit(max(int64(config.MemoryMiB)<<20-processMemory-kernelMemory, minMemoryLimit))
 	}
 }

@@ -71,6 +71,6 @@ func (inc *incarnation) resetFraction(fraction float64) {
 		return
 	}
 	for _, eventLoop := range inc.loops {
-		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline")
+		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline", true)
 	}
 }

@@ -67,7 +67,7 @@ func (inc *incarnation) DeleteSession(_ context.Context, request *ovgatev1.Delet
 		return nil, err
 	}
 	for _, eventLoop := range inc.loops {
-		if request.Id != "" && eventLoop.ResetSessions(filter, "an administrator deleted the session") > 0 {
+		if request.Id != "" && eventLoop.ResetSessions(filter, "an administrator deleted the session", false) > 0 {
 			return &ovgatev1.DeleteSessionResponse{}, nil
 		}
 	}

@@ -69,11 +69,16 @@ func (loop *Loop) CountStalledSessions() (count int) {
 }
 
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
-func (loop *Loop) ResetSessions(matches func(*Request) bool, message string) (count int) {
+// If allowsRetry, a session that is still connecting is refused instead, so that its client tries another gateway.
+func (loop *Loop) ResetSessions(matches func(*Request) bool, message string, allowsRetry bool) (count int) {
 	loop.visitSessions(func(s *relay) {
 		if matches(&s.request) {
+			failure := session.NewReset(message)
+			if allowsRetry && s.machine.State() == session.Connecting {
+				failure.Code = ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE
+			}
 			// A client that has vanished must not hold up a drain, even if its session had ended before.
-			s.evict(session.NewReset(message), time.Second)
+			s.evict(failure, time.Second)
 			count++
 		}
 	})

@@ -1,13 +1,18 @@
 package session
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 // Limits are shared by all sessions of an incarnation. The methods are safe for concurrent use.
 type Limits struct {
+	// GuestWindow is the initial size of the window for a guest, at most and by default tcp.InitialWindow.
+	GuestWindow int
 	// GrowthBudget bounds the bytes that all sessions together may buffer beyond their initial windows.
 	GrowthBudget int64
 	// ClientTimeout is the time for which a session waits for an unreachable client.
@@ -41,6 +46,8 @@ func (limits *Limits) GetAccount(tenant string) *Account {
 	}
 	return limits.accounts[tenant]
 }
+
+func (limits *Limits) getGuestWindow() int { return cmp.Or(limits.GuestWindow, tcp.InitialWindow) }
 
 // isUnderPressure reports whether sessions must return the window growth that they do not use.
 func (limits *Limits) isUnderPressure() bool { return limits.reserved.Load() > limits.GrowthBudget/8 }

@@ -10,8 +10,9 @@ import (
 // has reserved from its tenant's account. That includes the bytes in the client's socket
 // (journal/memory-budget.md).
 const (
-	// unreservedOutputSize keeps small messages from changing the account, which all loops share.
-	unreservedOutputSize = 4 << 10
+	// unreservedOutputSize needs no reservation. A plain leg leaves that much of a session's share
+	// unused. So does a TLS client that acknowledges nothing, since it cannot send either.
+	unreservedOutputSize = 48 << 10
 	// No event reports that a client has acknowledged bytes. The session polls for that, at a
 	// quarter of the time since the last progress, within these bounds.
 	minPollInterval = time.Millisecond
@@ -57,44 +58,56 @@ func (s *stream) maintainMemory(now time.Duration) {
 	if s.outputReservation > 0 || s.withheldWindow > 0 {
 		s.grantGuestWindow(now)
 	}
-	if growth := s.ToGuest.window.GetUnusedGrowth(now); growth > 0 && s.account.limits.isUnderPressure() {
-		s.reclaimClientWindow(growth)
+	if !s.account.limits.isUnderPressure() {
+		return
 	}
-	if growth := s.ToClient.window.GetUnusedGrowth(now); growth > 0 && s.withheldWindow == 0 && s.account.limits.isUnderPressure() {
-		s.reclaimGuestWindow(growth)
+	if s.ToGuest.window.IsUnused(now) {
+		s.reclaimClientWindow()
+	}
+	if s.ToClient.window.IsUnused(now) && s.withheldWindow == 0 {
+		s.account.addReservation(-s.restoreGuestWindow())
 	}
 }
 
-func (s *stream) reclaimClientWindow(growth int) {
+func (s *stream) reclaimClientWindow() {
+	growth := s.ToGuest.window.Size() - frame.InitialCredit
+	if growth == 0 {
+		return
+	}
 	s.sendCredit(s.ToGuest.window.TakeIncrement())
 	if s.ToGuest.HasEnded || s.client.ReclaimCredit(growth) {
-		_ = s.shrinkWindow(&s.ToGuest.window, growth) // The whole window is unused credit.
-	}
-}
-
-func (s *stream) reclaimGuestWindow(growth int) {
-	s.owner.GrantGuestWindow(s.ToClient.window.TakeIncrement())
-	if s.owner.ShrinkGuestWindow(growth) {
-		_ = s.shrinkWindow(&s.ToClient.window, growth) // The whole window is unused credit.
+		_ = s.shrinkClientWindow(growth) // The whole window is unused credit.
 	}
 }
 
 func (s *stream) shrinkClientWindow(size int) error {
-	err := s.shrinkWindow(&s.ToGuest.window, size)
+	if err := s.ToGuest.window.Shrink(size, frame.InitialCredit); err != nil {
+		return err
+	}
+	s.account.addReservation(-size)
 	// The bytes that crossed the request may have used up the smaller window.
 	s.sendCredit(s.ToGuest.window.TakeIncrement())
-	return err
+	return nil
 }
 
-func (s *stream) shrinkWindow(window *frame.Window, size int) error {
-	err := window.Shrink(size)
-	if err == nil {
-		s.account.addReservation(-size)
+// restoreGuestWindow gives the guest's unused window its initial size, and returns the bytes that this has freed.
+func (s *stream) restoreGuestWindow() int {
+	window, initialSize := &s.ToClient.window, s.account.limits.getGuestWindow()
+	excess := window.Size() - initialSize
+	if excess == 0 {
+		return 0
 	}
-	return err
+	s.owner.GrantGuestWindow(window.TakeIncrement())
+	if !s.owner.ShrinkGuestWindow(excess) {
+		return 0
+	}
+	_ = window.Shrink(excess, initialSize) // The whole window is unused credit.
+	return excess
 }
 
 func (s *stream) releaseMemory() {
-	growth := s.ToGuest.window.Size() + s.ToClient.window.Size() - 2*frame.InitialCredit
-	s.account.addReservation(-growth - int(s.outputReservation))
+	if hasOpened := s.ToClient.LastProgress != 0; hasOpened {
+		growth := s.ToGuest.window.Size() - frame.InitialCredit + s.ToClient.window.Size() - s.account.limits.getGuestWindow()
+		s.account.addReservation(-growth - int(s.outputReservation))
+	}
 }

@@ -122,6 +122,7 @@ func (s *Session) Evict(failure *ovgatev1.Failure, linger, now time.Duration) {
 func (s *Session) OnGuestConnected(now time.Duration) {
 	if s.state == Connecting {
 		s.ToGuest.LastProgress, s.ToClient.LastProgress = now, now
+		s.restoreGuestWindow()
 		s.enterState(Open, now)
 	}
 }

@@ -27,7 +27,7 @@ func openTransfer(account *Account) *transfer {
 }
 
 func newLimits(growthBudget int64) *Limits {
-	return &Limits{GrowthBudget: growthBudget, ClientTimeout: clientTimeout}
+	return &Limits{GuestWindow: tcp.InitialWindow, GrowthBudget: growthBudget, ClientTimeout: clientTimeout}
 }
 
 func (x *transfer) WriteToGuest(data []byte)       { x.uploaded = append(x.uploaded, data...) }
@@ -97,6 +97,7 @@ func TestRandomTransferIsExactWithinItsMemory(t *testing.T) {
 		random, payload := rand.New(source), make([]byte, 3<<20)
 		_, _ = source.Read(payload)
 		limits := newLimits(int64(seed) << 17)
+		limits.GuestWindow >>= seed % 3
 		x := openTransfer(limits.GetAccount("tenant"))
 		upload, download, granted := payload, payload, frame.InitialCredit
 		for len(x.downloaded) < len(payload) || len(x.uploaded) < len(payload) {
@@ -123,7 +124,7 @@ func TestRandomTransferIsExactWithinItsMemory(t *testing.T) {
 			if random.IntN(50) == 0 {
 				x.advanceTime(5 * time.Second)
 			}
-			covered := 2*frame.InitialCredit + unreservedOutputSize + int(limits.reserved.Load())
+			covered := frame.InitialCredit + limits.GuestWindow + unreservedOutputSize + int(limits.reserved.Load())
 			if x.state != Open || len(x.downloaded) > granted || x.getExposure() > covered || limits.reserved.Load() > limits.GrowthBudget/2 || x.now > time.Hour {
 				t.Fatalf("seed %d at %s: state %s, %d bytes sent with a credit of %d, exposure of %d bytes with %d covered",
 					seed, x.now, stateNames[x.state], len(x.downloaded), granted, x.getExposure(), covered)
