@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
@@ -42,8 +43,9 @@ type attachment struct {
 // inboundPacket is a packet from a live gateway.
 type inboundPacket struct {
 	packet.Packet
-	vni     model.VNI
-	gateway model.IncarnationID
+	vni         model.VNI
+	isForwarded bool
+	gateway     model.IncarnationID
 }
 
 func (agent *Agent) listAttachments() []*attachment {
@@ -80,9 +82,17 @@ func (attached *attachment) deliverLocked(packets []inboundPacket) {
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
 			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
+				isSYN, sequence := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.SequenceNumber())
+				if isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {
+					metrics.countDrops("old_syn", 1)
+					continue
+				}
 				inbound.ClampMSS(attached.agent.innerMTU)
 				if attached.connections.TrackInbound(key, inbound.gateway, flags) {
 					newConnections = conntrack.AppendConnection(newConnections, key, inbound.gateway)
+				}
+				if isSYN {
+					attached.connections.TrackSYN(key, sequence)
 				}
 			}
 			previousKey = key

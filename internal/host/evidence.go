@@ -74,6 +74,11 @@ func (evidence *resetEvidence) HasVerdict(incarnation model.IncarnationID) bool 
 	return evidence.agent.mesh.GetVerdict(incarnation) != nil
 }
 
+func (evidence *resetEvidence) IsHeard(incarnation model.IncarnationID) bool {
+	peers := evidence.agent.mesh
+	return peers.IsHeard(peers.GetPeer(incarnation))
+}
+
 func (evidence *resetEvidence) IsAddressUnused(address [4]byte) bool {
 	isUnused, found := evidence.isUnused[address]
 	if !found {

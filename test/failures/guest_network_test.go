@@ -3,6 +3,7 @@ package failures
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/testenv"
@@ -65,4 +66,30 @@ func TestGuestChangesItsMACAddress(t *testing.T) {
 	sessions := []*duplex.Session{session, fleet.Guest.Open(fleet.Dialer)}
 	changeMAC("02:00:00:00:00:04")
 	requireGatewayLoss(t, sessions, injectFault(fleet, sessions, gatewayFaults["killed"]...))
+}
+
+// A duplicate FIN moves the firewall's entry to TIME-WAIT, and a late duplicate of the SYN would then replace it.
+func TestLateDuplicateSYNKeepsHalfClosedSessionBehindStatefulFirewall(t *testing.T) {
+	t.Parallel()
+	const replayDelay = 2 * time.Second
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
+	fleet.RunSim("vm", "exec", "web", "--", testenv.RequireProgram(t, "nft"), guestFirewall)
+	fleet.RunSim("fault", "network", "--duplicate", "1", "--replay-after", replayDelay.String())
+	for _, isForwarded := range []bool{false, true} {
+		session := fleet.Guest.Open(fleet.Dialer)
+		if err := session.EnterState(duplex.HalfClosed); err != nil {
+			t.Fatal(err)
+		}
+		duplex.RequireExchange(t, session)
+		if isForwarded {
+			fleet.RunSim("vm", "migrate", "web")
+		}
+		time.Sleep(replayDelay)
+		// The total exceeds every window, so it needs the gateway's ACKs.
+		for range 20 {
+			if err := session.Download(largeMessageSize, stallLimit); err != nil {
+				t.Fatalf("isForwarded is %t: %v", isForwarded, err)
+			}
+		}
+	}
 }

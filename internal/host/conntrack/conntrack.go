@@ -5,7 +5,7 @@
 // sequence number: a tickle ACK makes the guest state it (RFC 9293, section 3.10.7.4).
 //
 // An entry is verified if it comes from a gateway's packet, and some agent has tracked the guest ever
-// since. One from a file is unverified until its connection's next packet from a gateway.
+// since. One from a file is unverified until the agent hears its gateway.
 package conntrack
 
 import (
@@ -52,6 +52,8 @@ type entry struct {
 	resetCount uint8
 	// hasUnansweredACK is set if the last tickle was an ACK, and has not led to a RST.
 	hasUnansweredACK bool
+	// initialSequence is that of the SYN that TrackSYN has seen on this host, or 0.
+	initialSequence seqnum.Value
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
 	guestNext   seqnum.Value
 	guestSentAt time.Duration
@@ -83,6 +85,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		next.flags = 0
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
+		next.initialSequence = previous.initialSequence
 	}
 	switch {
 	case flags.Contains(header.TCPFlagRst) && isNew:
@@ -90,6 +93,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 	case flags.Contains(header.TCPFlagRst):
 		// The guest may reject the sequence number, so the entry stays until it is idle.
 		next.flags |= flagsClosed
+		next.initialSequence = 0 // The gateway repeats its SYN after it has reset an older connection.
 	case flags.Contains(header.TCPFlagFin):
 		next.flags |= flagGatewayFin
 	}
@@ -97,6 +101,22 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		table.setEntry(key, next)
 	}
 	return isNew
+}
+
+// IsOldSYN reports whether a SYN is a late duplicate on a connection that has had a FIN. A stateful
+// firewall in the guest could take it for a new connection, and then drop the rest of the present one.
+// A forwarded SYN may predate this host's entry, and a gateway repeats a current one directly.
+func (table *Table) IsOldSYN(key Key, sequence seqnum.Value, isForwarded bool) bool {
+	value := table.entries[key]
+	return value.flags&flagsClosed != 0 && (isForwarded || sequence == value.initialSequence)
+}
+
+// TrackSYN records the sequence number of a SYN that TrackInbound has had.
+func (table *Table) TrackSYN(key Key, sequence seqnum.Value) {
+	if value, found := table.entries[key]; found {
+		value.initialSequence = sequence
+		table.entries[key] = value
+	}
 }
 
 // TrackOutbound records a segment from the guest. It returns the gateway of its connection, or 0 if

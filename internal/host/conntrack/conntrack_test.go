@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -28,6 +29,7 @@ func newOpenTable() *Table {
 type firstIsDead struct{ isAddressUnused bool }
 
 func (firstIsDead) HasVerdict(incarnation model.IncarnationID) bool { return incarnation == 1 }
+func (firstIsDead) IsHeard(model.IncarnationID) bool                { return false }
 func (evidence firstIsDead) IsAddressUnused([4]byte) bool           { return evidence.isAddressUnused }
 
 func listTickles(table *Table) []Tickle {
@@ -153,6 +155,43 @@ func TestGatewayPacketVerifiesASavedEntry(t *testing.T) {
 	table.TrackInbound(testKey, 1, ack)
 	if len(listTickles(&table)) != 1 || !isAnsweredWithReset(&table) {
 		t.Fatal("the verdict alone did not reset a verified connection")
+	}
+}
+
+type allAreHeard struct{ firstIsDead }
+
+func (allAreHeard) HasVerdict(model.IncarnationID) bool { return false }
+func (allAreHeard) IsHeard(model.IncarnationID) bool    { return true }
+
+func TestHeardGatewayVerifiesASavedEntry(t *testing.T) {
+	var table Table
+	if err := table.AddUnverified(newOpenTable().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	table.ListResets(allAreHeard{})
+	if len(listTickles(&table)) != 1 || !isAnsweredWithReset(&table) {
+		t.Fatal("the verdict alone did not reset the connection of a gateway that was heard")
+	}
+}
+
+func TestSYNIsOldOnlyAfterAFIN(t *testing.T) {
+	for name, test := range map[string]struct {
+		previous           header.TCPFlags
+		sequence           seqnum.Value
+		isForwarded, isOld bool
+	}{
+		"retransmission":                   {header.TCPFlagSyn, 7, true, false},
+		"duplicate after a FIN":            {fin, 7, false, true},
+		"forwarded after a FIN":            {fin, 8, true, true},
+		"new connection":                   {fin, 8, false, false},
+		"repetition after a gateway's RST": {header.TCPFlagRst, 7, false, false},
+	} {
+		table := newOpenTable()
+		table.TrackSYN(testKey, 7)
+		table.TrackInbound(testKey, 1, test.previous)
+		if isOld := table.IsOldSYN(testKey, test.sequence, test.isForwarded); isOld != test.isOld {
+			t.Errorf("%s: IsOldSYN is %t, expected %t", name, isOld, test.isOld)
+		}
 	}
 }
 

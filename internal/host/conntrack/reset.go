@@ -17,6 +17,8 @@ const (
 // Evidence is what the owner of a Table knows about the gateways.
 type Evidence interface {
 	HasVerdict(incarnation model.IncarnationID) bool
+	// IsHeard reports whether an incarnation runs now, so that no later one can have had its address.
+	IsHeard(incarnation model.IncarnationID) bool
 	// IsAddressUnused reports whether a current source has stated that no live gateway holds an ingress address.
 	IsAddressUnused(address [4]byte) bool
 }
@@ -40,11 +42,17 @@ type Tickle struct {
 func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepetition bool) {
 	for key, value := range table.entries {
 		if !value.isDead() {
+			isVerified := value.flags&flagUnverified == 0
+			if !isVerified && evidence.IsHeard(value.incarnation) {
+				value.flags &^= flagUnverified
+				table.entries[key] = value
+			}
 			if !evidence.HasVerdict(value.incarnation) {
+				needsRepetition = needsRepetition || !isVerified
 				continue
 			}
 			needsRepetition = true
-			if value.flags&flagUnverified == 0 || evidence.IsAddressUnused(key.Gateway) {
+			if isVerified || evidence.IsAddressUnused(key.Gateway) {
 				value.flags |= flagDead
 				value.idleCount = max(value.idleCount, idleSweepCount)
 				value.resetCount = 0
