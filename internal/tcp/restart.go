@@ -218,11 +218,16 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	next, end := c.receive.next, in.getPayloadEnd()
 	isNew := in.sequence.LessThanEq(next) && next.LessThan(end) && next != c.receive.edge
 	isDuplicate := len(in.payload) > 0 && end.LessThanEq(next)
-	if (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now) {
+	showsPause := (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now)
+	if showsPause {
 		c.beginRestart()
 		c.receive.isAckDue = true
 	}
 	if c.isHoldingAck() {
+		// In an open run, new data may instead be the tail loss probe for earlier data whose ACK was lost.
+		if isNew && c.receive.acknowledged == next && (showsPause || !c.write.isRunOpen(next)) {
+			c.measureOutageFrom(in)
+		}
 		c.recordTransmission(in, isDuplicate, now)
 		c.checkAnswer(in, now)
 	}
@@ -239,6 +244,16 @@ func (c *Conn) showsUnannouncedPause(in *incoming, isNew bool, now time.Duration
 		return c.timestamps.isEnabled && now-c.receive.lastData-guestInterval >= minGuestTimeout && c.write.isContinuedBy(in, next)
 	}
 	return max(guestInterval, now-c.receive.lastData) >= minGuestTimeout && c.write.start.LessThan(in.sequence)
+}
+
+// measureOutageFrom takes the first segment of a flight. The guest was idle before it, not interrupted.
+func (c *Conn) measureOutageFrom(in *incoming) {
+	r := c.restart
+	r.dataTimestamp = in.timestamp
+	r.idleTime = 0
+	if !c.timestamps.isEnabled {
+		r.lastData = max(r.lastData, c.pausedAt)
+	}
 }
 
 // recordTransmission learns the guest's SND.UNA and retransmission timeout while the ACK is held.

@@ -185,6 +185,31 @@ func TestStoppedClockGetsItsDataAtOnceAndNoLimit(t *testing.T) {
 	s.expectWindow("A 1+0 ack 1000", minOpenWindow)
 }
 
+// A write that follows a long one without a request counts as its continuation.
+func TestIdleTimeBeforeAWriteIsNoOutage(t *testing.T) {
+	for name, resume := range map[string]func(*restartScript){
+		"stopped clock": func(s *restartScript) {
+			s.Pause(s.now)
+			s.ConfirmReachable()
+			s.pauseFor(time.Second, 0, 0)
+			s.stoppedTime = time.Second
+			s.expect("A 0+0 ack 1000")
+		},
+		"running clock":     func(s *restartScript) { s.pauseFor(3*time.Second, 0, 0) },
+		"unannounced pause": func(s *restartScript) { s.Resume(s.now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startRestartScript(t, true, fullSize, 12)
+			s.now += 10 * time.Second
+			resume(s)
+			s.sendSegment(1000, 5)
+			s.expect("A -2+1 ack 1005")
+			s.sendSegment(1005, 0)
+			s.expectWindow("A 0+0 ack 1005", minOpenWindow)
+		})
+	}
+}
+
 // The pause has lost the last ACK. The guest's tail loss probe has new data, and follows its answer.
 func TestSteppedClockGetsTheSmallWindowAfterItsTimeout(t *testing.T) {
 	s := startRestartScript(t, true, fullSize, fullSize)
