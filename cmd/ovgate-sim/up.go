@@ -19,6 +19,7 @@ import (
 // adds their values to a cluster's configuration.
 func addDaemonFlags(flags *pflag.FlagSet) func(*cluster.Config) {
 	engine := flags.String("engine", "", "`name` of the gateway engine")
+	flags.Lookup("engine").Hidden = true
 	hostTimeout := flags.Duration("host-timeout", 0, "time after which a gateway resets the sessions of a silent host")
 	clientTimeout := flags.Duration("client-timeout", 0, "time after which a gateway resets the session of a silent client")
 	ingressRanges := flags.StringArray("ingress-range", nil, "`CIDR` from which gateways lease addresses (repeatable)")

@@ -23,7 +23,7 @@ type Config struct {
 	GatewayCoreCount int
 	// HostCoreCount is GOMAXPROCS of a host process. Zero means 2, or 1 if hosts outnumber the cores.
 	HostCoreCount int
-	// ControlFlags, GatewayFlags and HostFlags are further ovgated flags, such as "--engine=epoll".
+	// ControlFlags, GatewayFlags and HostFlags are further ovgated flags, such as "--loops=2".
 	ControlFlags, GatewayFlags, HostFlags []string
 	// Addresses maps node names to IPv4 addresses, which several nodes may share. Every other node
 	// gets a loopback address of its own.
