@@ -31,7 +31,7 @@ const (
 	FeedPort
 	// RequestPort sends a greeting, echoes one message and closes.
 	RequestPort
-	// SmallBacklogPort is RequestPort with a listen backlog of smallBacklog.
+	// SmallBacklogPort is RequestPort with a listen backlog of smallBacklog, and acceptDelay for each connection.
 	SmallBacklogPort
 )
 
@@ -40,6 +40,7 @@ const (
 	echoBufferBytes   = 16 << 10
 	replyDelay        = 30 * time.Millisecond
 	minSegmentBytes   = 88
+	acceptDelay       = 10 * time.Millisecond
 	smallBacklog      = 5
 )
 
@@ -65,10 +66,21 @@ func ServeGuest(congestionControl string, output io.Writer) error {
 		if err := configureListener(listener.(*net.TCPListener), port, congestionControl); err != nil {
 			return fmt.Errorf("configure port %d with the congestion control %q: %w", port, congestionControl, err)
 		}
+		if port == SmallBacklogPort {
+			listener = slowListener{listener}
+		}
 		go func() { failures <- acceptConnections(listener, serve) }()
 	}
 	fmt.Fprintln(output, "ready")
 	return <-failures
+}
+
+// slowListener stands for a server that starts a process for each connection.
+type slowListener struct{ net.Listener }
+
+func (listener slowListener) Accept() (net.Conn, error) {
+	time.Sleep(acceptDelay)
+	return listener.Listener.Accept()
 }
 
 // configureListener sets the options that the connections of port inherit.

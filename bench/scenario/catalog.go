@@ -173,7 +173,8 @@ func newClosedConnections() Scenario {
 		return []Figure{
 			newMaximum("other_tenant_stall", observed.measureStalls(otherShells, otherVM)).withGoal(10),
 			newMaximum("stall", observed.measureStalls(sameVMShells, mainVM)),
-			{Name: "closed_connections", Unit: "count", Value: float64(len(observed.recordings[mainLoad].Sessions)), IsHigherBetter: true},
+			// A refusal leaves no closed connection, and so would improve the other figures.
+			newFailureCount("dials_failed", len(observed.recordings[mainLoad].Failures)),
 		}
 	}
 	return scenario
@@ -332,7 +333,8 @@ func newMultiSegment() Scenario {
 	scenario.computeFigures = func(observed *observation) (figures []Figure) {
 		for _, guest := range scenario.vms {
 			name, stalls := guest.name+"_stall", observed.measureStalls(guest.name, guest.name)
-			figures = append(figures, newPercentile(name, stalls, 99).withGoal(50), newMaximum(name, stalls))
+			gaps := slices.Concat(measureStalls(removeBacklog(observed.recordings[guest.name]), observed.resumes[guest.name])...)
+			figures = append(figures, newPercentile(name, stalls, 99).withGoal(50), newMaximum(name, stalls), newPercentile(guest.name+"_gap", gaps, 99))
 		}
 		return figures
 	}

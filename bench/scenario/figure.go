@@ -123,7 +123,7 @@ func (observed *observation) describeFailures() (notes []string) {
 	for _, name := range slices.Sorted(maps.Keys(observed.recordings)) {
 		if recording := observed.recordings[name]; len(recording.Failures) > 0 {
 			failureCount := len(recording.Failures)
-			notes = append(notes, fmt.Sprintf("%d of %d %s failed, first with: %s", failureCount, failureCount+len(recording.Sessions), name, recording.Failures[0]))
+			notes = append(notes, fmt.Sprintf("%d of %d connections of the load %q failed, first with: %s", failureCount, failureCount+len(recording.Sessions), name, recording.Failures[0]))
 		}
 	}
 	return notes

@@ -85,6 +85,22 @@ func measureStalls(recording load.Recording, resumes []resume) (stalls [][]time.
 	return stalls
 }
 
+// removeBacklog returns a recording in which no message is due before the previous one has arrived. Its
+// stalls are the times without progress, apart from the time that the backlog of a pause needs.
+func removeBacklog(recording load.Recording) load.Recording {
+	result := load.Recording{EndTime: recording.EndTime}
+	for _, log := range recording.Sessions {
+		var dueTimes []int64
+		var previousArrival int64
+		for scheduledTime, arrivalTime := range listMessages(recording, log) {
+			dueTimes = append(dueTimes, max(scheduledTime, previousArrival))
+			previousArrival = arrivalTime
+		}
+		result.Sessions = append(result.Sessions, load.SessionLog{ScheduledTimes: dueTimes, ArrivalTimes: log.ArrivalTimes})
+	}
+	return result
+}
+
 // measureLatencies returns the latency of each message that was scheduled in span, without blackouts.
 func measureLatencies(recording load.Recording, span window, resumes []resume) (latencies []time.Duration) {
 	for _, log := range recording.Sessions {

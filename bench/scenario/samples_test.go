@@ -25,6 +25,7 @@ func TestStallCoversAllMessagesOfTheWindow(t *testing.T) {
 		{ScheduledTimes: []int64{150}},                                                              // It never arrived.
 	}}
 	expectEqual(t, "stalls", measureStalls(recording, []resume{{100, 200}}), [][]time.Duration{{700, 40, 9000}})
+	expectEqual(t, "gaps", measureStalls(removeBacklog(recording), []resume{{100, 200}}), [][]time.Duration{{699, 40, 9000}})
 }
 
 func TestStallContinuesThroughALaterBlackout(t *testing.T) {
