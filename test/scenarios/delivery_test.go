@@ -176,3 +176,35 @@ func TestPublishedPortKeepsUrgentBytesInTheStream(t *testing.T) {
 		t.Errorf("the guest read %q and then %v, expected %q", received[:count], err, expected)
 	}
 }
+
+func TestVanishedPublishedClientsEndAtTheClientTimeout(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const clientTimeout = 4 * time.Second
+	c := startCluster(t, "--publish", "--client-timeout", clientTimeout.String())
+	g := createGuest(t, c, "box")
+	dial := publishGuest(t, c, g.name)
+	checks := map[string]func() error{}
+	for name, output := range map[string]string{"idle": "", "with unacknowledged output": "output"} {
+		user := dial()
+		server := g.accept(t)
+		start := time.Now()
+		controlSocket(t, user, func(descriptor int) error {
+			dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		})
+		_, err := io.WriteString(server, output)
+		require(t, errors.Join(err, server.SetReadDeadline(start.Add(clientTimeout+3*time.Second))))
+		checks[name] = runAsync(func() error {
+			if _, err := server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) || time.Since(start) < clientTimeout {
+				return fmt.Errorf("the guest's read ended after %s, expected a reset after %s: %w", time.Since(start), clientTimeout, err)
+			}
+			return nil
+		})
+	}
+	for name, check := range checks {
+		if err := check(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -167,9 +167,11 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 		// A guest that has closed and forgotten its socket acknowledges the FIN with a RST.
 		s.isDelivered = true
 		s.enterState(Flushing, now)
-	case isReset:
+	case isReset && (!s.ToGuest.HasEnded || !s.ToClient.HasEnded):
 		s.enterState(GuestReset, now)
 	default:
+		// The guest's stream is complete and no writer waits, so a RST can follow its last byte.
+		s.isDelivered = !isReset
 		s.enterState(Flushing, now)
 	}
 	s.checkCompletion(now)
@@ -239,8 +241,7 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	s.client.Close()
 	s.mustLinger = false
 	// A client that has nothing more to send or to read may leave without waiting for the result.
-	hasFinishedReading := s.isDiscarding || s.hasSentFin
-	isOrderly := s.ToGuest.HasEnded && (loss == LossEOF || (loss == LossReset && hasFinishedReading))
+	isOrderly := s.ToGuest.HasEnded && (loss == LossEOF || (loss == LossReset && s.hasSentFin))
 	switch {
 	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
 	case s.state == Failed:
@@ -275,7 +276,7 @@ func (s *Session) checkCompletion(now time.Duration) {
 	case s.state <= Open || s.state >= GuestClosing || !s.IsFlushed():
 	case !s.client.CanEnd():
 		s.schedulePoll(now)
-	case s.state == GuestReset:
+	case s.state == GuestReset || (s.state == Flushing && !s.isDelivered):
 		s.Fail(NewReset(guestResetMessage), now)
 	case s.isDelivered:
 		s.reportSuccess(now)

@@ -219,7 +219,7 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
-			"eof rst": "Orphaned", "abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+			"eof": "Orphaned", "rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
 		}},
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
 			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed", "24h": timedOut,
@@ -301,6 +301,10 @@ func TestScripts(t *testing.T) {
 		"a guest's RST waits 10 s for a plain client's ACK": {
 			"plain connected guest-data queued guest-rst 9900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
+		"a RST after both FINs follows the whole stream": {
+			"connected blocked guest-data guest-fin data fin guest-rst 24h => guest-data guest-fin Flushing", "credit => data fin connection_reset Failed",
+		},
+		"a client with the guest's whole stream may leave with a RST": {"connected guest-fin data fin rst => fin guest-data guest-fin Orphaned"},
 		"a plain client is reset soon after its ACK": {
 			"plain connected guest-data queued guest-rst 40ms => data GuestReset", "delivered 10ms => connection_reset release:connection_reset Closed",
 		},
