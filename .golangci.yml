@@ -29,6 +29,7 @@ linters:
             - "**/internal/tcp/*.go"
             - "**/internal/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
+            - "**/internal/gateway/coverage/*.go"
             - "**/internal/gateway/locator/*.go"
             - "**/internal/host/conntrack/*.go"
             - "**/internal/host/placement/*.go"
