@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "VMs on hosts that no ready gateway hears: {{ $value }}."
 
+      - alert: OvgateVMsMisplaced
+        # A control node has already waited for a host's second answer.
+        expr: max(ovgate_control_misplaced_vms) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "VMs that do not run on their recorded host: {{ $value }}."
+
       - alert: OvgateTicketsRefused
         expr: >-
           sum(rate(ovgate_broker_requests_total{result=~"ingress_unavailable|resource_exhausted"}[5m]))

@@ -196,3 +196,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: g}
             exp_annotations: {summary: "The certificate of g expires within 14 days."}
+
+  - name: a host disowns a VM
+    interval: 1m
+    input_series:
+      - {series: 'ovgate_control_misplaced_vms{instance="a"}', values: '0x4 1x5'}
+      - {series: 'ovgate_control_misplaced_vms{instance="b"}', values: '0x10'}
+    alert_rule_test:
+      - {alertname: OvgateVMsMisplaced, eval_time: 4m}
+      - alertname: OvgateVMsMisplaced
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "VMs that do not run on their recorded host: 1."}

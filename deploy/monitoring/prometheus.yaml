@@ -2,10 +2,12 @@
 # The alert rules and the dashboard rely on these job names.
 global:
   scrape_interval: 15s
-  evaluation_interval: 15s
+  evaluation_interval: 2s
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: ovgate-control
+    # With the evaluation interval, this raises the alert for a misplaced VM within 10 s.
+    scrape_interval: 3s
     static_configs:
       - targets: [192.0.2.11:7440, 192.0.2.12:7440, 192.0.2.13:7440]
   - job_name: ovgate-gateway

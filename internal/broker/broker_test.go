@@ -288,8 +288,9 @@ func TestServiceBackends(t *testing.T) {
 	f := newFixture(t, 1000)
 	f.commit(func(transaction *directory.Transaction) error {
 		for vm := range transaction.FindVMs("db") {
-			transaction.ReportLocation(model.Location{VM: directory.GetVMID(vm.Location), Epoch: 2, State: model.StatePaused, Host: model.Host{Name: "host-1"}})
-			break
+			paused := model.Location{VM: directory.GetVMID(vm.Location), Epoch: 2, State: model.StatePaused, Host: model.Host{Name: "host-1", Endpoint: netip.MustParseAddrPort("127.0.0.1:6081")}}
+			_, err := transaction.ApplyClaim(model.Claim{Sender: vm.Location.Host, Location: paused})
+			return err
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ const (
 	stepHost      = "host"
 	stepGuestPort = "guest port"
 )
+
+// disownedDialTimeout only has to show whether a VM that was disowned seconds ago is back.
+const disownedDialTimeout = time.Second
 
 var doctorSteps = []string{stepConfig, stepBroker, stepToken, stepTarget, stepGateway, stepHost, stepGuestPort}
 
@@ -82,14 +86,23 @@ func (app *application) diagnoseTarget(ctx context.Context, target client.Target
 	details[stepBroker] = "the cluster has " + strings.Join(identity.Brokers, ", ")
 	details[stepToken] = describeToken(identity.Token)
 
-	ctx, cancel := context.WithTimeout(ctx, app.connectTimeout)
+	timeout := app.connectTimeout
+	if checkRecordedHost(ctx, dialer, target) != nil {
+		timeout = min(timeout, disownedDialTimeout)
+	}
+	dialContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := dialer.DialOnce(ctx, target)
+	conn, err := dialer.DialOnce(dialContext, target)
+	if err != nil {
+		if failure := checkRecordedHost(ctx, dialer, target); failure != nil {
+			return stepHost, failure
+		}
+	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		details[stepGateway] = refusal.Gateway
-		if refusal.Step == client.StepGuest && ctx.Err() != nil {
+		if refusal.Step == client.StepGuest && dialContext.Err() != nil {
 			return stepHost, newFailure(string(client.CodeHostTimeout), "try again, or ask an admin to run 'ovgate session list --stalled' meanwhile",
-				"gateway %s got no answer within %v: the VM is paused or its host is silent (session %s)", refusal.Gateway, app.connectTimeout, refusal.SessionID)
+				"gateway %s got no answer within %v: the VM is paused or its host is silent (session %s)", refusal.Gateway, timeout, refusal.SessionID)
 		}
 		return locateRefusal(refusal), refusal
 	}

@@ -49,6 +49,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			var identity *ovgatev1.GetIdentityResponse
 			var gateways []*ovgatev1.Gateway
 			var hosts []*ovgatev1.Host
+			var misplacedVMs []*ovgatev1.VM
 			var group errgroup.Group
 			group.Go(func() (err error) {
 				identity, err = callAdmin(ctx, app, adminClient.GetIdentity, &ovgatev1.GetIdentityRequest{})
@@ -56,6 +57,10 @@ func (app *application) newStatusCommand() *cobra.Command {
 			})
 			group.Go(func() (err error) { gateways, err = listGateways(ctx, app); return err })
 			group.Go(func() (err error) { hosts, err = listHosts(ctx, app); return err })
+			group.Go(func() (err error) {
+				misplacedVMs, err = app.findVMs(ctx, &ovgatev1.ListVMsRequest{Misplaced: true})
+				return err
+			})
 			if err := group.Wait(); err != nil {
 				return err
 			}
@@ -64,6 +69,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
+			status.Problems = append(status.Problems, listPlacementProblems(misplacedVMs)...)
 			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
 			return app.printStatus(status, gateways)
 		}),

@@ -20,6 +20,9 @@ func listVMs(ctx context.Context, app *application) ([]*ovgatev1.VM, error) {
 func (app *application) findVMs(ctx context.Context, filter *ovgatev1.ListVMsRequest) ([]*ovgatev1.VM, error) {
 	filter.Tenant = app.tenant
 	response, err := callAdmin(ctx, app, adminClient.ListVMs, filter)
+	if filter.Misplaced {
+		return selectMisplacedVMs(response.GetVms()), err
+	}
 	return response.GetVms(), err
 }
 
@@ -29,7 +32,8 @@ func (app *application) newVMCommand() *cobra.Command {
 		"name", "tenant", "overlay", "address", "host", "state", "epoch", "id")
 	list.Flags().StringVar(&filter.Name, "name", "", "only VMs with this `NAME`")
 	list.Flags().StringVar(&filter.Host, "host", "", "only VMs on this `HOST`")
-	return newParentCommand("vm", "Manage the directory of VMs", list, app.newVMImportCommand(), app.newVMDeleteCommand(), app.newVMReportLostCommand())
+	list.Flags().BoolVar(&filter.Misplaced, "misplaced", false, "only VMs that their host does not have, or that another host has attached")
+	return newParentCommand("vm", "Manage the directory of VMs", list, app.newVMImportCommand(), app.newVMPlaceCommand(), app.newVMDeleteCommand(), app.newVMReportLostCommand())
 }
 
 func (app *application) newVMImportCommand() *cobra.Command {

@@ -20,6 +20,7 @@ var (
 	leaseMetric      = prometheus.NewDesc("ovgate_control_ingress_leases", "Ingress addresses by state: held or quarantine.", []string{"state"}, nil)
 	gatewayMetric    = prometheus.NewDesc("ovgate_control_gateways", "Live gateway incarnations by state.", []string{"state"}, nil)
 	lostMetric       = prometheus.NewDesc("ovgate_control_lost_gateways", "Gateway incarnations that were declared dead within the ingress quarantine, without those that retired.", nil, nil)
+	misplacedMetric  = prometheus.NewDesc("ovgate_control_misplaced_vms", "VMs that their recorded host does not have, or that another host has attached without a grant.", nil, nil)
 	coverageMetric   = prometheus.NewDesc("ovgate_control_vms", "VMs by the ready gateways that hear their host: full, partial, none or no_host.", []string{"coverage"}, nil)
 )
 
@@ -32,7 +33,7 @@ func (collector stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	var recordCounts, coverageCounts map[string]int
-	lostCount := 0
+	var lostCount, misplacedCount int
 	leaseCounts := map[string]int{"held": 0, "quarantine": 0}
 	gatewayCounts := map[string]int{"starting": 0, "ready": 0, "draining": 0, "drained": 0, "unavailable": 0}
 	collector.mirror.Read(func(state *directory.State) {
@@ -60,6 +61,7 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 		coverageCounts = countVMsByCoverage(state, readyGateways)
+		misplacedCount = collector.inventory.CountMisplacedVMs(state)
 	})
 	for description, counts := range map[*prometheus.Desc]map[string]int{recordMetric: recordCounts, leaseMetric: leaseCounts, gatewayMetric: gatewayCounts, coverageMetric: coverageCounts} {
 		for label, count := range counts {
@@ -67,6 +69,7 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	metrics <- prometheus.MustNewConstMetric(lostMetric, prometheus.GaugeValue, float64(lostCount))
+	metrics <- prometheus.MustNewConstMetric(misplacedMetric, prometheus.GaugeValue, float64(misplacedCount))
 	hasQuorum := 0.0
 	if _, err := collector.mirror.CheckQuorum(); err == nil {
 		hasQuorum = 1

@@ -130,32 +130,6 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())}, nil
 }
 
-func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev1.ReportLocationsRequest) (*ovgatev1.ReportLocationsResponse, error) {
-	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_HOST); err != nil {
-		return nil, err
-	}
-	locations, err := feed.DecodeEach(request.Locations, wire.DecodeLocation)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	newer, known := make([]*ovgatev1.Location, len(locations)), make([]bool, len(locations))
-	if err := service.mirror.Reports.WriteEach(ctx, len(locations), func(transaction *directory.Transaction, index int) error {
-		newer[index], known[index] = transaction.ReportLocation(locations[index])
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	response := &ovgatev1.ReportLocationsResponse{}
-	for index, location := range request.Locations {
-		if newer[index] != nil {
-			response.Newer = append(response.Newer, newer[index])
-		} else if !known[index] {
-			response.UnknownVmIds = append(response.UnknownVmIds, location.VmId)
-		}
-	}
-	return response, nil
-}
-
 func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev1.LookupLocationsRequest) (*ovgatev1.LookupLocationsResponse, error) {
 	ids, err := feed.DecodeEach(request.VmIds, model.DecodeVMID)
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // lookupQueueSize bounds one batch of directory lookups. The locator repeats a dropped request.
@@ -86,15 +85,9 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 	}
 	switch body := message.Body.(type) {
 	case *ovgatev1.MeshMessage_LocationUpdate:
-		location, err := wire.DecodeLocation(body.LocationUpdate.Location)
-		if err != nil {
-			inc.metrics.relay.CountDrop("invalid_location")
-			return
-		}
-		inc.locations.updateTable(func(table *locator.Table, now time.Duration) {
-			location = table.ApplyFromHost(sender.Name, location, now)
-		})
-		inc.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: &ovgatev1.LocationAck{Location: wire.EncodeLocation(location)}}})
+		inc.handleLocationUpdate(sender, body.LocationUpdate)
+	case *ovgatev1.MeshMessage_LocationProbe:
+		inc.answerLocationProbe(sender, body.LocationProbe)
 	case *ovgatev1.MeshMessage_UnknownVm:
 		if vm, err := model.DecodeVMID(body.UnknownVm.VmId); err == nil {
 			inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })

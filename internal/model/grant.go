@@ -13,9 +13,11 @@ import (
 type Grant struct {
 	VM         VMID
 	Generation Generation
-	Epoch      Epoch
-	From, To   string
-	Proof      Proof
+	// LacksGeneration is set by a restarted agent that has reached no other node, and must still be able to evacuate its VMs.
+	LacksGeneration bool
+	Epoch           Epoch
+	From, To        string
+	Proof           Proof
 }
 
 // Proof is the signed form of a Grant, which this package only carries.
@@ -27,6 +29,14 @@ type Proof struct {
 
 // IsPlacement reports whether a control node signs the grant.
 func (grant Grant) IsPlacement() bool { return grant.From == "" }
+
+// AssumeGeneration returns the grant in the given generation, if it lacks one.
+func (grant Grant) AssumeGeneration(generation Generation) Grant {
+	if grant.LacksGeneration {
+		grant.Generation = max(grant.Generation, generation)
+	}
+	return grant
+}
 
 // GetLocation returns the location that the grant allows, without the host's endpoint.
 func (grant Grant) GetLocation() Location {

@@ -11,6 +11,9 @@ type Epoch uint64
 // MaxEpoch is the last epoch from which a VM can migrate. It keeps every later sum from overflowing.
 const MaxEpoch Epoch = 1 << 62
 
+// IsNearOverflow reports whether a placement resets the epoch. Only a wrong Attach gets that far.
+func (epoch Epoch) IsNearOverflow() bool { return epoch >= MaxEpoch/2 }
+
 // State is the run state of a VM at a Location. Within one epoch, a greater State is newer.
 type State uint8
 

@@ -52,7 +52,7 @@ func (ownership Ownership) ApplyClaim(claim Claim, registry HostRegistry) (Owner
 	ownership.Chain = ownership.getCurrentChain()
 	for _, grant := range claim.Grants {
 		if ownership.NeedsGrant(grant) {
-			ownership.Chain = ownership.Chain.Add(grant)
+			ownership.Chain = ownership.Chain.Add(grant.AssumeGeneration(ownership.getProvenLocation().Generation))
 		}
 	}
 	known := ownership.getProvenLocation()
@@ -89,6 +89,7 @@ func (ownership Ownership) ApplyClaim(claim Claim, registry HostRegistry) (Owner
 // NeedsGrant reports whether ApplyClaim would add grant to the chain. No other grant needs to be verified.
 func (ownership Ownership) NeedsGrant(grant Grant) bool {
 	known := ownership.getProvenLocation()
+	grant = grant.AssumeGeneration(known.Generation)
 	switch {
 	case known.State == StateDeleted, grant.Generation < known.Generation, ownership.Chain.Covers(grant):
 		return false

@@ -26,7 +26,9 @@ func EncodeGrants(grants ...model.Grant) []*ovgatev1.Signed {
 
 // NewGrantDocument returns what the signer of grant signs.
 func NewGrantDocument(grant model.Grant) *ovgatev1.Grant {
-	return &ovgatev1.Grant{VmId: grant.VM[:], Generation: uint64(grant.Generation), Epoch: uint64(grant.Epoch), From: grant.From, To: grant.To}
+	return &ovgatev1.Grant{
+		VmId: grant.VM[:], Generation: uint64(grant.Generation), LacksGeneration: grant.LacksGeneration, Epoch: uint64(grant.Epoch), From: grant.From, To: grant.To,
+	}
 }
 
 // DecodeGrant converts signed without verifying it.
@@ -43,12 +45,13 @@ func DecodeGrant(signed *ovgatev1.Signed) (model.Grant, error) {
 		return model.Grant{}, fmt.Errorf("decode grant: %w", err)
 	}
 	return model.Grant{
-		VM:         id,
-		Generation: model.Generation(document.Generation),
-		Epoch:      model.Epoch(document.Epoch),
-		From:       document.From,
-		To:         document.To,
-		Proof:      model.Proof{Payload: string(signed.Payload), Signature: string(signed.Signature), Certificate: unique.Make(string(signed.Certificate))},
+		VM:              id,
+		Generation:      model.Generation(document.Generation),
+		LacksGeneration: document.LacksGeneration,
+		Epoch:           model.Epoch(document.Epoch),
+		From:            document.From,
+		To:              document.To,
+		Proof:           model.Proof{Payload: string(signed.Payload), Signature: string(signed.Signature), Certificate: unique.Make(string(signed.Certificate))},
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,8 +15,12 @@ import (
 type virtualMachine struct {
 	id model.VMID
 	// destination is nil outside a migration.
-	owner, destination  *machine
-	epoch               model.Epoch
+	owner, destination *machine
+	epoch              model.Epoch
+	// generation is that of the last placement.
+	generation model.Generation
+	// isMisplaced is set from a move without the agents until the new host has learned of its placement.
+	isMisplaced         bool
 	isPaused, isDeleted bool
 	handoff             placement.Transfer
 	// probes holds the requests about the VM that gateways send at the end of the step.
@@ -32,25 +37,27 @@ func (s *simulation) findHost(host model.Host) *process {
 
 // isOlder states the order of locations apart from model.Location.Supersedes.
 func isOlder(location, other model.Location) bool {
-	getRank := func(location model.Location) uint64 {
+	getRank := func(location model.Location) []uint64 {
 		if location.State == model.StateDeleted {
-			return 1 << 62
+			return []uint64{1 << 62}
 		}
-		return 4*uint64(location.Epoch) + uint64(location.State)
+		return []uint64{uint64(location.Generation), uint64(location.Epoch), uint64(location.State)}
 	}
-	return getRank(location) < getRank(other)
+	return slices.Compare(getRank(location), getRank(other)) < 0
 }
 
 func (s *simulation) recordLocation(vm *virtualMachine, state model.State, host *machine) {
 	s.history[model.Location{VM: vm.id, Epoch: vm.epoch, State: state, Host: host.getHost()}] = true
 }
 
+// isTrue ignores the generation, which a restarted agent has yet to learn.
 func (s *simulation) isTrue(location model.Location) bool {
+	location.Generation, location.Source = 0, ""
 	return s.history[location] || location.State == model.StateDeleted && s.vms[location.VM[0]].isDeleted
 }
 
 func (s *simulation) getGatewayLocation(gateway *process, id model.VMID) model.Location {
-	return gateway.locator.Apply(model.Location{VM: id}, s.now)
+	return gateway.locator.GetLocation(id)
 }
 
 // applyAtGateway checks that apply leaves a true location that is no older than the last.
@@ -95,7 +102,7 @@ func (s *simulation) sendUnknownVM(host, gateway *process, id model.VMID) {
 // startHost starts an agent without any location, and attaches the VMs that run on its machine.
 func (s *simulation) startHost(m *machine) {
 	p := s.startProcess(m)
-	p.placement = placement.NewTable(m.getHost(), func(grant model.Grant) (model.Grant, error) { return grant, nil })
+	p.placement = placement.NewTable(m.getHost(), encodeGrant)
 	for _, vm := range s.vms {
 		if vm.owner == m && !vm.isPaused && !vm.isDeleted {
 			s.requireSuccess(p.placement.Attach(s.getTime(), vm.id, vm.epoch))
@@ -106,11 +113,16 @@ func (s *simulation) startHost(m *machine) {
 func (s *simulation) flushUpdates(host *process) {
 	for _, update := range host.placement.TakeUpdates() {
 		location := update.Claim.Location
-		s.require(s.isTrue(location), "%s states %v, which was never true", host.name, location)
+		s.require(s.isTrue(location) || s.isIntruding(host, location.VM), "%s states %v, which was never true", host.name, location)
 		gateway := s.getProcess(update.Gateway)
 		s.sendControlMessage(host, gateway, func() {
-			newest := s.applyAtGateway(gateway, location.VM, func() { gateway.locator.ApplyFromHost(host.name, location, s.now) })
-			s.sendControlMessage(gateway, host, func() { host.placement.HandleAck(s.getTime(), gateway.id, placement.Answer{Location: newest}) })
+			answer := placement.Answer{Location: s.applyAtGateway(gateway, location.VM, func() {
+				s.countRefusal(gateway.locator.ApplyClaim(update.Claim, getHostRegistration, s.now))
+			})}
+			if update.RequestsGrants {
+				answer.Grants = gateway.locator.GetOwnership(location.VM).Chain
+			}
+			s.sendControlMessage(gateway, host, func() { host.placement.HandleAck(s.getTime(), gateway.id, answer) })
 		})
 	}
 }
@@ -136,7 +148,9 @@ func (s *simulation) sendPacket(gateway, from *process, location model.Location)
 		}
 		switch action, next := host.placement.RoutePacket(s.getTime(), vm.id, location.Epoch, gateway.id); action {
 		case placement.ActionDeliver:
-			s.require(host.machine == vm.owner && !vm.isPaused && !vm.isDeleted, "%s delivers to %+v", host.name, vm)
+			// A packet that was in transit to an earlier location reaches whatever that host has attached under the VM's ID.
+			isOwner := host.machine == vm.owner && !vm.isPaused && !vm.isDeleted
+			s.require(isOwner || s.isIntruding(host, vm.id), "%s delivers to VM %s of %s", host.name, vm.id, vm.owner.name)
 			s.counts.deliveries++
 		case placement.ActionForward:
 			s.require(next.Epoch > location.Epoch, "%s forwards epoch %d as %d, which can loop", host.name, location.Epoch, next.Epoch)
@@ -154,14 +168,17 @@ func (s *simulation) advanceMigration(vm *virtualMachine) {
 	if destination == nil {
 		destination = drawElement(s, s.hosts)
 	}
-	if vm.isDeleted || destination == vm.owner || !s.isRunning(vm.owner.process) || !s.isRunning(destination.process) {
+	if vm.isDeleted || vm.isMisplaced || s.isIntruding(destination.process, vm.id) || destination == vm.owner || !s.isRunning(vm.owner.process) || !s.isRunning(destination.process) {
 		return
 	}
 	now, source, target, isAbort := s.getTime(), vm.owner.process, destination.process, s.random.IntN(4) == 0
 	switch {
 	case vm.destination == nil:
 		vm.destination = destination
-		s.requireSuccess(target.placement.Prepare(now, placement.Transfer{VM: vm.id, Epoch: vm.epoch + 1}))
+		_, err := source.placement.Offer(vm.id, vm.epoch)
+		s.requireSuccess(errors.Join(err, target.placement.Prepare(now, source.placement.GetTransfer(vm.id, vm.epoch+1))))
+	case !vm.isPaused && s.random.IntN(16) == 0:
+		s.abandonPause(vm)
 	case isAbort:
 		// The destination of an uncommitted migration may miss its cancellation.
 		if s.random.IntN(2) == 0 {
@@ -200,7 +217,7 @@ func (s *simulation) advanceMigration(vm *virtualMachine) {
 }
 
 func (s *simulation) deleteVM(vm *virtualMachine) {
-	if vm.destination == nil && s.isRunning(vm.owner.process) {
+	if vm.destination == nil && !vm.isMisplaced && s.isRunning(vm.owner.process) {
 		vm.isDeleted = true
 		s.requireSuccess(vm.owner.process.placement.Delete(s.getTime(), vm.id, 0, model.Location{}))
 		// The provider also tells the control plane, since the agent's report may be lost in a restart.

@@ -35,6 +35,8 @@ type machine struct {
 	process *process
 	// restartAt is the earliest start of the next process.
 	restartAt time.Duration
+	// intrusions holds the other hosts' VMs that a host's hypervisor has attached.
+	intrusions map[model.VMID]bool
 }
 
 // process is one incarnation.
@@ -91,7 +93,7 @@ type simulation struct {
 
 // counts shows that a run has exercised what it checks.
 type counts struct {
-	deliveries, forwards, migrations, verdicts, addressReuses int
+	deliveries, forwards, migrations, verdicts, addressReuses, refusals, placements int
 }
 
 // violation is the panic value of a broken invariant.

@@ -20,7 +20,11 @@ var removesSafeguards = flag.Bool("safeguards", false, "run TestSimulationDetect
 var safeguards = map[string][3]string{
 	"epoch comparison":       {"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"},
 	"deletion is final":      {"model/location.go", "case other.State == StateDeleted:", "case other.State == StateDeleted && location.Epoch == 0:"},
-	"directory's epoch rule": {"control/directory/vms.go", "current := model.Location{Epoch: model.Epoch(stored.GetEpoch()), ", "current := model.Location{"},
+	"directory's epoch rule": {"control/directory/ownership.go", "previous := stored", "previous := stored; previous.Location.Epoch = 0"},
+	"ownership":              {"model/ownership.go", "case !isOwner, ", "case !isOwner && false, "},
+	"exact epoch":            {"model/ownership.go", " && !claim.IsUnconfirmed", ""},
+	"chain":                  {"host/placement/table.go", "record.addGrants(transfer.Grants)", ""},
+	"offer's epoch":          {"host/placement/table.go", "cmp.Or(expectedEpoch, record.offeredEpoch)", "expectedEpoch"},
 	"conditional cleanup":    {"host/placement/table.go", "record.role == RolePaused && record.location.Epoch == epoch {", "record.role != RoleNone {"},
 	"forwarding loop":        {"host/placement/route.go", "case epoch < record.location.Epoch:", "case record.role != RoleNone:"},
 	"stale acknowledgment":   {"host/placement/answer.go", "case !record.location.Supersedes(answer.Location):", "case true:"},

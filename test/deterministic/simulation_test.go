@@ -42,6 +42,10 @@ func newSimulation(seed uint64) *simulation {
 	}
 	// Above 8 hosts, an observer asks a sample first.
 	s.controls, s.hosts, s.gateways = addMachines(roleControl, 1, 3), addMachines(roleHost, 3, 4, 5, 11), addMachines(roleGateway, 1, 2, 3, 4)
+	for _, m := range s.hosts {
+		registration := &ovgatev1.Registration{Role: roleHost, Name: m.name, Endpoint: m.getHost().Endpoint.String(), SupportsGrants: true}
+		s.store.state.Begin().RegisterNode(&ovgatev1.StoredNode{Registration: registration})
+	}
 	for index := range vmCount {
 		vm := &virtualMachine{id: model.VMID{byte(index), 1}, owner: drawElement(s, s.hosts), epoch: 1}
 		s.vms = append(s.vms, vm)
@@ -77,6 +81,7 @@ func (s *simulation) runStep() {
 			send()
 		}
 		vm.probes = nil
+		s.checkPlacement(vm)
 	}
 }
 
@@ -87,6 +92,9 @@ func (s *simulation) runProcess(p *process) {
 		for _, vm := range s.vms {
 			if p.role == roleGateway && s.now%(2*time.Second) == 0 {
 				s.sendDirectoryRecord(control, p, vm.id)
+			}
+			if recorded := s.lookUpLocation(vm.id); recorded.Host.Name == p.name {
+				s.send(control, p, func() { p.placement.CheckRecordedLocation(s.getTime(), recorded) })
 			}
 		}
 	}
@@ -121,6 +129,9 @@ func (s *simulation) runFor(duration time.Duration) {
 	for end := s.now + duration; s.now < end; s.runStep() {
 		if s.random.IntN(8) == 0 {
 			s.advanceMigration(drawElement(s, s.vms))
+		}
+		if s.random.IntN(400) == 0 {
+			s.makeHypervisorMistake(drawElement(s, s.vms), drawElement(s, s.hosts))
 		}
 	}
 }
@@ -223,9 +234,9 @@ func (s *simulation) checkConvergence() {
 		for _, m := range s.gateways {
 			views[m.name] = s.getGatewayLocation(m.process, vm.id)
 		}
-		expected := model.Location{VM: vm.id, Epoch: vm.epoch, State: model.StateRunning, Host: vm.owner.getHost()}
+		expected := model.Location{VM: vm.id, Generation: vm.generation, Epoch: vm.epoch, State: model.StateRunning, Host: vm.owner.getHost()}
 		for name, view := range views {
-			s.require(view == expected && !vm.isDeleted || view.State == model.StateDeleted && vm.isDeleted, "%s has %v for %+v", name, view, vm)
+			s.require(view.Matches(expected) && !vm.isDeleted || view.State == model.StateDeleted && vm.isDeleted, "%s has %v, expected %v", name, view, expected)
 		}
 	}
 	for _, m := range s.hosts {
@@ -290,14 +301,14 @@ func TestSimulation(t *testing.T) {
 		failures = append(failures, err)
 		total = counts{
 			total.deliveries + result.deliveries, total.forwards + result.forwards, total.migrations + result.migrations,
-			total.verdicts + result.verdicts, total.addressReuses + result.addressReuses,
+			total.verdicts + result.verdicts, total.addressReuses + result.addressReuses, total.refusals + result.refusals, total.placements + result.placements,
 		}
 	}
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)
 	}
 	t.Logf("%+v", total)
-	if *seedCount >= 10 && min(total.deliveries, total.forwards, total.migrations, total.verdicts, total.addressReuses) == 0 {
+	if *seedCount >= 10 && min(total.deliveries, total.forwards, total.migrations, total.verdicts, total.addressReuses, total.refusals, total.placements) == 0 {
 		t.Errorf("the counts are %+v, expected every kind of event", total)
 	}
 }

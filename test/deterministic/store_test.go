@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -132,25 +133,28 @@ func (s *simulation) sendDirectoryRecord(control, gateway *process, id model.VMI
 
 func (s *simulation) sendReports(host *process) {
 	for _, claim := range host.placement.ListReports() {
-		report := claim.Location
-		s.require(s.isTrue(report), "%s reports %v, which was never true", host.name, report)
+		s.require(s.isTrue(claim.Location) || s.isIntruding(host, claim.Location.VM), "%s reports %v, which was never true", host.name, claim.Location)
 		control := s.drawControl()
-		s.send(host, control, func() {
-			previous := s.lookUpLocation(report.VM)
-			s.requireSuccess(s.commit(func(transaction *directory.Transaction) error {
-				transaction.ReportLocation(report)
-				return nil
-			}))
-			newest := s.lookUpLocation(report.VM)
-			s.require(!isOlder(newest, previous), "the directory went back from %v to %v", previous, newest)
-			for _, gateway := range s.gateways {
-				if newest != previous {
-					s.sendDirectoryRecord(control, gateway.process, report.VM)
-				}
-			}
-			s.send(control, host, func() {
-				host.placement.HandleDirectoryAnswer(s.getTime(), report, placement.Answer{Location: newest}, true)
-			})
-		})
+		s.send(host, control, func() { s.applyReport(control, host, claim) })
 	}
+}
+
+func (s *simulation) applyReport(control, host *process, claim model.Claim) {
+	id := claim.Location.VM
+	previous := s.lookUpLocation(id)
+	_, refusal := s.store.state.Begin().ApplyClaim(claim)
+	s.countRefusal(refusal)
+	newest := s.lookUpLocation(id)
+	s.require(s.isTrue(newest) && !isOlder(newest, previous), "the directory went from %v to %v", previous, newest)
+	for _, gateway := range s.gateways {
+		if newest != previous {
+			s.sendDirectoryRecord(control, gateway.process, id)
+		}
+	}
+	answer := placement.Answer{Location: newest}
+	if refusal == nil && newest.State == model.StateRunning {
+		answer.Grants = []model.Grant{{VM: id, Generation: newest.Generation, Epoch: newest.Epoch, To: newest.Host.Name}}
+	}
+	isFinal := refusal == nil || errors.Is(refusal, model.ErrOutdated)
+	s.send(control, host, func() { host.placement.HandleDirectoryAnswer(s.getTime(), claim.Location, answer, isFinal) })
 }

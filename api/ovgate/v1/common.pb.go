@@ -375,10 +375,12 @@ type Grant struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The name of the signing host. Empty in a placement.
-	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	To   string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// Set by a host that has not learned the VM's generation. The grant then counts in the current one.
+	LacksGeneration bool `protobuf:"varint,6,opt,name=lacks_generation,json=lacksGeneration,proto3" json:"lacks_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -444,6 +446,13 @@ func (x *Grant) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *Grant) GetLacksGeneration() bool {
+	if x != nil {
+		return x.LacksGeneration
+	}
+	return false
 }
 
 // Signed is a document with the signature and certificate of the node that issued it.
@@ -881,7 +890,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"v\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xa1\x01\n" +
 	"\x05Grant\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
 	"\n" +
@@ -889,7 +898,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"b\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x12)\n" +
+	"\x10lacks_generation\x18\x06 \x01(\bR\x0flacksGeneration\"b\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +

@@ -27,6 +27,8 @@ func (server *Server) PlaceVM(ctx context.Context, request *ovgatev1.PlaceVMRequ
 	if err != nil {
 		return nil, err
 	}
+	// The host's next grant needs the new generation. If this message is lost, the next round repeats it.
+	server.Inventory.askHost(request.Host, []*ovgatev1.Location{placed.Location})
 	server.logChange(ctx, slog.String("tenant", placed.Tenant), slog.String("name", placed.Name), slog.String("vm_id", response.Vm.Id),
 		slog.String("previous_host", previous.Location.Host), slog.String("host", request.Host), slog.Uint64("generation", placed.Location.Generation))
 	return response, nil

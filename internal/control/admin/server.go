@@ -80,6 +80,7 @@ type Server struct {
 	// Mesh sends the queries whose replies reach RebootQueries.
 	Mesh          *mesh.Mesh
 	RebootQueries *RebootQueries
+	Inventory     *Inventory
 	Logger        *slog.Logger
 }
 

@@ -70,9 +70,16 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 	caller, response := getCaller(ctx), &ovgatev1.ListVMsResponse{}
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		for vm := range state.FindVMs(request.Name) {
-			if directory.MatchesFilter(tenant, vm.Tenant) && directory.MatchesFilter(request.Host, vm.Location.Host) && caller.AllowsVM(vm.Name) {
-				response.Vms = append(response.Vms, state.DescribeVM(vm))
+			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, vm.Location.Host) || !caller.AllowsVM(vm.Name) {
+				continue
 			}
+			isDisowned, unplacedHost := server.Inventory.checkVM(vm)
+			if request.Misplaced && !isDisowned && unplacedHost == "" {
+				continue
+			}
+			described := state.DescribeVM(vm)
+			described.Disowned, described.UnplacedHost = isDisowned, unplacedHost
+			response.Vms = append(response.Vms, described)
 		}
 	})
 	sortByTenantAndName(response.Vms)

@@ -123,42 +123,6 @@ func TestCreateVMIsIdempotentAndRefusesConflicts(t *testing.T) {
 	requireCode(t, "reuse of the name, provider ID and address", err, success)
 }
 
-func TestDeletionReportBeforeTheCreationPreventsIt(t *testing.T) {
-	transaction, id := newTenantTransaction(t, "10.0.0.0/24"), model.NewVMID()
-	if _, known := transaction.ReportLocation(model.Location{VM: id, Epoch: 1, State: model.StateDeleted}); !known {
-		t.Error("the deletion report was not stored")
-	}
-	_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
-	requireCode(t, "creation after the deletion report", err, connect.CodeFailedPrecondition)
-}
-
-func TestHighestLocationWinsInAnyOrder(t *testing.T) {
-	rapid.Check(t, func(property *rapid.T) {
-		transaction := newTenantTransaction(t, "10.0.0.0/24")
-		vm, _, _ := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net"})
-		var highest model.Location
-		for range rapid.IntRange(1, 12).Draw(property, "count") {
-			reported := model.Location{
-				VM: GetVMID(vm.Location), Epoch: model.Epoch(rapid.IntRange(1, 4).Draw(property, "epoch")),
-				State: rapid.SampledFrom([]model.State{1, 1, 1, 2, 2, 2, model.StateDeleted}).Draw(property, "state"),
-			}
-			if newer, known := transaction.ReportLocation(reported); !known || (newer != nil) != highest.Supersedes(reported) {
-				property.Fatalf("report %v after %v returned %v, %t", reported, highest, newer, known)
-			}
-			if reported.Supersedes(highest) {
-				highest = reported
-			}
-			stored, _ := transaction.GetLocation(reported.VM)
-			if model.State(stored.State) != highest.State || (highest.State != model.StateDeleted && model.Epoch(stored.Epoch) != highest.Epoch) {
-				property.Fatalf("stored location is %v, expected %v", stored, highest)
-			}
-		}
-		if _, known := transaction.ReportLocation(model.Location{VM: model.NewVMID(), Epoch: 1, State: model.StateRunning}); known || len(transaction.VMs) > 1 {
-			property.Fatal("a report created a VM")
-		}
-	})
-}
-
 // drawMutation returns a catalog mutation on a few names, so that many of them collide.
 func drawMutation(property *rapid.T, state *State) Mutation {
 	drawName := func() string { return rapid.SampledFrom([]string{"a", "b"}).Draw(property, "name") }

@@ -9,7 +9,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // ResolveVM returns the named VM of tenant, if caller may see it. An empty tenant matches every tenant.
@@ -138,13 +137,9 @@ func (transaction *Transaction) DeleteVM(tenant string, id model.VMID) bool {
 	if vm == nil || !MatchesFilter(tenant, vm.Tenant) {
 		return false
 	}
-	transaction.setTombstone(id, vm.Location.Epoch)
-	return true
-}
-
-func (transaction *Transaction) setTombstone(id model.VMID, epoch uint64) {
-	tombstone := &ovgatev1.Location{VmId: id[:], Epoch: epoch, State: ovgatev1.State_STATE_DELETED}
+	tombstone := &ovgatev1.Location{VmId: id[:], Epoch: vm.Location.Epoch, State: ovgatev1.State_STATE_DELETED}
 	transaction.setRecord(vmKey+id.String(), &ovgatev1.Record{Body: &ovgatev1.Record_Tombstone{Tombstone: tombstone}})
+	return true
 }
 
 // GetLocation returns the location or tombstone of a VM, and whether its ID is known. The location
@@ -157,29 +152,4 @@ func (state *State) GetLocation(id model.VMID) (location *ovgatev1.Location, kno
 		return vm.Location, true
 	}
 	return state.Tombstones[id], state.Tombstones[id] != nil
-}
-
-// ReportLocation stores reported if it supersedes the directory's location. If the directory's
-// supersedes it instead, that is returned as newer. A report never creates a VM. The deletion of an
-// unknown VM leaves a tombstone, since its creation may still be on the way.
-func (transaction *Transaction) ReportLocation(reported model.Location) (newer *ovgatev1.Location, known bool) {
-	stored, known := transaction.GetLocation(reported.VM)
-	current := model.Location{Epoch: model.Epoch(stored.GetEpoch()), State: model.State(stored.GetState())}
-	switch {
-	case !known && reported.State == model.StateDeleted:
-		transaction.setTombstone(reported.VM, uint64(reported.Epoch))
-	case !known:
-		return nil, false
-	case current.Supersedes(reported):
-		return stored, true
-	case !reported.Supersedes(current):
-	case reported.State == model.StateDeleted:
-		transaction.DeleteVM("", reported.VM)
-	default:
-		vm := transaction.VMs[reported.VM]
-		transaction.setVM(&ovgatev1.StoredVM{
-			Name: vm.Name, Tenant: vm.Tenant, Vni: vm.Vni, Address: vm.Address, ProviderId: vm.ProviderId, Location: wire.EncodeLocation(reported),
-		})
-	}
-	return nil, true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -72,6 +73,8 @@ func requireTombstone(t *testing.T, mirror *Mirror, id model.VMID) {
 	})
 }
 
+var testHost = model.Host{Name: "host-0", Endpoint: netip.MustParseAddrPort("192.0.2.1:6081")}
+
 // startMirrorsWithOverlay returns two Mirrors of one store, which holds the overlay "net".
 func startMirrorsWithOverlay(t *testing.T) (creator, reporter *Mirror) {
 	source := storetest.Open(t)
@@ -86,35 +89,48 @@ func startMirrorsWithOverlay(t *testing.T) (creator, reporter *Mirror) {
 	return creator, reporter
 }
 
-func TestCreationDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
-	creator, reporter := startMirrorsWithOverlay(t)
+func createVM(t *testing.T, creator *Mirror) model.VMID {
 	id := model.NewVMID()
+	requireSuccess(t, creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: &ovgatev1.Registration{Name: testHost.Name, Endpoint: testHost.Endpoint.String()}})
+		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
+		return err
+	}))
+	return id
+}
+
+func reportLocation(transaction *directory.Transaction, id model.VMID, epoch model.Epoch, state model.State) error {
+	_, err := transaction.ApplyClaim(model.Claim{Sender: testHost.Name, Location: model.Location{VM: id, Epoch: epoch, State: state, Host: testHost}})
+	return err
+}
+
+func TestPlacementDoesNotOverwriteAConcurrentDeletionReport(t *testing.T) {
+	creator, reporter := startMirrorsWithOverlay(t)
+	id := createVM(t, creator)
 	reportDeletion := sync.OnceFunc(func() {
 		if err := reporter.Reports.Write(t.Context(), func(transaction *directory.Transaction) error {
-			transaction.ReportLocation(model.Location{VM: id, Epoch: 1, State: model.StateDeleted})
-			return nil
+			return reportLocation(transaction, id, 1, model.StateDeleted)
 		}); err != nil {
 			t.Error(err)
 		}
 	})
 	err := creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
-		reportDeletion() // It commits between the validation of the creation and its commit.
-		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
+		reportDeletion() // It commits between the validation of the placement and its commit.
+		vm, err := transaction.ResolveVM(directory.Caller{Token: &ovgatev1.Token{}}, "", "web")
+		if err == nil {
+			_, err = transaction.PlaceVM(vm, testHost.Name, time.Now())
+		}
 		return err
 	})
-	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		t.Errorf("creation returned %v, expected %s", err, connect.CodeFailedPrecondition)
+	if connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("placement returned %v, expected %s", err, connect.CodeNotFound)
 	}
 	requireTombstone(t, creator, id)
 }
 
 func TestDeletionDoesNotConflictWithLocationReports(t *testing.T) {
 	deleter, reporter := startMirrorsWithOverlay(t)
-	id := model.NewVMID()
-	requireSuccess(t, deleter.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
-		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
-		return err
-	}))
+	id := createVM(t, deleter)
 	const maxAttemptCount = 5
 	attemptCount := 0
 	requireSuccess(t, deleter.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
@@ -124,8 +140,7 @@ func TestDeletionDoesNotConflictWithLocationReports(t *testing.T) {
 		transaction.DeleteVM("", id)
 		// A migration is reported between each validation of the deletion and its commit.
 		return reporter.Reports.Write(t.Context(), func(transaction *directory.Transaction) error {
-			transaction.ReportLocation(model.Location{VM: id, Epoch: model.Epoch(attemptCount), State: model.StateRunning})
-			return nil
+			return reportLocation(transaction, id, model.Epoch(attemptCount), model.StateRunning)
 		})
 	}))
 	requireTombstone(t, deleter, id)

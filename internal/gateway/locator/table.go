@@ -77,6 +77,7 @@ type Table struct {
 	hostTimeout time.Duration
 
 	entries map[model.VMID]*entry
+	chains  map[model.VMID]model.Chain
 	// used holds the entries with users. watched holds those among them that need probes.
 	used, watched map[model.VMID]*entry
 	tombstones    []tombstone
@@ -90,6 +91,7 @@ func NewTable(effects Effects, hostTimeout time.Duration) *Table {
 		effects:     effects,
 		hostTimeout: hostTimeout,
 		entries:     map[model.VMID]*entry{},
+		chains:      map[model.VMID]model.Chain{},
 		used:        map[model.VMID]*entry{},
 		watched:     map[model.VMID]*entry{},
 	}
@@ -116,7 +118,7 @@ func (table *Table) GetLocation(vm model.VMID) (location model.Location) {
 	return location
 }
 
-// Apply merges a location from any path and returns the newest known one.
+// Apply merges a location from the control plane and returns the newest known one.
 func (table *Table) Apply(location model.Location, now time.Duration) model.Location {
 	e := table.entries[location.VM]
 	if e == nil {
@@ -132,6 +134,7 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 	*e = entry{location: location, previousHost: e.previousHost, users: e.users}
 	if location.State == model.StateDeleted {
 		table.tombstones = append(table.tombstones, tombstone{location.VM, now})
+		delete(table.chains, location.VM)
 	}
 	if e.users != 0 {
 		delete(table.watched, location.VM)
@@ -141,8 +144,8 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 	return location
 }
 
-// ApplyFromHost is Apply for a location that the named host sent.
-func (table *Table) ApplyFromHost(host string, location model.Location, now time.Duration) model.Location {
+// applyFromHost is Apply for an accepted claim of the named host.
+func (table *Table) applyFromHost(host string, location model.Location, now time.Duration) model.Location {
 	if e := table.watched[location.VM]; e != nil && location == e.location && host == location.Host.Name {
 		table.answerCount++
 		wasBroken := e.isHostSilent || e.isUnknownToHost || e.unansweredProbes >= lostProbeCount

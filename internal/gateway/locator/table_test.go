@@ -43,10 +43,10 @@ func TestPausedVMIsProbedUntilItResumes(t *testing.T) {
 	table.Apply(newLocation(2, model.StatePaused, "b"), 0)
 	table.Tick(ProbeInterval)
 	expect("moved 2 paused, probe b, probe a")
-	table.ApplyFromHost("b", newLocation(2, model.StatePaused, "b"), ProbeInterval)
+	table.applyFromHost("b", newLocation(2, model.StatePaused, "b"), ProbeInterval)
 	table.Tick(time.Minute)
 	expect("probe b, probe a, lookup, timed out 2 paused")
-	table.ApplyFromHost("a", newLocation(3, model.StateRunning, "a"), time.Minute)
+	table.applyFromHost("a", newLocation(3, model.StateRunning, "a"), time.Minute)
 	table.Apply(newLocation(2, model.StateRunning, "b"), time.Minute)
 	table.Tick(time.Hour)
 	expect("moved 3 running")
@@ -56,11 +56,11 @@ func TestBrokenPathIsRetriedAtRecovery(t *testing.T) {
 	table, expect := startTable(t)
 	running := newLocation(1, model.StateRunning, "a")
 	table.ReportTimeout(running.VM, 0)
-	table.ApplyFromHost("a", running, 0)
+	table.applyFromHost("a", running, 0)
 	expect("probe a")
 	table.ReportUnknown("b", running.VM, 0)
 	table.ReportUnknown("a", running.VM, 0)
-	table.ApplyFromHost("a", running, 0)
+	table.applyFromHost("a", running, 0)
 	expect("lookup, recovered 1 running")
 	table.UpdateHosts(nil, 0)
 	table.Tick(ProbeInterval)
@@ -109,7 +109,7 @@ func TestProbesOfRunningVMsFollowTheirAnswers(t *testing.T) {
 	}
 	effects.effects = nil
 	for _, location := range locations[:answerCount] {
-		table.ApplyFromHost("running", location, ProbeInterval)
+		table.applyFromHost("running", location, ProbeInterval)
 	}
 	table.Tick(ProbeInterval)
 	expectEffectCount("recovered", answerCount)

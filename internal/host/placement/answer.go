@@ -106,16 +106,17 @@ func (table *Table) learnLocation(now time.Time, record *record, known model.Loc
 // left cannot take its sessions.
 func (table *Table) learnNewerLocation(now time.Time, record *record, known model.Location) {
 	isHere := known.Host.Name == table.self.Name
-	isPlacedHere := isHere && known.State == model.StateRunning && known.Generation > record.generation
 	isOwnPause := known.State == model.StatePaused && cmp.Or(known.Source, table.self.Name) == table.self.Name
+	isOnlyGenerationNewer := known.Generation > record.generation && record.isPastEpoch(known)
 	switch {
 	case known.State == model.StateDeleted:
 		record.conflict = known
-	case isPlacedHere && record.role != RoleRunning && known.Epoch < record.location.Epoch:
-		// The VM left before this process knew its generation. The pause stands in for the void grant.
-		record.setGeneration(known.Generation)
-		table.issueLocation(now, record, record.role, record.location.Epoch, record.location.Host)
-	case isPlacedHere && record.role != RoleRunning:
+	case isOnlyGenerationNewer && record.lacksGeneration():
+		if record.preparedEpoch == 0 {
+			record.setGeneration(known.Generation)
+			table.issueLocation(now, record, record.role, record.location.Epoch, record.location.Host)
+		}
+	case record.role != RoleRunning && isHere && known.State == model.StateRunning && known.Generation > record.generation:
 		// The operator overrules the migration, and the hypervisor may attach the VM at any epoch.
 		record.setGeneration(known.Generation)
 		table.clearLocation(now, record)
@@ -136,7 +137,18 @@ func (table *Table) learnNewerLocation(now time.Time, record *record, known mode
 	}
 }
 
+// isPastEpoch reports whether the record's location supersedes known, if their generations are left aside.
+func (record *record) isPastEpoch(known model.Location) bool {
+	known.Generation = record.location.Generation
+	return record.location.Supersedes(known)
+}
+
+// adoptEpoch keeps a higher epoch of the hypervisor, since an earlier process may have used those below
+// it, unless the placement has reset an epoch near its overflow.
 func (table *Table) adoptEpoch(now time.Time, record *record, generation model.Generation, epoch model.Epoch) {
+	if !record.location.Epoch.IsNearOverflow() {
+		epoch = max(epoch, record.location.Epoch)
+	}
 	record.setGeneration(generation)
 	record.conflict = model.Location{}
 	table.runVM(now, record, epoch)

@@ -160,17 +160,24 @@ func (record *record) addTransfer(transfer Transfer) {
 
 func (record *record) setGeneration(generation model.Generation) {
 	if generation != record.generation {
+		previous := record.chain
 		record.generation = generation
 		record.chain = nil
+		record.addGrants(previous)
 	}
 }
 
 func (record *record) addGrants(grants []model.Grant) {
 	for _, grant := range grants {
-		if grant.Generation == record.generation {
+		if grant = grant.AssumeGeneration(record.generation); grant.Generation == record.generation {
 			record.chain = record.chain.Add(grant)
 		}
 	}
+}
+
+// lacksGeneration reports whether no other node has confirmed generation, to this host or the previous one.
+func (record *record) lacksGeneration() bool {
+	return record.isUnconfirmed || len(record.chain) == 0 || record.chain[len(record.chain)-1].LacksGeneration
 }
 
 // isOutdated reports whether this host has issued or prepared a later epoch than that of transfer.
@@ -196,7 +203,7 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	case record.role == RoleDeleted, epoch <= record.location.Epoch:
 		return record.newConflict("attach", epoch)
 	}
-	if record.role != RoleRunning && record.role != RolePaused {
+	if !record.isAbortEpoch(epoch) {
 		record.isUnconfirmed = true
 	}
 	record.eventEpoch = epoch
@@ -206,6 +213,11 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 		record.repeatAt = now.Add(maxRepeatInterval)
 	}
 	return nil
+}
+
+// isAbortEpoch reports whether epoch is the one with which a hypervisor attaches the VM after a Pause without an answer.
+func (record *record) isAbortEpoch(epoch model.Epoch) bool {
+	return (record.role == RoleRunning && epoch == record.location.Epoch+2) || (record.role == RolePaused && epoch == record.location.Epoch+1)
 }
 
 // Offer begins a migration of the running VM, and returns its epoch.
@@ -221,11 +233,12 @@ func (table *Table) Offer(id model.VMID, expectedEpoch model.Epoch) (model.Epoch
 	return record.location.Epoch, nil
 }
 
-// CheckDeparture fails if no gateway would follow the VM from this host to another.
+// CheckDeparture fails if no gateway would follow the VM from this host to another. A conflict with an
+// older location is no reason, since that may be a late answer or come from a node that has missed a move.
 func (table *Table) CheckDeparture(event string, id model.VMID) error {
 	record := table.getRecord(id)
 	switch {
-	case record.isUnplaced():
+	case record.isUnplaced() && !record.isPastEpoch(record.conflict):
 		return table.CheckOwnership(event, id)
 	case record.location.Epoch > model.MaxEpoch:
 		return fmt.Errorf("%s VM %s: its epoch is %d, expected at most %d; reset it with 'ovgate vm place %s --host %s': %w",
@@ -279,7 +292,7 @@ func (table *Table) Pause(now time.Time, id model.VMID, destination model.Host, 
 
 // signGrant adds a grant for destination to the chain, and reports whether that lacked it.
 func (table *Table) signGrant(record *record, destination model.Host, epoch model.Epoch) (isNew bool, err error) {
-	grant := model.Grant{VM: record.id, Generation: record.generation, Epoch: epoch, From: table.self.Name, To: destination.Name}
+	grant := model.Grant{VM: record.id, Generation: record.generation, LacksGeneration: record.lacksGeneration(), Epoch: epoch, From: table.self.Name, To: destination.Name}
 	if record.chain.Covers(grant) {
 		return false, nil
 	}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/locator"
+	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+func (l *locations) getOwnership(vm model.VMID) model.Ownership {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.table.GetOwnership(vm)
+}
+
+func (inc *incarnation) getHostRegistration(name string) model.HostRegistration {
+	host := inc.mesh.GetHost(name)
+	if host == nil {
+		return model.HostRegistration{}
+	}
+	return wire.DecodeHostRegistration(host.Registration)
+}
+
+// handleLocationUpdate applies a host's claim, and answers with the location that the gateway has afterwards.
+func (inc *incarnation) handleLocationUpdate(host *mesh.Peer, update *ovgatev1.LocationUpdate) {
+	claim, err := wire.DecodeClaim(host.Name, update.Location)
+	if err != nil || len(claim.Grants) > 1 {
+		inc.metrics.relay.CountDrop("invalid_location")
+		return
+	}
+	vm := claim.Location.VM
+	// Outside the lock, which the event loops share. A repeated grant costs no second signature check.
+	claim.Grants = slices.DeleteFunc(claim.Grants, func(grant model.Grant) bool {
+		return !inc.locations.getOwnership(vm).NeedsGrant(grant) || inc.credentials.VerifyGrant(grant) != nil
+	})
+	var ownership model.Ownership
+	inc.locations.updateTable(func(table *locator.Table, now time.Duration) {
+		err = table.ApplyClaim(claim, inc.getHostRegistration, now)
+		ownership = table.GetOwnership(vm)
+	})
+	if ownership.Location.State == 0 {
+		// Before the first snapshot every VM is unknown, and the host has to repeat its update.
+		if inc.gate.getStatus().isReady {
+			inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(claim.Location), Unknown: true})
+		}
+		return
+	}
+	if err != nil && !errors.Is(err, model.ErrOutdated) {
+		inc.metrics.relay.CountDrop("refused_location")
+	}
+	if update.RequestsGrants {
+		for _, grant := range ownership.Chain {
+			message := wire.EncodeClaim(model.Claim{Location: ownership.Location, Grants: []model.Grant{grant}})
+			inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: message})
+		}
+	}
+	inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(ownership.Location)})
+}
+
+// answerLocationProbe tells a host where a VM is, before that host deletes it.
+func (inc *incarnation) answerLocationProbe(host *mesh.Peer, probe *ovgatev1.LocationProbe) {
+	vm, err := model.DecodeVMID(probe.VmId)
+	if err != nil {
+		inc.metrics.relay.CountDrop("invalid_location")
+		return
+	}
+	location := inc.locations.getOwnership(vm).Location
+	location.VM = vm
+	inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(location), Unknown: location.State == 0})
+}
+
+func (inc *incarnation) sendLocationAck(host *mesh.Peer, ack *ovgatev1.LocationAck) {
+	inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: ack}})
+}
+
+// IsChainEndpoint implements loop.Gateway.
+func (inc *incarnation) IsChainEndpoint(vm model.VMID, endpoint netip.AddrPort) bool {
+	host := inc.mesh.GetPeerByEndpoint(endpoint)
+	return host != nil && host.Role == ovgatev1.Role_ROLE_HOST && inc.locations.getOwnership(vm).AcceptsPackets(host.Name, inc.getHostRegistration)
+}
