@@ -76,7 +76,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 	authority, err := pki.NewAuthority()
 	check(t, err)
 	issue := func(role ovgatev1.Role) *pki.Credentials {
-		files, err := authority.Issue(role, "node")
+		files, err := authority.Issue(role, role.String())
 		check(t, err)
 		credentials, err := pki.NewCredentials(files)
 		check(t, err)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -39,6 +40,9 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // Fleet collects the gateways' reports and probes their client listeners. It is safe for concurrent use.
 type Fleet struct {
+	// IsDiscovered is set once other nodes have had the time to name the gateways that the store lacks.
+	IsDiscovered atomic.Bool
+
 	// isDead reports the verdicts that may not have reached the store yet.
 	isDead func(model.IncarnationID) bool
 

@@ -88,7 +88,8 @@ func (app *application) waitUntilDrained(ctx context.Context, name string) error
 			progress = "no broker answers; the drain stays in effect"
 		} else if err != nil {
 			return err
-		} else if response.Incomplete {
+		}
+		if response.GetIncomplete() {
 			progress = "the control node has just started, and may not know every gateway process yet"
 		}
 		for _, gateway := range response.GetGateways() {

@@ -8,13 +8,27 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
-// A store that comes from a backup or an old disk lacks facts on which running gateways still act.
+// A store that comes from a backup or an old disk lacks facts on which running nodes still act.
 // The functions of this file copy them back.
 
-// discoveryPeriod covers the first two rounds of gateway discovery after the node has become ready.
-const discoveryPeriod = janitorInterval + janitorInterval/2
+const (
+	// The first rounds of discovery follow each other quickly. Their first messages only introduce this node.
+	initialDiscoveryRoundCount = 6
+	initialDiscoveryInterval   = 250 * time.Millisecond
+)
+
+// runDiscovery asks other nodes for the gateways that they hear, until ctx ends.
+func (n *node) runDiscovery(ctx context.Context) {
+	for range initialDiscoveryRoundCount {
+		n.mesh.DiscoverGateways()
+		wait.Sleep(ctx, initialDiscoveryInterval)
+	}
+	n.fleet.IsDiscovered.Store(true)
+	repeatTask(ctx, janitorInterval, nil, n.mesh.DiscoverGateways)
+}
 
 // adoptRunningGateways stores the leases of the gateways that the mesh knows and the store lacks, so
 // that their addresses are not leased again and a drain waits for their sessions.
@@ -36,14 +50,21 @@ func (n *node) listUnstoredGateways() []*mesh.Peer {
 
 // knowsAllGateways reports whether the store has every incarnation that other nodes hear.
 func (n *node) knowsAllGateways() bool {
-	readyAt := n.readyAt.Load()
-	return readyAt != nil && time.Since(*readyAt) >= discoveryPeriod && len(n.listUnstoredGateways()) == 0
+	return n.fleet.IsDiscovered.Load() && len(n.listUnstoredGateways()) == 0
 }
 
-// adoptReports stores the drains and the public ports that only the gateways' reports have.
-func (n *node) adoptReports(ctx context.Context) error {
+// adoptDecisions stores the drains and public ports that only the gateways report, and the revocations that only this node has saved.
+func (n *node) adoptDecisions(ctx context.Context) error {
 	var mutations []directory.Mutation
 	n.mirror.Read(func(state *directory.State) {
+		for name, issuedBefore := range n.credentials.ListRevocations() {
+			if !state.HasRevocation(name, issuedBefore) {
+				mutations = append(mutations, func(transaction *directory.Transaction) error {
+					transaction.SetRevocation(name, issuedBefore)
+					return nil
+				})
+			}
+		}
 		for _, gateway := range n.fleet.ListGateways(state) {
 			if name := gateway.Record.Registration.Name; state.HasDivergentDrain(name, gateway.Report) {
 				mutations = append(mutations, func(transaction *directory.Transaction) error {

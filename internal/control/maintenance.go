@@ -39,14 +39,15 @@ func (n *node) runMaintenance(ctx context.Context) {
 	n.logger.Info("control node ready")
 	var group sync.WaitGroup
 	group.Go(func() {
-		var hosts map[string]*ovgatev1.StoredNode
+		hosts := n.updateMesh(nil)
+		// Discovery needs the peers that updateMesh adds.
+		group.Go(func() { n.runDiscovery(ctx) })
 		repeatTask(ctx, peerInterval, n.peersChanged, func() { hosts = n.updateMesh(hosts) })
 	})
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
 	group.Go(func() {
 		repeatTask(ctx, janitorInterval, nil, func() {
-			n.mesh.DiscoverGateways()
-			if err := errors.Join(n.adoptRunningGateways(ctx), n.adoptReports(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
+			if err := errors.Join(n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
 				n.logger.Debug("store maintenance postponed", "error", err)
 			}
 		})

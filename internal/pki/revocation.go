@@ -66,6 +66,13 @@ func (verifier *Verifier) Revoke(revocations ...*ovgatev1.Revocation) (hasNew bo
 	return hasNew
 }
 
+// ListRevocations returns, by node name, the Unix time of issue from which a certificate is valid again.
+func (verifier *Verifier) ListRevocations() map[string]int64 {
+	verifier.revocations.mutex.RLock()
+	defer verifier.revocations.mutex.RUnlock()
+	return maps.Clone(verifier.revocations.issuedBefore)
+}
+
 // LoadRevocations adds the revocations in the file at path, which may be missing.
 func (verifier *Verifier) LoadRevocations(path string) error {
 	_, err := verifier.mergeRevocationFile(path)
@@ -95,9 +102,7 @@ func (verifier *Verifier) SaveRevocations(path string) error {
 	list.fileMutex.Lock()
 	defer list.fileMutex.Unlock()
 	stored, _ := verifier.mergeRevocationFile(path) // An unreadable file is replaced.
-	list.mutex.RLock()
-	current := maps.Clone(list.issuedBefore)
-	list.mutex.RUnlock()
+	current := verifier.ListRevocations()
 	if maps.Equal(stored, current) {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -156,4 +157,26 @@ func TestExternalCluster(t *testing.T) {
 	if value, found := readRecords(t, embedded.store(0))[recordPrefix+"foreign"]; found {
 		t.Errorf("backup contains another user's value %q", value)
 	}
+}
+
+func TestEmptyExternalClusterGetsAStoreOnlyByCreate(t *testing.T) {
+	t.Parallel()
+	_, endpoint, files := startExternalEtcd(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := store.Config{
+		ExternalEndpoints: []string{endpoint}, TLS: files, SchemaVersion: 1,
+		CheckCreation: func() error { return errors.New("it has had data") },
+		OnWait: func(reason string) {
+			if strings.Contains(reason, "it has had data") {
+				cancel()
+			}
+		},
+	}
+	_, err := store.Open(ctx, config)
+	requireErrorText(t, err, "it has had data")
+	requireSuccess(t, store.Create(t.Context(), config))
+	opened, err := store.Open(t.Context(), config)
+	requireSuccess(t, err)
+	requireSuccess(t, opened.Close())
 }

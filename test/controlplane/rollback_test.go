@@ -191,17 +191,16 @@ func TestRestoreQuarantinesLaterPublicPorts(t *testing.T) {
 	test.RunOvgate("service", "publish", "owner", "--public-port=20007")
 }
 
-func (test webTest) waitForUnreadyReason(name, expected string) {
-	test.t.Helper()
-	url := strings.TrimSuffix(test.GetNode(name).MetricsURL, "metrics") + "readyz"
-	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
+func waitForReadiness(t *testing.T, url, expected string) {
+	t.Helper()
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
 		response, err := http.Get(url)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		if reason, _ := io.ReadAll(response.Body); !strings.Contains(string(reason), expected) {
-			return fmt.Errorf("/readyz of %s says %q, expected %q", name, reason, expected)
+			return fmt.Errorf("%s says %q, expected %q", url, reason, expected)
 		}
 		return nil
 	})
@@ -229,7 +228,7 @@ func TestLostStoreIsReplacedOnlyByTheOperator(t *testing.T) {
 			test.RunSim("node", "start", "controls", "--timeout=1ms")
 			test.requireRefusal("unavailable", "tenant", "list", "--connect-timeout=5s")
 			for _, name := range controlNames {
-				test.waitForUnreadyReason(name, evidence)
+				waitForReadiness(t, strings.TrimSuffix(test.GetNode(name).MetricsURL, "metrics")+"readyz", evidence)
 			}
 
 			test.RunSim("node", "kill", "control-0")

@@ -37,9 +37,7 @@ func (state *State) isServer(name string) bool {
 // time issuedBefore. Its VMs stay. The records of a gateway's incarnations stay until their addresses
 // and verdicts expire.
 func (transaction *Transaction) RemoveNode(name string, issuedBefore int64) {
-	previous := transaction.GetEntry(revocationKey + name).Record.GetRevocation()
-	isHost := transaction.Hosts[name] != nil || previous.GetHostOnly()
-	revocation := &ovgatev1.Revocation{Name: name, IssuedBeforeUnix: max(issuedBefore, previous.GetIssuedBeforeUnix()), HostOnly: isHost && !transaction.isServer(name)}
+	transaction.SetRevocation(name, issuedBefore)
 	for _, gateway := range slices.Collect(maps.Values(transaction.Gateways)) {
 		if gateway.Registration.Name == name && gateway.Generation != 0 {
 			gateway = proto.CloneOf(gateway)
@@ -52,6 +50,20 @@ func (transaction *Transaction) RemoveNode(name string, issuedBefore int64) {
 			transaction.setRecord(key, nil)
 		}
 	}
+}
+
+// HasRevocation reports whether the named node's certificates from before issuedBefore are revoked.
+func (state *State) HasRevocation(name string, issuedBefore int64) bool {
+	return state.GetEntry(revocationKey+name).Record.GetRevocation().GetIssuedBeforeUnix() >= issuedBefore
+}
+
+// SetRevocation makes HasRevocation true.
+func (transaction *Transaction) SetRevocation(name string, issuedBefore int64) {
+	if transaction.HasRevocation(name, issuedBefore) {
+		return
+	}
+	isHost := transaction.Hosts[name] != nil || transaction.GetEntry(revocationKey+name).Record.GetRevocation().GetHostOnly()
+	revocation := &ovgatev1.Revocation{Name: name, IssuedBeforeUnix: issuedBefore, HostOnly: isHost && !transaction.isServer(name)}
 	transaction.setRecord(revocationKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Revocation{Revocation: revocation}})
 }
 
