@@ -4,7 +4,7 @@
 
 A cached DNS answer names an address and carries no tenant, so the port alone must identify the service. Giving each service its own address on each gateway would allow port 443 for all, but needs services times gateways addresses, and a takeover would move thousands. With one port on all addresses, the quarantine is one record, and a takeover moves one address. The cost is one listening descriptor for each service and gateway process. This was reasoned about, not measured.
 
-DNS names join the service's and the tenant's name. Both may contain dots and upper case, so different services could get one name; publishing refuses the second.
+DNS names join the service's and the tenant's name. Both may contain dots and upper case, so different services could get one name; publishing refuses the second. That still let tenant `corp` take `web.acme` from tenant `acme.corp`. Refusing or encoding every dot would have broken names that collide with nothing. So a name belongs to the tenant with the narrowest domain above it, which both publishing and the creation of a tenant check.
 
 ## The plain leg
 

@@ -70,6 +70,8 @@ With 40,000 records and 10,000 writes a minute (five per migration at 2,000 migr
 
 etcd starts its periodic compactor inside `NewServer`, and that proposes through a table that only `Start` creates. If the time between the two exceeded the retention, for example because the process was frozen there, the process ended with a nil dereference. A logger that takes 10 ms for each record reproduces it with a retention of 5 ms. The store now runs its own loop after `Start`, which compacts while the member leads, and `stop` waits for it. etcd's compactor could be started later by hand, but then nothing pauses it on followers, and nothing joins its goroutine.
 
+A soak later went 245 s without a compaction. By reading, there were two causes: a failed compaction waited for a whole period, and a member that ran for less than a period never tried. With a period of 20 s and a short loss of the quorum, the next compaction came after 20.0 s. It is now repeated each second, and a member's first one is due after a quarter of the period. The soak has not been repeated with this change.
+
 ## Growth in the soak
 
 In the second hour's soak, a control node's resident memory rose from 97 to 103 MB and its directory from 33.6 to 42.0 MB ([independent-check.md](independent-check.md)). We suspected a leak, the Raft log in memory and bbolt's free pages.
