@@ -55,7 +55,15 @@ func checkHistory(h *history) *checker {
 		c.checkSession(session)
 	}
 	for _, change := range h.Epochs {
-		c.expect(ruleEpoch, change.Current > change.Previous, "%+v", change)
+		// A restored directory has the saved epochs until the hosts report again.
+		isRestored := strings.HasPrefix(change.Subject, "VM ") && len(c.findFaults("", span{change.Time.Add(-reportLimit), change.Time}, storeReversals...)) > 0
+		c.expect(ruleEpoch, change.Current > change.Previous || isRestored, "%+v", change)
+	}
+	for _, migration := range h.Pauses {
+		c.checkMigration(migration)
+	}
+	for _, admission := range h.Admissions {
+		c.checkAdmission(admission)
 	}
 	c.checkAddresses()
 	for _, offer := range h.Offers {
@@ -76,7 +84,7 @@ func (c *checker) expect(rule string, holds bool, format string, arguments ...an
 func (c *checker) report(t *testing.T, requiredRules ...string) {
 	t.Logf("%s: %d sessions, %d migrations, %d removed VMs, %d faults, %d ticket requests, %d API calls",
 		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.Faults), len(c.Offers), len(c.Calls))
-	t.Logf("timers were up to %s late", c.MaxSchedulingDelay.Round(time.Millisecond))
+	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
 	for _, rule := range slices.Sorted(maps.Keys(c.caseCounts)) {
 		t.Logf("%7d cases: %s", c.caseCounts[rule], rule)
 		if found := c.violations[rule]; len(found) > 0 {
@@ -90,7 +98,7 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 	}
 	if t.Failed() {
 		for _, fault := range c.Faults {
-			t.Logf("%s %s %s", fault.Outer, fault.Kind, fault.Node)
+			t.Log(fault)
 		}
 	}
 }
@@ -105,13 +113,35 @@ func (c *checker) findFaults(node string, interval span, kinds ...string) (found
 	return found
 }
 
+func (c *checker) isDuringFault(interval span, kind string) bool {
+	return slices.ContainsFunc(c.findFaults("", interval, kind), func(fault faultRecord) bool { return fault.Inner.contains(interval) })
+}
+
 // findHostFaults returns the faults of the given kinds that may have met vm on their host during interval.
 func (c *checker) findHostFaults(vm string, interval span, kinds ...string) []faultRecord {
 	return slices.DeleteFunc(c.findFaults("", interval, kinds...), func(fault faultRecord) bool {
-		return !slices.ContainsFunc(c.residences[vm], func(residence residenceRecord) bool {
-			return residence.Host == fault.Node && residence.Interval.overlaps(fault.Outer)
-		})
+		return !c.mayReside(vm, fault.Outer, fault.Node)
 	})
+}
+
+// mayReside reports whether vm may have been on one of nodes during interval.
+func (c *checker) mayReside(vm string, interval span, nodes ...string) bool {
+	return slices.ContainsFunc(c.residences[vm], func(residence residenceRecord) bool {
+		return slices.Contains(nodes, residence.Host) && residence.Interval.overlaps(interval)
+	})
+}
+
+// findLosses returns the faults up to end in which the incarnation of s counts as crashed.
+func (c *checker) findLosses(s sessionRecord, end time.Time) []faultRecord {
+	interval := span{s.Dial.Start, end}
+	losses := slices.DeleteFunc(c.findFaults(s.Gateway, interval, gatewayLosses...), func(loss faultRecord) bool { return s.Dial.Start.After(loss.Inner.End) })
+	// The losing side may learn the verdict only with the first heartbeat after the partition.
+	for _, fault := range c.findFaults("", interval.shift(-deliveryAllowance, 0), networkPartition) {
+		if fault.Sides.isOnLosingSide(s.Gateway) {
+			losses = append(losses, fault)
+		}
+	}
+	return losses
 }
 
 func (c *checker) isRemovedBy(vm string, moment time.Time) bool {
@@ -120,11 +150,22 @@ func (c *checker) isRemovedBy(vm string, moment time.Time) bool {
 }
 
 // listOutages returns, in order, the intervals in which vm could not be expected to answer.
-func (c *checker) listOutages(vm string) []span {
+// isCutOff reports whether a partition or a one-way cut counts as a fault of host.
+func (c *checker) listOutages(vm string, isCutOff func(cut faultRecord, host string) bool) []span {
 	outages := slices.Clone(c.pauses[vm])
-	for _, fault := range c.findHostFaults(vm, c.Run, hostFreeze, hostCut, hostAgentRestart) {
+	for _, fault := range c.findFaults("", c.Run, append(slices.Clip(hostOutages), networkPartition, hostOneWayCut)...) {
 		// The guest's retransmission timer doubles, so it can be late by the length of the fault.
-		outages = append(outages, fault.Outer.shift(0, fault.Outer.getDuration()))
+		recovery := fault.Outer.shift(0, fault.Outer.getDuration())
+		for _, residence := range c.residences[vm] {
+			isAffected := fault.Node == residence.Host
+			if !slices.Contains(hostOutages, fault.Kind) {
+				isAffected = isCutOff(fault, residence.Host)
+			}
+			if isAffected && residence.Interval.overlaps(fault.Outer) {
+				// A resume on another host ends the outage, whatever the guest's timer is.
+				outages = append(outages, recovery.intersect(residence.Interval))
+			}
+		}
 	}
 	if removal, found := c.removals[vm]; found {
 		outages = append(outages, span{removal.Start, c.Run.End})

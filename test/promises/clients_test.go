@@ -3,14 +3,9 @@ package promises
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
-	"os"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
@@ -30,7 +25,11 @@ type sessionPlan struct {
 	maxMessageSize     int
 	interval, lifetime time.Duration
 	isAborted          bool
+	behavior           behavior
 }
+
+// planFunc draws the plan of a client's next session.
+type planFunc func(*rand.Rand) sessionPlan
 
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
@@ -45,18 +44,53 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// drawPlan makes every eighth client a short-lived one, two idle, one bulk and the rest interactive.
-func drawPlan(random *rand.Rand, clientIndex int) sessionPlan {
-	plan := sessionPlan{200, drawDuration(random, 30*time.Millisecond, 150*time.Millisecond), drawDuration(random, 2*time.Second, 25*time.Second), random.IntN(8) == 0}
-	switch clientIndex % 8 {
-	case 0:
-		plan.lifetime = drawDuration(random, 0, 600*time.Millisecond)
-	case 1, 2:
-		plan.interval = time.Hour
-	case 3:
-		plan.maxMessageSize, plan.interval = 192<<10, 4*plan.interval
+func drawInteractivePlan(random *rand.Rand) sessionPlan {
+	return sessionPlan{
+		maxMessageSize: 200, interval: drawDuration(random, 30*time.Millisecond, 150*time.Millisecond),
+		lifetime: drawDuration(random, 2*time.Second, 25*time.Second), isAborted: random.IntN(8) == 0,
 	}
-	return plan
+}
+
+// newEchoPlanner makes every eighth client a short-lived one, two idle, one bulk and the rest interactive.
+func newEchoPlanner(clientIndex int) planFunc {
+	return func(random *rand.Rand) sessionPlan {
+		plan := drawInteractivePlan(random)
+		switch clientIndex % 8 {
+		case 0:
+			plan.lifetime = drawDuration(random, 0, 600*time.Millisecond)
+		case 1, 2:
+			plan.interval = time.Hour
+		case 3:
+			plan.maxMessageSize, plan.interval = 192<<10, 4*plan.interval
+		}
+		return plan
+	}
+}
+
+// newBehaviorPlanner draws the client's part of guestBehavior.
+func newBehaviorPlanner(guestBehavior behavior) planFunc {
+	return func(random *rand.Rand) sessionPlan {
+		plan := drawInteractivePlan(random)
+		switch guestBehavior {
+		case behaviorStream:
+			plan.interval = time.Hour
+		case behaviorDownload:
+			plan = probePlan
+		case behaviorListen:
+			plan.interval = messageInterval
+		case behaviorSlowRead:
+			// The upload fits the guest's buffer, or also needs the gateway's, or blocks the client.
+			plan = sessionPlan{maxMessageSize: 256 << 10}
+		case behaviorBlockedAbort:
+			plan = sessionPlan{maxMessageSize: 256 << 10, interval: messageInterval, lifetime: endLimit + 5*time.Second}
+		}
+		plan.behavior = guestBehavior
+		return plan
+	}
+}
+
+func drawIdlePlan(random *rand.Rand) sessionPlan {
+	return sessionPlan{maxMessageSize: 1, interval: time.Hour, lifetime: drawDuration(random, 5*time.Second, 25*time.Second)}
 }
 
 // newDelayedClient returns a client that waits for delay before each connection to a gateway.
@@ -92,19 +126,50 @@ func (r *run) drawVM(random *rand.Rand) *virtualMachine {
 	return r.slots[int(float64(len(r.slots))*random.Float64()*random.Float64())].current.Load()
 }
 
-func (r *run) runClient(ctx context.Context, random *rand.Rand, clientIndex int, base *client.Client) {
+func (r *run) getBusiestSlot() *slot  { return r.slots[0] }
+func (r *run) getQuietestSlot() *slot { return r.slots[len(r.slots)-1] }
+
+func (r *run) runClient(ctx context.Context, random *rand.Rand, base *client.Client, drawPlan planFunc) {
 	for ctx.Err() == nil {
 		vm := r.drawVM(random)
-		record := r.runSession(ctx, base.WithToken(r.tokens[vm.tenant]).Dial, vm.name, drawPlan(random, clientIndex))
-		addRecord(r.history, &r.history.Sessions, record)
-		if record.Gateway == "" {
-			sleepFor(ctx, 200*time.Millisecond)
-		}
+		r.finishSession(ctx, r.runSession(ctx, base.WithToken(r.tokens[vm.tenant]).Dial, vm.name, drawPlan(random)))
 	}
 }
 
+// runSlotClient uses only the VM of s.
+func (r *run) runSlotClient(ctx context.Context, random *rand.Rand, base *client.Client, s *slot, drawPlan planFunc) {
+	sleepFor(ctx, drawDuration(random, 0, 5*time.Second))
+	for ctx.Err() == nil {
+		vm := s.current.Load()
+		r.finishSession(ctx, r.runSession(ctx, base.WithToken(r.tokens[vm.tenant]).Dial, vm.name, drawPlan(random)))
+	}
+}
+
+// runSilentAbort holds one idle session until it is reset. Its VM does not migrate, because the ACK at a resume would cause a RST.
+func (r *run) runSilentAbort(base *client.Client) {
+	plan := sessionPlan{maxMessageSize: 1, interval: time.Hour, lifetime: silentEndLimit + 3*time.Second, isAborted: true, behavior: behaviorSilentAbort}
+	vm := r.stationarySlot.current.Load()
+	r.finishSession(r.t.Context(), r.runSession(r.t.Context(), base.WithToken(r.tokens[vm.tenant]).Dial, vm.name, plan))
+}
+
+// finishSession adds record to the history, and returns when its client may open the next session.
+func (r *run) finishSession(ctx context.Context, record sessionRecord) {
+	addRecord(r.history, &r.history.Sessions, record)
+	switch {
+	case getBehavior(record.ID) == behaviorSlowRead && record.Result == resultEOF:
+		// The run must not end before the guest has read the upload.
+		time.Sleep(time.Until(record.Dial.End.Add(readDelay)))
+	case record.Gateway == "" || (record.IsPublished && record.ReceivedBytes == 0):
+		sleepFor(ctx, 200*time.Millisecond)
+	}
+}
+
+func (r *run) newSessionRecord(vm string, plan sessionPlan) sessionRecord {
+	return sessionRecord{ID: r.lastSessionID.Add(1)*behaviorModulus + uint64(plan.behavior), VM: vm, Dial: span{Start: time.Now()}}
+}
+
 func (r *run) runSession(ctx context.Context, dial func(context.Context, client.Target) (*client.Conn, error), vm string, plan sessionPlan) sessionRecord {
-	record := sessionRecord{ID: r.lastSessionID.Add(1), VM: vm, Dial: span{Start: time.Now()}}
+	record := r.newSessionRecord(vm, plan)
 	dialContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), hangTimeout)
 	defer cancel()
 	connection, err := dial(dialContext, client.Target{Name: vm, Port: guestPort})
@@ -119,98 +184,4 @@ func (r *run) runSession(ctx context.Context, dial func(context.Context, client.
 		record.ConnectTime = connectTime.(time.Time)
 	}
 	return runTraffic(ctx, record, connection, plan)
-}
-
-// sessionConn is a session of the client library, or a connection to a published service.
-type sessionConn interface {
-	net.Conn
-	CloseWrite() error
-	Abort()
-}
-
-// runTraffic carries out plan, ends connection, and returns the completed record.
-func runTraffic(ctx context.Context, record sessionRecord, connection sessionConn, plan sessionPlan) sessionRecord {
-	_ = connection.SetDeadline(time.Now().Add(plan.lifetime + hangTimeout))
-	s := &session{record: record, connection: connection}
-	lifetime, endLifetime := context.WithTimeout(ctx, plan.lifetime)
-	var sender sync.WaitGroup
-	sender.Go(func() { s.sendRequests(lifetime, plan) })
-	s.receiveReplies()
-	endLifetime()
-	connection.Abort()
-	sender.Wait()
-	return s.record
-}
-
-type session struct {
-	connection sessionConn
-
-	mutex  sync.Mutex
-	record sessionRecord
-	// waitStart is the last progress, or the send that followed a complete echo.
-	waitStart time.Time
-}
-
-func (s *session) sendRequests(lifetime context.Context, plan sessionPlan) {
-	requests := stream{requestMarker, getVMTag(s.record.VM), s.record.ID}
-	random := rand.New(rand.NewPCG(s.record.ID, 0))
-	for isAlive := true; isAlive; isAlive = sleepFor(lifetime, plan.interval) {
-		message := requests.getBytes(s.record.SentBytes, blockSize+random.IntN(plan.maxMessageSize))
-		s.mutex.Lock()
-		if s.record.SentBytes == s.record.ReceivedBytes {
-			s.waitStart = time.Now()
-		}
-		s.record.SentBytes += len(message)
-		s.mutex.Unlock()
-		if _, err := s.connection.Write(message); err != nil {
-			return
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch {
-	case s.record.Result != "":
-	case plan.isAborted:
-		s.record.Result = resultAborted
-		s.connection.Abort()
-	default:
-		s.record.FinTime = time.Now()
-		_ = s.connection.CloseWrite()
-	}
-}
-
-func (s *session) receiveReplies() {
-	replies := stream{replyMarker, getVMTag(s.record.VM), s.record.ID}
-	buffer := make([]byte, 32<<10)
-	for {
-		count, err := s.connection.Read(buffer)
-		result := string(client.GetCode(err))
-		switch contentErr := replies.checkBytes(s.record.ReceivedBytes, buffer[:count]); {
-		case contentErr != nil:
-			result, err = resultCorrupt, contentErr
-		case errors.Is(err, io.EOF):
-			result = resultEOF
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			result = resultHung
-		case s.record.IsPublished && errors.Is(err, syscall.ECONNRESET):
-			result = resultReset
-		}
-		if s.recordProgress(count, result, err); err != nil {
-			return
-		}
-	}
-}
-
-func (s *session) recordProgress(count int, result string, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	if s.record.SentBytes > s.record.ReceivedBytes && now.Sub(s.waitStart) > minStall {
-		s.record.Stalls = append(s.record.Stalls, span{s.waitStart, now})
-	}
-	s.waitStart = now
-	s.record.ReceivedBytes += count
-	if err != nil {
-		s.record.EndTime, s.record.Result, s.record.Detail = now, cmp.Or(s.record.Result, result, "unknown"), err.Error()
-	}
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/ovgate/ovgate/client"
 )
 
 // probeDelay puts the probes' connections inside the drain's recorded interval.
@@ -14,16 +16,58 @@ const probeDelay = 100 * time.Millisecond
 // probePlan sends one message and closes.
 var probePlan = sessionPlan{maxMessageSize: 200, interval: time.Hour}
 
-// drainGatewayWithProbes drains node, and then attempts a session to each VM through it, with a
+func newDrain(flags ...string) injectFunc {
+	return func(r *run, _ *rand.Rand, record *faultRecord) func() {
+		r.drainMutexes[record.Node].Lock()
+		r.retryOvgate(append([]string{"gateway", "drain", record.Node}, flags...)...)
+		return func() { r.undrainGateway(record.Node) }
+	}
+}
+
+// undrainGateway also unlocks the gateway's element of drainMutexes.
+func (r *run) undrainGateway(gateway string) {
+	r.retryOvgate("gateway", "undrain", gateway)
+	r.drainMutexes[gateway].Unlock()
+}
+
+// newGatewayClient returns a client that connects to no other gateway than node, once allowConnection has returned nil.
+func (r *run) newGatewayClient(node string, allowConnection func(context.Context) error) *client.Client {
+	return r.newSessionClient(func(ctx context.Context, host string) error {
+		if host != r.nodeAddresses[node] {
+			return fmt.Errorf("%s is not the address of %s", host, node)
+		}
+		return allowConnection(ctx)
+	})
+}
+
+// probeAdmission records for how long the undrained gateway of drain still gets no session.
+func probeAdmission(r *run, drain *faultRecord) {
+	dialer := r.newGatewayClient(drain.Node, context.Context.Err)
+	defer dialer.Close()
+	wait := span{drain.Outer.End, drain.Outer.End}
+	for index := 0; wait.getDuration() < 2*admissionLimit; index++ {
+		vm := r.slots[index%len(r.slots)].current.Load()
+		record := r.runSession(r.t.Context(), dialer.WithToken(r.tokens[vm.tenant]).DialOnce, vm.name, probePlan)
+		if record.Gateway != "" {
+			addRecord(r.history, &r.history.Sessions, record)
+			break
+		}
+		wait.End = record.Dial.Start
+		time.Sleep(200 * time.Millisecond)
+	}
+	addRecord(r.history, &r.history.Admissions, admissionRecord{drain.Node, wait})
+}
+
+// drainGatewayWithProbes drains a gateway, and then attempts a session to each VM through it, with a
 // ticket or a public address from before the drain.
-func drainGatewayWithProbes(r *run, random *rand.Rand, node string) func() {
+func drainGatewayWithProbes(r *run, random *rand.Rand, record *faultRecord) func() {
 	hold, release := context.WithCancel(r.t.Context())
 	if r.publishesServices {
-		r.startPublicProbes(hold, node)
+		r.startPublicProbes(hold, record.Node)
 	} else {
-		r.startTicketProbes(hold, node)
+		r.startTicketProbes(hold, record.Node)
 	}
-	undrain := drainGateway(r, random, node)
+	undrain := newDrain()(r, random, record)
 	time.AfterFunc(probeDelay, release)
 	return undrain
 }
@@ -47,10 +91,7 @@ func (r *run) startPublicProbes(hold context.Context, node string) {
 // The probes present them when hold ends. They use no other gateway, so only a success is recorded.
 func (r *run) startTicketProbes(hold context.Context, node string) {
 	tickets := make(chan struct{}, len(r.slots))
-	dialer := r.newSessionClient(func(ctx context.Context, host string) error {
-		if host != r.nodeAddresses[node] {
-			return fmt.Errorf("%s is not the address of %s", host, node)
-		}
+	dialer := r.newGatewayClient(node, func(ctx context.Context) error {
 		select {
 		case tickets <- struct{}{}:
 		default:

@@ -5,114 +5,182 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/test/harness"
 )
 
+// The name of a fault starts with the role of its node, or with "network".
 const (
-	gatewayKill        = "gateway-kill"
-	gatewayRestart     = "gateway-restart"
-	gatewayFreeze      = "gateway-freeze"
-	gatewayMachineLoss = "gateway-machine-loss"
-	gatewayIsolation   = "gateway-isolation"
-	gatewayShortFreeze = "gateway-short-freeze"
-	gatewayControlCut  = "gateway-cut-from-controls"
-	gatewayPeerCut     = "gateway-cut-from-gateways"
-	gatewayDrain       = "gateway-drain"
-	gatewayProbedDrain = "gateway-probed-drain"
-	hostKill           = "host-kill"
-	hostFreeze         = "host-freeze"
-	hostCut            = "host-cut-from-gateways"
-	hostAgentRestart   = "host-agent-restart"
-	controlKill        = "control-kill"
-	controlFreeze      = "control-freeze"
-	controlCut         = "control-cut-from-controls"
-	controlStaleStart  = "control-stale-start"
-	controlOutage      = "control-outage"
-	networkReplay      = "network-replay"
-	networkLoss        = "network-loss"
+	gatewayKill          = "gateway-kill"
+	gatewayRestart       = "gateway-restart"
+	gatewayFreeze        = "gateway-freeze"
+	gatewayMachineLoss   = "gateway-machine-loss"
+	gatewayIsolation     = "gateway-isolation"
+	gatewayShortFreeze   = "gateway-short-freeze"
+	gatewayControlCut    = "gateway-cut-from-controls"
+	gatewayPeerCut       = "gateway-cut-from-gateways"
+	gatewayDrain         = "gateway-drain"
+	gatewayProbedDrain   = "gateway-probed-drain"
+	gatewayDeadlineDrain = "gateway-deadline-drain"
+	hostKill             = "host-kill"
+	hostFreeze           = "host-freeze"
+	hostCut              = "host-cut-from-gateways"
+	hostOneWayCut        = "host-one-way-cut"
+	hostAgentRestart     = "host-agent-restart"
+	hostAgentStop        = "host-agent-stop"
+	hostAgentFreeze      = "host-agent-freeze"
+	controlKill          = "control-kill"
+	controlFreeze        = "control-freeze"
+	controlCut           = "control-cut-from-controls"
+	controlStaleStart    = "control-stale-start"
+	controlOutage        = "control-outage"
+	controlPlaneFreeze   = "control-plane-freeze"
+	controlRestore       = "control-restore"
+	controlRollback      = "control-rollback"
+	controlDataLoss      = "control-data-loss"
+	networkReplay        = "network-replay"
+	networkLoss          = "network-loss"
+	networkPartition     = "network-partition"
 )
 
-// fault is a kind of failure. inject applies it to a node, and returns the function that ends it.
+// injectFunc applies a fault to the node of record, and returns the function that ends it.
+type injectFunc func(r *run, random *rand.Rand, record *faultRecord) (restore func())
+
+// fault is a kind of failure. Only kind and inject are required.
 type fault struct {
 	kind     string
 	duration time.Duration
 	// endsProcess excludes the nodes that a soak keeps alive.
 	endsProcess bool
-	inject      func(r *run, random *rand.Rand, node string) (restore func())
+	// disk is the kind of disk with which the node restarts.
+	disk string
+	// prepare and finish run before and after the recorded interval. extend runs after duration, while the fault is in effect.
+	prepare, extend func(r *run, random *rand.Rand, record *faultRecord)
+	inject          injectFunc
+	finish          func(r *run, record *faultRecord)
 }
 
-var faults = []fault{
-	{gatewayKill, 4 * time.Second, true, killNode},
-	// The successor serves before the verdict on its predecessor.
-	{gatewayRestart, 0, true, killNode},
-	{gatewayFreeze, 6 * time.Second, true, freezeNode},
-	{gatewayMachineLoss, 6 * time.Second, true, func(r *run, _ *rand.Rand, node string) func() {
-		r.requireSim("fault", "machine-loss", node)
-		return func() { r.startNodes(node) }
-	}},
-	{gatewayIsolation, 6 * time.Second, true, newPartition("controls,gateways,hosts")},
-	{gatewayShortFreeze, 500 * time.Millisecond, false, freezeNode},
-	{gatewayControlCut, 5 * time.Second, false, newPartition("controls")},
-	{gatewayPeerCut, 4 * time.Second, false, newPartition("gateways")},
-	{gatewayDrain, 4 * time.Second, false, drainGateway},
-	// This one waits for tickets, so it cannot replace a drain that begins during a control-plane outage.
-	{gatewayProbedDrain, 4 * time.Second, false, drainGatewayWithProbes},
-	{hostKill, time.Second, true, killHost},
-	{hostFreeze, 2 * time.Second, false, freezeNode},
-	{hostCut, 4 * time.Second, false, newPartition("gateways")},
-	{hostAgentRestart, time.Second, true, killAgent},
-	{controlKill, 2 * time.Second, true, killNode},
-	{controlFreeze, 4 * time.Second, false, freezeNode},
-	{controlCut, 7 * time.Second, false, newPartition("controls")},
-	{controlStaleStart, 2 * time.Second, true, startStaleControl},
-	{controlOutage, 2 * time.Second, true, killAllControls},
-	// A replay also repairs what a pause has lost, so it must not be in effect all the time.
-	{networkReplay, 12 * time.Second, false, newNetworkFault("--duplicate", "0.1", "--replay-after", "3s")},
-	{networkLoss, 3 * time.Second, false, newNetworkFault("--loss", "0.01", "--reorder", "0.05")},
+// faultSchedule is a list of faults of which one is in effect at a time. gap is the mean time between them.
+type faultSchedule struct {
+	faults []fault
+	gap    time.Duration
 }
 
-// runFaults injects the listed kinds one at a time, in random order and in rounds. It returns when
-// the first round is complete and ctx has ended.
-func (r *run) runFaults(ctx context.Context, random *rand.Rand, kinds []string, gap time.Duration) {
-	for round := 0; len(kinds) > 0; round++ {
-		for _, index := range random.Perm(len(kinds)) {
-			time.Sleep(drawDuration(random, gap/2, gap*3/2))
-			if round > 0 && ctx.Err() != nil || r.t.Failed() {
+func newSchedule(gap time.Duration, kinds ...string) faultSchedule {
+	schedule := faultSchedule{gap: gap}
+	for _, kind := range kinds {
+		schedule.faults = append(schedule.faults, getFault(kind))
+	}
+	return schedule
+}
+
+func getFault(kind string) fault {
+	faults := []fault{
+		newGatewayLoss(gatewayKill, 4*time.Second, killNode),
+		// The successor serves before the verdict on its predecessor.
+		newGatewayLoss(gatewayRestart, 0, killNode),
+		newGatewayLoss(gatewayFreeze, 6*time.Second, freezeNode),
+		newGatewayLoss(gatewayMachineLoss, 6*time.Second, loseMachine),
+		newGatewayLoss(gatewayIsolation, 6*time.Second, newCut("controls,gateways,hosts")),
+		{kind: gatewayShortFreeze, duration: 500 * time.Millisecond, inject: freezeNode},
+		{kind: gatewayControlCut, duration: 5 * time.Second, inject: newCut("controls")},
+		{kind: gatewayPeerCut, duration: 4 * time.Second, inject: newCut("gateways")},
+		{kind: gatewayDrain, duration: 4 * time.Second, inject: newDrain(), finish: probeAdmission},
+		// This one waits for tickets, so it cannot replace a drain that begins during a control-plane outage.
+		{kind: gatewayProbedDrain, duration: 4 * time.Second, inject: drainGatewayWithProbes, finish: probeAdmission},
+		{kind: gatewayDeadlineDrain, duration: 2 * time.Second, inject: newDrain("--deadline", "2s", "--wait"), finish: probeAdmission},
+		{kind: hostKill, duration: time.Second, endsProcess: true, inject: killHost},
+		{kind: hostFreeze, duration: 2 * time.Second, inject: freezeNode},
+		{kind: hostCut, duration: 4 * time.Second, inject: newCut("gateways")},
+		{kind: hostOneWayCut, duration: 6 * time.Second, inject: cutOneWay},
+		{kind: hostAgentRestart, duration: time.Second, endsProcess: true, inject: newAgentRestart(syscall.SIGKILL)},
+		{kind: hostAgentStop, duration: time.Second, endsProcess: true, inject: newAgentRestart(syscall.SIGTERM), disk: diskCurrent},
+		{kind: hostAgentFreeze, duration: time.Second, inject: freezeAgent},
+		{kind: controlKill, duration: 2 * time.Second, endsProcess: true, inject: killNode},
+		{kind: controlFreeze, duration: 4 * time.Second, inject: freezeNode},
+		{kind: controlCut, duration: 7 * time.Second, inject: newCut("controls")},
+		{kind: controlStaleStart, duration: 2 * time.Second, endsProcess: true, inject: startStaleControl},
+		{kind: controlOutage, duration: 2 * time.Second, endsProcess: true, inject: killAllControls},
+		{kind: controlPlaneFreeze, inject: freezeAllControls},
+		{kind: controlRestore, prepare: takeOutdatedBackup, inject: restoreBackup, finish: repeatUndrains},
+		{kind: controlRollback, prepare: copyControlDisks, inject: rollBackStore, finish: repeatUndrains},
+		{kind: controlDataLoss, duration: 3 * time.Second, prepare: takeOutdatedBackup, inject: startEmptyControls, finish: repeatUndrains},
+		// A replay also repairs what a pause has lost, so it must not be in effect all the time.
+		{kind: networkReplay, duration: 12 * time.Second, inject: newNetworkFault("--duplicate", "0.1", "--replay-after", "3s")},
+		{kind: networkLoss, duration: 3 * time.Second, inject: newNetworkFault("--loss", "0.01", "--reorder", "0.05")},
+	}
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.kind == kind })]
+}
+
+func newGatewayLoss(kind string, duration time.Duration, inject injectFunc) fault {
+	return fault{kind: kind, duration: duration, endsProcess: true, inject: inject, finish: waitForGateways}
+}
+
+// getRole returns the first word of the name of a node or a fault.
+func getRole(name string) string {
+	role, _, _ := strings.Cut(name, "-")
+	return role
+}
+
+// runFaults injects the faults of schedule in random order and in rounds. It returns when the first
+// round is complete and ctx has ended.
+func (r *run) runFaults(ctx context.Context, random *rand.Rand, schedule faultSchedule) {
+	for round := 0; ; round++ {
+		for _, index := range random.Perm(len(schedule.faults)) {
+			time.Sleep(drawDuration(random, schedule.gap/2, schedule.gap*3/2))
+			if (round > 0 && ctx.Err() != nil) || r.t.Failed() {
 				return
 			}
-			r.runFault(random, faults[slices.IndexFunc(faults, func(f fault) bool { return f.kind == kinds[index] })])
+			r.runFault(random, schedule.faults[index])
 		}
 	}
 }
 
 func (r *run) runFault(random *rand.Rand, f fault) {
-	role, _, _ := strings.Cut(f.kind, "-")
-	node := ""
-	for role != "network" && (node == "" || f.endsProcess && r.isSpared(node)) {
-		node = r.drawNode(random, role)
+	role, record := getRole(f.kind), &faultRecord{Kind: f.kind, Disk: f.disk}
+	for role != "network" && (record.Node == "" || (f.endsProcess && r.isSpared(record.Node))) {
+		record.Node = r.drawNode(random, role)
 	}
 	if role == "host" {
 		r.hostMutex.Lock()
 		defer r.hostMutex.Unlock()
 	}
-	record := faultRecord{Kind: f.kind, Node: node, Outer: span{Start: time.Now()}}
-	restore := f.inject(r, random, node)
+	if f.prepare != nil {
+		f.prepare(r, random, record)
+	}
+	if r.t.Failed() {
+		return
+	}
+	record.Outer.Start = time.Now()
+	restore := f.inject(r, random, record)
 	record.Inner.Start = time.Now()
 	time.Sleep(f.duration)
+	if f.extend != nil {
+		f.extend(r, random, record)
+	}
 	record.Inner.End = time.Now()
 	restore()
 	record.Outer.End = time.Now()
-	addRecord(r.history, &r.history.Faults, record)
-	if role == "gateway" && f.endsProcess {
-		r.retryUntilSuccess(func() error { return r.checkGatewayIsReady(node) })
+	addRecord(r.history, &r.history.Faults, *record)
+	if f.finish != nil {
+		f.finish(r, record)
+	}
+}
+
+// waitForGateways returns when the gateway of record is ready, or all gateways after a partition.
+func waitForGateways(r *run, record *faultRecord) {
+	names := []string{record.Node}
+	if record.Kind == networkPartition {
+		names = r.nodeNames["gateway"]
+		// The verdicts of the winning side reach the others first.
+		time.Sleep(time.Second)
+	}
+	for _, name := range names {
+		r.retryUntilSuccess(func() error { return r.checkGatewayIsReady(name) })
 	}
 }
 
@@ -128,102 +196,73 @@ func (r *run) startNodes(names ...string) {
 	r.requireSim(append([]string{"node", "start"}, names...)...)
 }
 
-func freezeNode(r *run, _ *rand.Rand, node string) func() {
-	r.requireSim("node", "freeze", node)
-	return func() { r.requireSim("node", "unfreeze", node) }
+func freezeNode(r *run, _ *rand.Rand, record *faultRecord) func() {
+	r.requireSim("node", "freeze", record.Node)
+	return func() { r.requireSim("node", "unfreeze", record.Node) }
 }
 
-func newPartition(others string) func(*run, *rand.Rand, string) func() {
-	return func(r *run, _ *rand.Rand, node string) func() {
-		id := strings.TrimSpace(r.requireSim("fault", "partition", node, others))
+func freezeAllControls(r *run, random *rand.Rand, record *faultRecord) func() {
+	record.Node = "controls"
+	return freezeNode(r, random, record)
+}
+
+func loseMachine(r *run, _ *rand.Rand, record *faultRecord) func() {
+	r.requireSim("fault", "machine-loss", record.Node)
+	return func() { r.startNodes(record.Node) }
+}
+
+func newCut(others string) injectFunc {
+	return func(r *run, _ *rand.Rand, record *faultRecord) func() {
+		id := strings.TrimSpace(r.requireSim("fault", "partition", record.Node, others))
 		return func() { r.requireSim("fault", "heal", id) }
 	}
 }
 
-func newNetworkFault(flags ...string) func(*run, *rand.Rand, string) func() {
-	return func(r *run, _ *rand.Rand, _ string) func() {
+// cutOneWay drops the packets of one direction between a host and one gateway.
+func cutOneWay(r *run, random *rand.Rand, record *faultRecord) func() {
+	record.Gateway = r.drawNode(random, "gateway")
+	sender, receiver := record.Gateway, record.Node
+	if random.IntN(2) == 0 {
+		sender, receiver = receiver, sender
+	}
+	record.Detail = fmt.Sprintf("from %s to %s", sender, receiver)
+	id := strings.TrimSpace(r.requireSim("fault", "partition", sender, receiver, "--one-way"))
+	return func() { r.requireSim("fault", "heal", id) }
+}
+
+func newNetworkFault(flags ...string) injectFunc {
+	return func(r *run, _ *rand.Rand, _ *faultRecord) func() {
 		r.requireSim(append([]string{"fault", "network"}, flags...)...)
 		return func() { r.requireSim("fault", "network") }
 	}
 }
 
-func drainGateway(r *run, _ *rand.Rand, node string) func() {
-	runCommand := func(verb string) {
-		r.retryUntilSuccess(func() error {
-			_, err := harness.Run(r.cluster.NewOvgateCommand("gateway", verb, node))
-			return err
-		})
-	}
-	runCommand("drain")
-	return func() { runCommand("undrain") }
+func killNode(r *run, random *rand.Rand, record *faultRecord) func() {
+	r.requireSim("node", "kill", record.Node)
+	r.replaceDisk(random, record)
+	return func() { r.startNodes(record.Node) }
 }
 
-func killNode(r *run, _ *rand.Rand, node string) func() {
-	r.requireSim("node", "kill", node)
-	r.replaceDisk(node)
-	return func() { r.startNodes(node) }
+func killHost(r *run, random *rand.Rand, record *faultRecord) func() {
+	r.recordDeath(record.Node)
+	return killNode(r, random, record)
 }
 
-func killHost(r *run, random *rand.Rand, node string) func() {
-	r.recordDeath(node)
-	return killNode(r, random, node)
-}
-
-// killAgent kills only the agent's process, under running VMs.
-func killAgent(r *run, _ *rand.Rand, node string) func() {
-	for _, process := range r.listProcesses() {
-		if process.Name == node && process.ProcessIndex == 0 && process.PID != 0 {
-			r.reportError(syscall.Kill(process.PID, syscall.SIGKILL))
-		}
-	}
-	return func() {
-		r.replaceDisk(node)
-		r.startNodes(node)
-	}
-}
-
-// startStaleControl starts node with an old or empty disk while one of the others is down.
-func startStaleControl(r *run, random *rand.Rand, node string) func() {
-	other := node
-	for other == node || r.isSpared(other) {
+// startStaleControl starts a node with an old or empty disk while one of the others is down.
+func startStaleControl(r *run, random *rand.Rand, record *faultRecord) func() {
+	other := record.Node
+	for other == record.Node || r.isSpared(other) {
 		other = r.drawNode(random, "control")
 	}
-	r.requireSim("node", "kill", node, other)
-	r.replaceDisk(node)
-	r.requireSim("node", "start", node, "--timeout", "1s")
+	r.requireSim("node", "kill", record.Node, other)
+	r.replaceDisk(random, record)
+	r.requireSim("node", "start", record.Node, "--timeout", "1s")
 	return func() { r.startNodes("controls") }
 }
 
-func killAllControls(r *run, _ *rand.Rand, node string) func() {
+func killAllControls(r *run, random *rand.Rand, record *faultRecord) func() {
 	names := slices.DeleteFunc(slices.Clone(r.nodeNames["control"]), r.isSpared)
 	r.requireSim(append([]string{"node", "kill"}, names...)...)
-	r.replaceDisk(node)
+	r.replaceDisk(random, record)
 	return func() { r.startNodes("controls") }
-}
-
-// saveDisks copies the data directory of each node, which is frozen meanwhile.
-func (r *run) saveDisks() {
-	for name, directory := range r.dataDirectories {
-		r.reportError(os.MkdirAll(directory, 0o700))
-		r.requireSim("node", "freeze", name)
-		r.copyDirectory(directory, directory+".old")
-		r.requireSim("node", "unfreeze", name)
-	}
-}
-
-// replaceDisk gives a dead node its disk from the start of the run, an empty one or its current one, in turn for each role.
-func (r *run) replaceDisk(node string) {
-	role, _, _ := strings.Cut(node, "-")
-	directory, turn := r.dataDirectories[node], r.diskTurns[role].Add(1)%3
-	if turn != 0 {
-		r.reportError(os.RemoveAll(directory))
-	}
-	if turn == 1 {
-		r.copyDirectory(directory+".old", directory)
-	}
-}
-
-func (r *run) copyDirectory(source, destination string) {
-	_, err := harness.Run(exec.Command("cp", "-a", "--sparse=always", source, destination))
-	r.reportError(err)
 }

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
@@ -24,7 +25,7 @@ const (
 	stalledPollCount   = 3
 )
 
-// guest verifies each request stream and answers every byte with one of the reply stream. It
+// guest verifies each request stream and sends the reply stream as the session's behavior says. It
 // writes guestRecords to stdout, and a first one without a session when it listens.
 type guest struct {
 	name  string
@@ -76,45 +77,41 @@ func (g *guest) inspectPackets(packets net.PacketConn) {
 	}
 }
 
-func (g *guest) serveConnection(connection *net.TCPConn) {
-	defer connection.Close()
-	buffer := make([]byte, 32<<10)
-	count, err := io.ReadAtLeast(connection, buffer, blockSize)
+func (g *guest) serveConnection(socket *net.TCPConn) {
+	defer socket.Close()
+	input := bufio.NewReaderSize(socket, 32<<10)
+	block, err := input.Peek(blockSize)
 	if err != nil {
 		return
 	}
-	record := guestRecord{SessionID: binary.BigEndian.Uint64(buffer[16:])}
-	g.writeRecord(record)
-	go g.watchSocket(connection, record.SessionID)
-	requests, replies := stream{requestMarker, getVMTag(g.name), record.SessionID}, stream{replyMarker, getVMTag(g.name), record.SessionID}
-	for record.Result = resultReset; err == nil; {
-		if err = requests.checkBytes(record.ReceivedBytes, buffer[:count]); err != nil {
-			record.Result = resultCorrupt
-			break
-		}
-		_, err = connection.Write(replies.getBytes(record.ReceivedBytes, count))
-		if record.ReceivedBytes += count; err == nil {
-			count, err = connection.Read(buffer)
-		}
-	}
+	id, tag := binary.BigEndian.Uint64(block[16:]), getVMTag(g.name)
+	g.writeRecord(guestRecord{SessionID: id})
+	go g.watchSocket(socket, id)
+	c := &guestConnection{socket, input, stream{requestMarker, tag, id}, stream{replyMarker, tag, id}, guestRecord{SessionID: id, Result: resultReset}}
+	err = c.runBehavior()
 	if errors.Is(err, io.EOF) {
-		record.Result = resultEOF
+		c.record.Result = resultEOF
+	} else {
+		_ = socket.SetLinger(0)
 	}
-	record.Detail = err.Error()
-	g.writeRecord(record)
+	if errors.Is(err, errGuestAbort) {
+		c.record.Result = resultAborted
+	}
+	c.record.Detail = err.Error()
+	g.writeRecord(c.record)
 }
 
 // watchSocket records the TCP state of a stalled connection, for the diagnosis of a violation. It
 // returns when connection is closed.
 func (g *guest) watchSocket(connection *net.TCPConn, sessionID uint64) {
-	socket, err := connection.SyscallConn()
 	var ackedBytes uint64
-	for pollCount := 0; err == nil; {
+	for pollCount := 0; ; {
 		time.Sleep(socketPollInterval)
 		var info *unix.TCPInfo
-		if socket.Control(func(descriptor uintptr) {
-			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		}) != nil || err != nil {
+		if controlSocket(connection, func(descriptor int) (err error) {
+			info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+			return err
+		}) != nil {
 			return
 		}
 		if pollCount++; info.Bytes_acked != ackedBytes || info.Unacked+info.Notsent_bytes == 0 {

@@ -22,14 +22,19 @@ func (s span) String() string {
 	return s.Start.Format("15:04:05.000") + " to " + s.End.Format("15:04:05.000")
 }
 
+// intersect returns the common part of two spans that overlap.
+func (s span) intersect(other span) span {
+	return s.shift(max(0, other.Start.Sub(s.Start)), min(0, other.End.Sub(s.End)))
+}
+
 // shift moves the start and the end of s by separate offsets.
 func (s span) shift(start, end time.Duration) span { return span{s.Start.Add(start), s.End.Add(end)} }
 
 // The results of a stream, besides the codes of package client.
 const (
 	resultEOF     = "eof"
-	resultAborted = "aborted" // by the client, on purpose
-	resultReset   = "reset"   // at the guest, or at a client of a published service
+	resultAborted = "aborted" // by the recording end, on purpose
+	resultReset   = "reset"   // at the guest, or at a client with plain TCP
 	resultHung    = "hung"
 	resultCorrupt = "corrupt"
 	resultForeign = "foreign" // the guest received a packet with another VM's bytes
@@ -43,6 +48,8 @@ type sessionRecord struct {
 	Dial span
 	// IsPublished means that the client used DNS and plain TCP.
 	IsPublished bool
+	// Command is the subcommand of ovgate that carried the session, if any.
+	Command string
 	// ConnectTime is when the client began the TCP connection to the gateway that it used.
 	ConnectTime time.Time
 	// Gateway is empty if the client library's Dial failed.
@@ -52,17 +59,21 @@ type sessionRecord struct {
 	// FinTime is when the client called CloseWrite, if it did.
 	FinTime, EndTime time.Time
 	Result, Detail   string
-	// Stalls holds the intervals of over minStall in which an echo was due and no byte arrived.
+	// Stalls holds the intervals of over minStall in which input was due and none arrived.
 	Stalls []span
 }
 
+// isPlainTCP reports whether the client saw only FIN and RST: no error code, and no confirmation of its upload.
+func (s sessionRecord) isPlainTCP() bool { return s.IsPublished || s.Command == commandForward }
+
 // guestRecord is what a guest observed on one connection. Result is empty while it is open.
 type guestRecord struct {
-	SessionID      uint64
-	VM             string
-	Time           time.Time
-	ReceivedBytes  int
-	Result, Detail string
+	SessionID                uint64
+	VM                       string
+	Time                     time.Time
+	SentBytes, ReceivedBytes int
+	Result, Detail           string
+	Stalls                   []span
 }
 
 // pauseRecord is one migration. For a failed one, Pause is the duration of the command.
@@ -88,6 +99,16 @@ type removalRecord struct {
 type faultRecord struct {
 	Kind, Node   string
 	Inner, Outer span
+	Disk, Detail string
+	// Gateway is the other end of a one-way cut.
+	Gateway string
+	Sides   partition
+}
+
+// admissionRecord lasts from a confirmed undrain until the gateway's last refusal of a probe.
+type admissionRecord struct {
+	Gateway string
+	Wait    span
 }
 
 // offerRecord is one ticket request or DNS query to one broker.
@@ -120,10 +141,13 @@ type epochRecord struct {
 type history struct {
 	mutex sync.Mutex
 
-	// MaxSchedulingDelay is the longest time by which a timer of the recording process was late. No rule uses it.
+	// LateTimers holds the intervals by which a timer of the recording process was late by over minStall,
+	// and MaxSchedulingDelay the longest delay. No rule uses them.
+	LateTimers         []span
 	MaxSchedulingDelay time.Duration
 
 	Run        span
+	Nodes      []string
 	Sessions   []sessionRecord
 	Guests     []guestRecord
 	Pauses     []pauseRecord
@@ -131,6 +155,7 @@ type history struct {
 	Removals   []removalRecord
 	Faults     []faultRecord
 	Offers     []offerRecord
+	Admissions []admissionRecord
 	Epochs     []epochRecord
 	Calls      []apiRecord
 }

@@ -12,24 +12,30 @@ import (
 
 const linearizationTimeout = time.Minute
 
-// registerModel is one overlay name. The state is the overlay's prefix, or empty if there is none.
-// An operation's input is its apiRecord, where a listing's Value is the prefix that it showed.
+// register is the prefix of one overlay name, in the store and in its last saved copy. It is empty without an overlay.
+type register struct{ prefix, savedPrefix string }
+
+// registerModel is one register. An operation's input is its apiRecord, where a listing's Value is the prefix that it showed.
 var registerModel = porcupine.Model{
-	Init: func() any { return "" },
+	Init: func() any { return register{} },
 	Step: func(state, input, _ any) (bool, any) {
-		prefix, call := state.(string), input.(apiRecord)
-		expected, next := resultOK, prefix
+		next, call := state.(register), input.(apiRecord)
+		expected := resultOK
 		switch {
 		case call.Operation == operationList:
-			return call.Value == prefix, prefix
-		case call.Operation == operationCreate && prefix == "":
-			next = call.Value
+			return call.Value == next.prefix, next
+		case call.Operation == operationSave:
+			next.savedPrefix = next.prefix
+		case call.Operation == operationRestore:
+			next.prefix = next.savedPrefix
+		case call.Operation == operationCreate && next.prefix == "":
+			next.prefix = call.Value
 		case call.Operation == operationCreate:
 			expected = connect.CodeAlreadyExists.String()
-		case prefix == "":
+		case next.prefix == "":
 			expected = connect.CodeNotFound.String()
 		default:
-			next = ""
+			next.prefix = ""
 		}
 		return call.Result == expected || call.Result == resultUnknown, next
 	},
@@ -48,9 +54,15 @@ func newOperation(call apiRecord) porcupine.Operation {
 func (c *checker) checkLinearizability() {
 	writes := map[string][]apiRecord{}
 	var listings []apiRecord
+	var storeOperations []porcupine.Operation
 	for _, call := range c.Calls {
+		isRefused := call.Result == resultUnsent || call.Result == connect.CodeUnavailable.String()
 		switch {
-		case call.Result == resultUnsent || call.Result == connect.CodeUnavailable.String():
+		case call.Operation == operationSave || call.Operation == operationRestore:
+			storeOperations = append(storeOperations, newOperation(call))
+		case c.isDuringFault(call.Call, controlDataLoss):
+			c.expect(ruleEmptyStore, isRefused || call.Result == resultUnknown, "%+v", call)
+		case isRefused:
 		case call.Operation != operationList:
 			writes[call.Key] = append(writes[call.Key], call)
 		case call.Result != resultUnknown:
@@ -59,7 +71,7 @@ func (c *checker) checkLinearizability() {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(writes)) {
-		var operations []porcupine.Operation
+		operations := slices.Clone(storeOperations)
 		for _, call := range writes[key] {
 			operations = append(operations, newOperation(call))
 		}

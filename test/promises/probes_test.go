@@ -27,9 +27,13 @@ const (
 	operationCreate = "create"
 	operationDelete = "delete"
 	operationList   = "list"
-	resultOK        = "ok"
-	resultUnknown   = "unknown"
-	resultUnsent    = "unsent"
+	// These two apply to all keys.
+	operationSave    = "save"
+	operationRestore = "restore"
+
+	resultOK      = "ok"
+	resultUnknown = "unknown"
+	resultUnsent  = "unsent"
 )
 
 // probeBroker asks one broker for tickets, with a token of tenant, for the VMs of every tenant.
@@ -73,7 +77,8 @@ func (r *run) watchEpochs(ctx context.Context) {
 			observe("VM "+vm.Id, vm.Epoch)
 		}
 		for _, session := range sessions.GetSessions() {
-			if session.State == "open" {
+			// A session whose guest connection has closed has no route.
+			if session.State == "open" && session.Host != "" {
 				observe("session "+session.Id, session.Epoch)
 			}
 		}
@@ -84,7 +89,11 @@ func (r *run) watchEpochs(ctx context.Context) {
 func (r *run) watchScheduling(ctx context.Context) {
 	const interval = 20 * time.Millisecond
 	for start := time.Now(); sleepFor(ctx, interval); start = time.Now() {
-		r.history.MaxSchedulingDelay = max(r.history.MaxSchedulingDelay, time.Since(start)-interval)
+		delay := span{start.Add(interval), time.Now()}
+		r.history.MaxSchedulingDelay = max(r.history.MaxSchedulingDelay, delay.getDuration())
+		if delay.getDuration() > minStall {
+			addRecord(r.history, &r.history.LateTimers, delay)
+		}
 	}
 }
 

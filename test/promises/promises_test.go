@@ -17,13 +17,15 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
-	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories")
+	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
+	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )
 
 // fleetRules are the rules of which every fleet scenario has cases.
 var fleetRules = []string{
 	ruleBytes, ruleEOF, ruleSurvival, ruleStall, rulePackets, ruleVM, ruleTenant, ruleClientReset, ruleGuestReset,
-	ruleGuestEnd, ruleCoverage, ruleQuorum, ruleRefusal, ruleDrain, ruleAddress, ruleAPI,
+	ruleGuestEnd, ruleCoverage, ruleQuorum, ruleRefusal, ruleDrain, ruleAddress, ruleAPI, ruleUpload, ruleGuestSurvival,
+	ruleClientEnd, ruleUndrain,
 }
 
 func TestMain(m *testing.M) {
@@ -34,33 +36,50 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// allowParallelRun runs the four clusters at once only if each gets two CPUs, which the time limits assume.
+// clusterSemaphore limits the concurrent clusters so that each gets two CPUs, which the time limits assume.
+var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+
 func allowParallelRun(t *testing.T) {
-	if runtime.GOMAXPROCS(0) >= 8 {
-		t.Parallel()
-	}
+	t.Parallel()
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
 }
 
 func newScenario(name string) scenario {
-	s := scenario{seed: *seed, duration: *duration, vmCount: *vmCount, clientCount: *clientCount}
+	s := scenario{seed: *seed, duration: *duration, gatewayCount: defaultGatewayCount, vmCount: *vmCount, clientCount: *clientCount}
+	s.behaviors = []behavior{
+		behaviorStream, behaviorStream, behaviorStream, behaviorStream, behaviorDownload, behaviorDownload, behaviorListen, behaviorListen,
+		behaviorListen, behaviorSlowRead, behaviorSlowRead, behaviorAbort, behaviorBlockedAbort,
+	}
 	if *outputDirectory != "" {
 		s.historyFile = filepath.Join(*outputDirectory, fmt.Sprintf("%s-%d.json", name, *seed))
 	}
 	return s
 }
 
-// newFleetScenario has every fault but an agent's restart. Throughout the run, directory records
+// newFleetScenario has the faults of single nodes. Throughout the run, directory records
 // are late, reordered and repeated.
 func newFleetScenario(name string) scenario {
 	s := newScenario(name)
 	s.setupCommand = strings.Fields("fault location-updates --delay 100ms --jitter 700ms --duplicate 0.5 --duplicate-delay 3s")
-	s.networkFaults = []string{networkReplay, networkLoss}
-	s.dataFaults = []string{
-		gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze, gatewayControlCut,
-		gatewayPeerCut, gatewayDrain, gatewayProbedDrain, hostKill, hostFreeze, hostCut,
+	s.schedules = []faultSchedule{
+		newSchedule(time.Second, gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation, gatewayShortFreeze,
+			gatewayControlCut, gatewayPeerCut, gatewayDrain, gatewayProbedDrain, hostKill, hostFreeze, hostCut),
+		newSchedule(5*time.Second, controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage),
+		newSchedule(6*time.Second, networkReplay, networkLoss),
 	}
-	s.controlFaults = []string{controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage}
 	return s
+}
+
+func TestSavedHistory(t *testing.T) {
+	if *historyPath == "" {
+		t.Skip("needs -history FILE")
+	}
+	h, err := loadHistory(*historyPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkHistory(h).report(t)
 }
 
 func TestFleetKeepsPromises(t *testing.T) {
@@ -84,18 +103,78 @@ func TestLossyTunnelsKeepPromises(t *testing.T) {
 	s := newScenario("lossy")
 	s.duration = max(s.duration, 25*time.Second)
 	s.setupCommand = strings.Fields("fault network --loss 0.01 --reorder 0.05 --duplicate 0.01")
-	s.dataFaults = []string{gatewayFreeze, gatewayDrain}
+	s.schedules = []faultSchedule{newSchedule(time.Second, gatewayFreeze, gatewayDrain)}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleSurvival, ruleStall, ruleClientReset, ruleGuestReset)
 }
 
-// TestRestartedAgentsKeepPromises runs each agent as `ovgated host`, which takes no injected faults.
+// newAgentScenario has standalone agents, and gateways that reuse an ingress address as soon as possible.
+func newAgentScenario(name string) scenario {
+	s := newScenario(name)
+	s.hasStandaloneAgents = true
+	s.upFlags = []string{"--control-flag=--ingress-quarantine=1s"}
+	return s
+}
+
+// TestRestartedAgentsKeepPromises is a patch wave: the agents' disks hold the connections and
+// verdicts of incarnations whose addresses and ports are in use again.
 func TestRestartedAgentsKeepPromises(t *testing.T) {
 	allowParallelRun(t)
-	s := newScenario("agents")
-	// Each outage restarts the quarantines, so a long run needs a second ingress range.
-	s.upFlags = []string{"--standalone-agents", "--ingress-range", "198.19.244.0/22"}
-	// Three restarts cover an old, an empty and a current disk.
-	s.dataFaults = []string{hostAgentRestart, hostAgentRestart, hostAgentRestart, gatewayKill}
-	s.controlFaults = []string{controlOutage}
-	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleAPI)
+	s := newAgentScenario("agents")
+	s.duration = max(s.duration, 75*time.Second)
+	s.gatewayCount, s.idleClientCount = 2, 1000
+	s.streamClientCount, s.keepsVMs = 24, true
+	s.schedules = []faultSchedule{
+		// Three restarts cover an old, an empty and a current disk.
+		newSchedule(time.Second, hostAgentRestart, hostAgentRestart, hostAgentRestart, hostAgentStop),
+		{[]fault{newRecordedKill(), getFault(gatewayRestart)}, 5 * time.Second},
+		{[]fault{getFault(controlOutage), newOldDiskRestart(diskOld, (*run).getBusiestSlot), newUnaidedRestart(), newUnaidedRestart()}, 3 * time.Second},
+	}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleGuestSurvival, ruleStall, ruleClientReset, ruleAddress, ruleAPI)
+}
+
+// TestInterruptedMigrationsKeepPromises freezes or restarts an agent at each call of a migration.
+func TestInterruptedMigrationsKeepPromises(t *testing.T) {
+	allowParallelRun(t)
+	s := newAgentScenario("migrations")
+	s.schedules = []faultSchedule{
+		{listMigrationFaults(), 600 * time.Millisecond},
+		newSchedule(10*time.Second, gatewayKill, gatewayRestart),
+		newSchedule(10*time.Second, controlOutage),
+	}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleGuestSurvival, ruleStall, ruleEpoch, ruleGuestEnd)
+}
+
+// TestPartitionsKeepPromises has even numbers of gateways and hosts, so that a side can have exactly half of them.
+func TestPartitionsKeepPromises(t *testing.T) {
+	allowParallelRun(t)
+	s := newScenario("partitions")
+	s.gatewayCount = 4
+	s.schedules = []faultSchedule{{listPartitionFaults(), 3 * time.Second}}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleGuestReset, ruleCoverage, ruleQuorum, ruleAPI)
+}
+
+// TestRestoredStoresKeepPromises returns the store to earlier states, while an operator drains and restarts gateways.
+func TestRestoredStoresKeepPromises(t *testing.T) {
+	allowParallelRun(t)
+	s := newScenario("restores")
+	// A restore would undo the registration of a new VM.
+	s.keepsVMs = true
+	s.schedules = []faultSchedule{
+		newSchedule(time.Second, controlRestore, controlRestore, controlRollback, controlRollback, controlRollback, controlDataLoss),
+		newSchedule(400*time.Millisecond, gatewayDeadlineDrain, gatewayDeadlineDrain, gatewayDeadlineDrain, gatewayDrain, gatewayProbedDrain, gatewayRestart),
+	}
+	s.schedules[0].faults = append(s.schedules[0].faults, newUnknownGatewayFault())
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleDrain, ruleDrainWait, ruleUndrain, ruleEmptyStore, ruleAPI)
+}
+
+// TestGuestsKeepPromises has a client timeout below the slow readers' delay, faults inside the guests, and the commands as clients.
+func TestGuestsKeepPromises(t *testing.T) {
+	allowParallelRun(t)
+	s := newScenario("guests")
+	s.duration = max(s.duration, 45*time.Second)
+	s.upFlags = []string{"--client-timeout", "5s"}
+	s.hasGuestFaults = true
+	s.usesCommands, s.keepsVMs = true, true
+	s.schedules = []faultSchedule{newSchedule(5*time.Second, hostFreeze, networkLoss, networkReplay)}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleUpload, ruleSurvival, ruleGuestSurvival, ruleStall, ruleClientEnd)
 }

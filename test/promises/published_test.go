@@ -26,24 +26,39 @@ const (
 	publicDialTimeout = 2500 * time.Millisecond
 	// resultUnanswered is a connect that timed out.
 	resultUnanswered = "unanswered"
+	// Only the longest interactive sessions reach urgentWriteNumber.
+	urgentWriteNumber = 150
 )
 
-// publicConn is a client of a published service: the kernel's TCP, without keepalives.
-type publicConn struct {
+// plainConn is a client of a published service or of `ovgate forward`: the kernel's TCP, without keepalives.
+type plainConn struct {
 	*net.TCPConn
 	writeMutex sync.Mutex
+	writeCount int
 	writeErr   error
 }
 
-func (c *publicConn) Write(data []byte) (count int, err error) {
+// Write sends one byte of the connection as urgent data, which is part of the stream like any other.
+func (c *plainConn) Write(data []byte) (count int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	count, c.writeErr = c.TCPConn.Write(data)
-	return count, c.writeErr
+	c.writeCount++
+	urgentCount := 0
+	if c.writeCount == urgentWriteNumber {
+		c.writeErr = controlSocket(c.TCPConn, func(descriptor int) (err error) {
+			urgentCount, err = syscall.SendmsgN(descriptor, data[:1], nil, nil, syscall.MSG_OOB)
+			return err
+		})
+		if c.writeErr != nil && !errors.Is(c.writeErr, syscall.EAGAIN) {
+			return 0, c.writeErr
+		}
+	}
+	count, c.writeErr = c.TCPConn.Write(data[urgentCount:])
+	return urgentCount + count, c.writeErr
 }
 
 // Read reports a RST even if Write has consumed the socket's error, after which Linux returns EOF.
-func (c *publicConn) Read(buffer []byte) (int, error) {
+func (c *plainConn) Read(buffer []byte) (int, error) {
 	count, err := c.TCPConn.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		c.writeMutex.Lock()
@@ -55,7 +70,7 @@ func (c *publicConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *publicConn) Abort() {
+func (c *plainConn) Abort() {
 	_ = c.SetLinger(0)
 	_ = c.Close()
 }
@@ -79,8 +94,8 @@ func (r *run) indexPublicAddresses() {
 				r.publicGateways[gateway.PublicAddress] = gateway.Name
 			}
 		}
-		if len(r.publicGateways) != gatewayCount {
-			return errors.Join(err, fmt.Errorf("the public addresses are %v, expected %d", r.publicGateways, gatewayCount))
+		if len(r.publicGateways) != r.gatewayCount {
+			return errors.Join(err, fmt.Errorf("the public addresses are %v, expected %d", r.publicGateways, r.gatewayCount))
 		}
 		return nil
 	})
@@ -138,7 +153,7 @@ func (r *run) resolveService(broker string, vm *virtualMachine) (addresses []str
 }
 
 // runPublicClient connects to one address of each DNS answer, after cacheTime.
-func (r *run) runPublicClient(ctx context.Context, random *rand.Rand, clientIndex int, cacheTime time.Duration) {
+func (r *run) runPublicClient(ctx context.Context, random *rand.Rand, cacheTime time.Duration, drawPlan planFunc) {
 	for ctx.Err() == nil {
 		vm, start := r.drawVM(random), time.Now()
 		addresses := r.resolveService(r.drawNode(random, "control"), vm)
@@ -147,21 +162,20 @@ func (r *run) runPublicClient(ctx context.Context, random *rand.Rand, clientInde
 			continue
 		}
 		sleepFor(ctx, cacheTime)
-		record := r.runPublicSession(ctx, vm, addresses[random.IntN(len(addresses))], start, drawPlan(random, clientIndex))
-		if addRecord(r.history, &r.history.Sessions, record); record.ReceivedBytes == 0 {
-			sleepFor(ctx, 200*time.Millisecond)
-		}
+		r.finishSession(ctx, r.runPublicSession(ctx, vm, addresses[random.IntN(len(addresses))], start, drawPlan(random)))
 	}
 }
 
 // runPublicSession connects to the service of vm at address. start is the time of the DNS query.
 func (r *run) runPublicSession(ctx context.Context, vm *virtualMachine, address string, start time.Time, plan sessionPlan) sessionRecord {
-	record := sessionRecord{ID: r.lastSessionID.Add(1), VM: vm.name, IsPublished: true, Gateway: r.publicGateways[address], ConnectTime: time.Now()}
+	record := r.newSessionRecord(vm.name, plan)
+	record.IsPublished, record.Gateway = true, r.publicGateways[address]
+	record.ConnectTime = time.Now()
 	connection, err := (&net.Dialer{Timeout: publicDialTimeout, KeepAlive: -1}).Dial("tcp4", net.JoinHostPort(address, strconv.Itoa(int(vm.publication.PublicPort))))
 	record.Dial = span{start, time.Now()}
 	switch {
 	case err == nil:
-		record = runTraffic(ctx, record, &publicConn{TCPConn: connection.(*net.TCPConn)}, plan)
+		record = runTraffic(ctx, record, &plainConn{TCPConn: connection.(*net.TCPConn)}, plan)
 	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET):
 		record.EndTime, record.Result, record.Detail = record.Dial.End, resultReset, err.Error()
 	default:
@@ -194,12 +208,13 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 		// A session that begins after a loss has ended belongs to the next incarnation.
 		hasLoss := len(losses) > 0 && !s.ConnectTime.After(losses[len(losses)-1].Inner.End)
 		c.expect(rulePublicSurvival, s.Result == resultEOF || s.Result == resultAborted ||
-			s.Result == resultReset && (hasLoss || c.isRemovedBy(s.VM, s.EndTime)), "%s", s)
+			(s.Result == resultReset && (hasLoss || c.isRemovedBy(s.VM, s.EndTime) || c.isResetRequested(s, s.EndTime))), "%s", s)
 	}
 	if s.SentBytes == 0 {
 		return // The connect failed.
 	}
 	c.checkStreams(s)
+	c.checkEnds(s)
 	c.checkStalls(s, losses)
 	for _, loss := range losses {
 		if s.Dial.End.Before(loss.Inner.Start) {

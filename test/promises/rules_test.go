@@ -1,54 +1,83 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
 )
 
 const (
-	ruleBytes       = "P1: each end reads a prefix of the other's stream"
-	ruleEOF         = "P1: EOF follows only a complete stream"
-	ruleSurvival    = "P1: a session is reset only with its gateway or VM"
-	ruleStall       = "P1: a stall ends within 2 s of the resume"
-	ruleEpoch       = "P1: a route never moves back to an older epoch"
-	rulePackets     = "P2: a guest sees no packet of another VM"
-	ruleVM          = "P2: a session reaches the VM that it names"
-	ruleTenant      = "P2: another tenant's VM does not exist"
-	ruleClientReset = "P3: the client is reset within 5 s"
-	ruleGuestReset  = "P3: the guest is reset within 5 s"
-	ruleGuestEnd    = "P3: no guest connection outlives its session"
-	ruleDial        = "P3: a dial fails only without a control plane, host or VM"
-	ruleCoverage    = "P4: a silent or draining gateway is not offered"
-	ruleQuorum      = "P4: a broker without quorum refuses"
-	ruleRefusal     = "P4: a refusal is ingress_unavailable"
-	ruleDrain       = "P5: a drained gateway gets no session"
-	ruleAddress     = "P5: an address is not reused while it has sessions"
-	ruleAPI         = "API: calls are linearizable, and no confirmed write is lost"
+	ruleBytes         = "P1: each end reads a prefix of the other's stream"
+	ruleEOF           = "P1: EOF follows only a complete stream"
+	ruleSurvival      = "P1: a session is reset only with its gateway or VM"
+	ruleUpload        = "P1: an upload that ends in order is complete"
+	ruleGuestSurvival = "P1: a guest is reset only with its session"
+	ruleClientEnd     = "P3: no client outlives its guest's connection"
+	ruleDrainWait     = "P5: a drain's wait ends only after the last session"
+	ruleUndrain       = "P5: an undrained gateway gets sessions again"
+	ruleEmptyStore    = "API: control nodes that have all lost their data do not answer"
+	ruleMigration     = "P1: a migration fails only with a fault of its hosts"
+	ruleStall         = "P1: a stall ends within 2 s of the resume"
+	ruleEpoch         = "P1: a route never moves back to an older epoch"
+	rulePackets       = "P2: a guest sees no packet of another VM"
+	ruleVM            = "P2: a session reaches the VM that it names"
+	ruleTenant        = "P2: another tenant's VM does not exist"
+	ruleClientReset   = "P3: the client is reset within 5 s"
+	ruleGuestReset    = "P3: the guest is reset within 5 s"
+	ruleGuestEnd      = "P3: no guest connection outlives its session"
+	ruleDial          = "P3: a dial fails only without a control plane, host or VM"
+	ruleCoverage      = "P4: a silent or draining gateway is not offered"
+	ruleQuorum        = "P4: a broker without quorum refuses"
+	ruleRefusal       = "P4: a refusal is ingress_unavailable"
+	ruleDrain         = "P5: a drained gateway gets no session"
+	ruleAddress       = "P5: an address is not reused while it has sessions"
+	ruleAPI           = "API: calls are linearizable, and no confirmed write is lost"
 
 	rulePublicSurvival = "P1: a published session is reset only with its gateway or VM"
 	rulePublicReset    = "P3: a published service's client is reset within 5 s"
 	rulePublicRefusal  = "P3: a published service refuses only after a fault of the gateway, host or VM"
 	rulePublicDrain    = "P5: a drained gateway serves no published session"
 
-	stallLimit  = 2 * time.Second
-	resetLimit  = 5 * time.Second
-	reportLimit = 3 * time.Second
-	quorumLimit = 5 * time.Second
+	stallLimit     = 2 * time.Second
+	resetLimit     = 5 * time.Second
+	reportLimit    = 3 * time.Second
+	quorumLimit    = 5 * time.Second
+	verdictSilence = 3 * time.Second
+	admissionLimit = 5 * time.Second
+	// endLimit is for a client that does not read, and silentEndLimit for a guest that sends no RST.
+	endLimit       = 30 * time.Second
+	silentEndLimit = 2 * time.Minute
 	// deliveryAllowance is for a message that was sent before a fault and is processed after it.
 	deliveryAllowance = 500 * time.Millisecond
 )
 
 var (
-	gatewayLosses = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
-	gatewayDrains = []string{gatewayDrain, gatewayProbedDrain}
+	gatewayLosses  = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
+	gatewayDrains  = []string{gatewayDrain, gatewayProbedDrain, gatewayDeadlineDrain}
+	hostOutages    = []string{hostFreeze, hostCut, hostAgentRestart, hostAgentStop, hostAgentFreeze}
+	storeReversals = []string{controlRestore, controlRollback, controlDataLoss}
+	controlOutages = append([]string{controlOutage, controlStaleStart}, storeReversals...)
 )
 
 func (s sessionRecord) String() string {
-	return fmt.Sprintf("session %d to %s through %q, %s, ended with %s (%s) after %d of %d bytes",
-		s.ID, s.VM, s.Gateway, span{s.Dial.End, s.EndTime}, s.Result, s.Detail, s.ReceivedBytes, s.SentBytes)
+	return fmt.Sprintf("%s session %d to %s through %q, %s, ended with %s (%s) after %d bytes in and %d out",
+		behaviorNames[getBehavior(s.ID)], s.ID, s.VM, cmp.Or(s.Command, s.Gateway), span{s.Dial.End, s.EndTime}, s.Result, s.Detail, s.ReceivedBytes, s.SentBytes)
+}
+
+func (g guestRecord) String() string {
+	return fmt.Sprintf("the guest's last record at %s is %q (%s) after %d bytes in and %d out",
+		g.Time.Format("15:04:05.000"), g.Result, g.Detail, g.ReceivedBytes, g.SentBytes)
+}
+
+func (f faultRecord) String() string {
+	if f.Kind == networkPartition {
+		return fmt.Sprintf("%s %s %v, won by %v", f.Outer, f.Kind, f.Sides, f.Sides.findWinningSide())
+	}
+	return fmt.Sprintf("%s %s (in effect %s)", f.Outer, strings.TrimSpace(strings.Join([]string{f.Kind, f.Node, f.Disk, f.Detail}, " ")), f.Inner)
 }
 
 func (c *checker) checkSession(s sessionRecord) {
@@ -60,24 +89,68 @@ func (c *checker) checkSession(s sessionRecord) {
 		c.checkFailedDial(s)
 		return
 	}
-	losses := slices.DeleteFunc(c.findFaults(s.Gateway, span{s.Dial.Start, s.EndTime}, gatewayLosses...),
-		func(loss faultRecord) bool { return s.Dial.Start.After(loss.Inner.End) })
-	isExplained := s.Result == resultEOF || s.Result == resultAborted ||
-		s.Result == string(client.CodeGatewayLost) && len(losses) > 0 ||
-		s.Result == string(client.CodeVMGone) && c.isRemovedBy(s.VM, s.EndTime)
-	c.expect(ruleSurvival, isExplained, "%s", s)
+	losses := c.findLosses(s, s.EndTime)
+	isExplained := s.Result == resultEOF || s.Result == resultAborted
+	switch client.Code(s.Result) {
+	case client.CodeGatewayLost:
+		isExplained = len(losses) > 0
+	case client.CodeVMGone:
+		isExplained = c.isRemovedBy(s.VM, s.EndTime)
+	case client.CodeConnectionReset, resultReset:
+		isExplained = c.isResetRequested(s, s.EndTime)
+	}
+	c.expect(ruleSurvival, isExplained, "%s; %s", s, c.guests[s.ID])
 	c.checkStreams(s)
+	c.checkEnds(s)
 	c.checkStalls(s, losses)
 	for _, loss := range losses {
 		if s.Dial.End.Before(loss.Inner.Start) {
 			c.checkResets(s, loss, ruleClientReset)
 		}
 	}
-	for _, drain := range c.findFaults("", s.Dial, gatewayDrains...) {
-		if drain.Inner.contains(span{s.ConnectTime, s.Dial.End}) {
+	c.checkDrains(s)
+}
+
+// isResetRequested reports whether the guest or a drain's deadline explains a reset of s at resetTime.
+func (c *checker) isResetRequested(s sessionRecord, resetTime time.Time) bool {
+	if guest := c.guests[s.ID]; guest.Result == resultAborted && guest.Time.Before(resetTime) {
+		return true
+	}
+	return len(c.findFaults(s.Gateway, span{resetTime.Add(-deliveryAllowance), resetTime}, gatewayDeadlineDrain)) > 0
+}
+
+// mayBeUndone reports whether fault is a drain, and a restore or rollback came between its confirmation and end.
+func (c *checker) mayBeUndone(fault faultRecord, end time.Time) bool {
+	reversals := c.findFaults("", span{fault.Inner.Start, end}, storeReversals...)
+	return slices.Contains(gatewayDrains, fault.Kind) &&
+		slices.ContainsFunc(reversals, func(reversal faultRecord) bool { return reversal.Inner.End.After(fault.Inner.Start) })
+}
+
+func (c *checker) checkDrains(s sessionRecord) {
+	for _, drain := range c.findFaults("", span{s.Dial.Start, s.EndTime}, gatewayDrains...) {
+		if drain.Inner.contains(span{s.ConnectTime, s.Dial.End}) && !c.mayBeUndone(drain, s.Dial.End) {
 			c.expect(ruleDrain, s.Gateway != drain.Node, "%s; it connected during the drain %s", s, drain.Inner)
 		}
+		if drain.Kind == gatewayDeadlineDrain && drain.Node == s.Gateway && s.Dial.End.Before(drain.Inner.Start) {
+			c.expect(ruleDrainWait, s.EndTime.Before(drain.Inner.Start.Add(deliveryAllowance)), "%s; %s", s, drain)
+		}
 	}
+}
+
+func (c *checker) checkMigration(migration pauseRecord) {
+	// The hypervisor attaches its VMs just after an agent's start.
+	faults := c.findFaults("", migration.Pause.shift(-deliveryAllowance, 0), hostKill, hostAgentRestart, hostAgentStop, hostAgentFreeze)
+	hasFault := slices.ContainsFunc(faults, func(fault faultRecord) bool { return c.mayReside(migration.VM, migration.Pause, fault.Node) })
+	c.expect(ruleMigration, migration.Error == "" || hasFault || c.isRemovedBy(migration.VM, migration.Pause.End), "%+v", migration)
+}
+
+func (c *checker) checkAdmission(admission admissionRecord) {
+	var outages []span
+	for _, fault := range c.findFaults("", admission.Wait, controlOutages...) {
+		outages = append(outages, fault.Outer)
+	}
+	remainder := findLongestRemainder(admission.Wait, sortSpans(outages))
+	c.expect(ruleUndrain, remainder.getDuration() <= admissionLimit, "%s got no session from %s", admission.Gateway, admission.Wait)
 }
 
 func (c *checker) checkFailedDial(s sessionRecord) {
@@ -86,45 +159,108 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 	case client.CodeVMGone, client.CodeNotFound:
 		isExplained = c.isRemovedBy(s.VM, s.EndTime)
 	case client.CodeIngressUnavailable:
-		isExplained = c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults("", s.Dial, controlOutage, controlStaleStart)) > 0 ||
-			len(c.findHostFaults(s.VM, s.Dial, hostFreeze, hostCut, hostAgentRestart)) > 0
+		isExplained = c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults("", s.Dial, controlOutages...)) > 0 ||
+			len(c.findHostFaults(s.VM, s.Dial, hostOutages...)) > 0 || c.mayLackCoverage(s)
 	}
 	c.expect(ruleDial, isExplained, "%s; dial %s", s, s.Dial)
 }
 
+// mayLackCoverage reports whether a partition during the dial of s left its VM without the store's quorum or a live gateway.
+func (c *checker) mayLackCoverage(s sessionRecord) bool {
+	for _, fault := range c.findFaults("", s.Dial, networkPartition) {
+		for _, side := range fault.Sides {
+			hasCoverage := fault.Sides.compareWithHalf(side, "control") > 0 && countRole(side, "gateway") > 0 && !fault.Sides.isOnLosingSide(side[0])
+			if !hasCoverage && c.mayReside(s.VM, fault.Outer.intersect(s.Dial), side...) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *checker) checkStreams(s sessionRecord) {
 	guest, isKnown := c.guests[s.ID]
-	c.expect(ruleBytes, s.Result != resultCorrupt && guest.Result != resultCorrupt && max(s.ReceivedBytes, guest.ReceivedBytes) <= s.SentBytes,
-		"%s; the guest read %d bytes: %s", s, guest.ReceivedBytes, guest.Detail)
+	isPrefix := guest.ReceivedBytes <= s.SentBytes && (guest.Result == "" || s.ReceivedBytes <= guest.SentBytes)
+	if getBehavior(s.ID) == behaviorEcho {
+		isPrefix = isPrefix && s.ReceivedBytes <= s.SentBytes
+	}
+	c.expect(ruleBytes, s.Result != resultCorrupt && guest.Result != resultCorrupt && isPrefix, "%s; %s", s, guest)
+	// A guest that is destroyed writes no last record.
+	isDestroyed := guest.Result == "" && c.isRemovedBy(s.VM, c.Run.End)
 	if s.Result == resultEOF {
-		c.expect(ruleEOF, !s.FinTime.IsZero() && s.ReceivedBytes == s.SentBytes, "%s", s)
+		isComplete := isDestroyed || (guest.Result == resultEOF && s.ReceivedBytes == guest.SentBytes)
+		switch getBehavior(s.ID) {
+		case behaviorEcho:
+			isComplete = isComplete && s.ReceivedBytes == s.SentBytes
+		case behaviorSlowRead:
+			isComplete = isKnown || isDestroyed
+		}
+		c.expect(ruleEOF, !s.FinTime.IsZero() && isComplete, "%s; %s", s, guest)
+	}
+	if s.Result == resultEOF && !s.isPlainTCP() && !isDestroyed {
+		c.expect(ruleUpload, guest.ReceivedBytes == s.SentBytes, "%s; %s", s, guest)
 	}
 	if guest.Result == resultEOF {
-		c.expect(ruleEOF, !s.FinTime.IsZero() && guest.ReceivedBytes == s.SentBytes, "%s; the guest read EOF after %d bytes", s, guest.ReceivedBytes)
+		c.expect(ruleEOF, !s.FinTime.IsZero() && guest.ReceivedBytes == s.SentBytes, "%s; %s", s, guest)
 	}
 	if isKnown {
 		c.expect(ruleVM, guest.VM == s.VM, "%s; it reached %s", s, guest.VM)
 	}
-	if isKnown && !c.isRemovedBy(s.VM, c.Run.End) && !c.mayBeUntracked(s) {
+}
+
+// checkEnds expects that neither end of s remains long after the other.
+func (c *checker) checkEnds(s sessionRecord) {
+	guest, isKnown := c.guests[s.ID]
+	if !isKnown {
+		return
+	}
+	removal, isRemoved := c.removals[s.VM]
+	if isRemoved && s.EndTime.After(removal.Start) {
+		c.expect(ruleClientEnd, s.EndTime.Sub(removal.End) <= endLimit, "%s; the VM was removed %s", s, removal)
+	}
+	// A live gateway resets the guest without the agent's record.
+	if !isRemoved && (!c.mayBeUntracked(s) || len(c.findLosses(s, c.getGuestDeadline(s, s.EndTime))) == 0) {
 		c.expect(ruleGuestEnd, guest.Result != "", "%s; the guest's connection is still open", s)
+	}
+	switch guest.Result {
+	case resultAborted:
+		limit := endLimit
+		if getBehavior(s.ID) == behaviorSilentAbort {
+			limit = silentEndLimit
+		}
+		c.expect(ruleClientEnd, s.EndTime.Sub(guest.Time) <= limit, "%s; %s", s, guest)
+	case resultReset:
+		// ruleSurvival judges the cause of a reset that the client has also seen.
+		hasClientEnded := s.Result != resultEOF && s.EndTime.Before(guest.Time.Add(deliveryAllowance))
+		c.expect(ruleGuestSurvival, hasClientEnded || len(c.findLosses(s, guest.Time)) > 0 || c.isRemovedBy(s.VM, guest.Time), "%s; %s", s, guest)
 	}
 }
 
-// mayBeUntracked reports whether an agent may have lost its record of the session's connection.
+// mayBeUntracked reports whether an agent may have lost its record of the session's connection:
+// with its disk, or because it was killed before it could write the record.
 func (c *checker) mayBeUntracked(s sessionRecord) bool {
-	return len(c.findHostFaults(s.VM, span{s.Dial.Start, s.EndTime.Add(resetLimit)}, hostAgentRestart)) > 0
+	restarts := c.findHostFaults(s.VM, span{s.Dial.Start, c.getGuestDeadline(s, c.findQuorumSilence(s.Gateway, s.EndTime))}, hostAgentRestart)
+	return slices.ContainsFunc(restarts, func(restart faultRecord) bool {
+		return restart.Disk != diskCurrent || s.Dial.overlaps(span{restart.Outer.Start, restart.Inner.Start})
+	})
 }
 
 func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
-	if len(s.Stalls) == 0 {
+	stalls := slices.Concat(s.Stalls, c.guests[s.ID].Stalls)
+	if len(stalls) == 0 {
 		return
 	}
-	outages := c.listOutages(s.VM)
+	outages := c.listOutages(s.VM, func(cut faultRecord, host string) bool {
+		if cut.Kind == hostOneWayCut {
+			return cut.Node == host && cut.Gateway == s.Gateway
+		}
+		return cut.Sides.separates(host, s.Gateway)
+	})
 	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss)) {
 		outages = append(outages, fault.Outer)
 	}
 	outages = sortSpans(outages)
-	for _, stall := range s.Stalls {
+	for _, stall := range stalls {
 		remainder := findLongestRemainder(stall, outages)
 		c.expect(ruleStall, remainder.getDuration() <= stallLimit, "%s; it stalled for %s, %s%s",
 			s, remainder.getDuration(), remainder, c.guestStalls[s.ID])
@@ -132,22 +268,57 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 }
 
 func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule string) {
-	deadline := loss.Inner.Start.Add(resetLimit)
-	c.expect(clientRule, !s.EndTime.After(deadline), "%s; %s at %s", s, loss.Kind, loss.Inner)
-	guest, isKnown := c.guests[s.ID]
-	if !isKnown || c.mayBeUntracked(s) {
-		return
+	silenceStart := c.findQuorumSilence(s.Gateway, loss.Inner.Start)
+	deadline := silenceStart.Add(resetLimit)
+	if loss.Kind == networkPartition && c.mayReside(s.VM, span{loss.Outer.Start, deadline}, loss.Sides.getSide(s.Gateway)...) {
+		// The session works for as long as its gateway and its host do not know the verdict.
+		deadline = loss.Outer.End.Add(stallLimit)
 	}
+	c.expect(clientRule, !s.EndTime.After(deadline), "%s; %s", s, loss)
+	guest, isKnown := c.guests[s.ID]
+	if !isKnown || c.mayBeUntracked(s) || getBehavior(s.ID) == behaviorSlowRead {
+		return // A slow reader notices its reset late. ruleGuestEnd applies to it.
+	}
+	if deadline = c.getGuestDeadline(s, silenceStart); deadline.Before(c.Run.End) {
+		c.expect(ruleGuestReset, guest.Result != "" && !guest.Time.After(deadline), "%s; %s; %s, %s after the deadline", s, loss, guest, guest.Time.Sub(deadline))
+	}
+}
+
+// findQuorumSilence returns the first time from lossTime on after which a quorum without gateway has
+// run for verdictSilence. That is lossTime itself unless hosts fail in the same seconds.
+func (c *checker) findQuorumSilence(gateway string, lossTime time.Time) time.Time {
+	interruptions := slices.Concat(hostOutages, controlOutages, []string{controlKill, controlFreeze, controlPlaneFreeze})
+	for start := lossTime; ; start = start.Add(50 * time.Millisecond) {
+		faults := c.findFaults("", span{start, start.Add(verdictSilence)}, interruptions...)
+		var running, absent []string
+		for _, node := range c.Nodes {
+			if node == gateway || slices.ContainsFunc(faults, func(fault faultRecord) bool { return fault.interrupts(node) }) {
+				absent = append(absent, node)
+			} else {
+				running = append(running, node)
+			}
+		}
+		if slices.Equal(partition{running, absent}.findWinningSide(), running) {
+			return start
+		}
+	}
+}
+
+func (f faultRecord) interrupts(node string) bool {
+	affectsAllControls := f.Kind == controlPlaneFreeze || slices.Contains(controlOutages, f.Kind)
+	return f.Node == node || (affectsAllControls && getRole(node) == "control")
+}
+
+// getGuestDeadline returns the time by which the guest of s must be reset after a loss at lossTime.
+func (c *checker) getGuestDeadline(s sessionRecord, lossTime time.Time) time.Time {
+	deadline := lossTime.Add(resetLimit)
 	// A guest that cannot be reached at the deadline is reset when it resumes.
-	for _, outage := range c.listOutages(s.VM) {
+	for _, outage := range c.listOutages(s.VM, func(cut faultRecord, host string) bool { return cut.Sides.isOnLosingSide(host) }) {
 		if outage.Start.Before(deadline) && outage.End.Add(stallLimit).After(deadline) {
 			deadline = outage.End.Add(stallLimit)
 		}
 	}
-	if deadline.Before(c.Run.End) {
-		c.expect(ruleGuestReset, guest.Result != "" && !guest.Time.After(deadline),
-			"%s; %s at %s; the guest's last record is %q, %s after the deadline", s, loss.Kind, loss.Inner, guest.Result, guest.Time.Sub(deadline))
-	}
+	return deadline
 }
 
 // checkAddresses compares the periods in which incarnations with the same address had sessions.
@@ -187,8 +358,17 @@ func (c *checker) checkOffer(o offerRecord) {
 		c.expect(ruleRefusal, isUnavailable || isNotFound && c.isRemovedBy(o.VM, o.Request.End), "%+v", o)
 	}
 	for _, fault := range c.findFaults("", o.Request, slices.Concat(gatewayLosses, gatewayDrains, []string{gatewayControlCut})...) {
-		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) {
+		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) && !c.mayBeUndone(fault, o.Request.End) {
 			c.expect(ruleCoverage, !slices.Contains(o.Gateways, fault.Node), "%+v during %+v", o, fault)
+		}
+	}
+	for _, fault := range c.findFaults("", o.Request, networkPartition) {
+		if fault.Inner.shift(quorumLimit+deliveryAllowance, 0).contains(o.Request) && fault.Sides.compareWithHalf(fault.Sides.getSide(o.Broker), "control") <= 0 {
+			c.expect(ruleQuorum, len(o.Gateways) == 0 && !isNotFound, "%+v during %s", o, fault)
+		}
+		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) {
+			isSeparated := func(gateway string) bool { return fault.Sides.separates(o.Broker, gateway) }
+			c.expect(ruleCoverage, !slices.ContainsFunc(o.Gateways, isSeparated), "%+v during %s", o, fault)
 		}
 	}
 	for _, fault := range c.findFaults(o.Broker, o.Request, controlCut, controlStaleStart) {

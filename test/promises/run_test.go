@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +23,7 @@ import (
 )
 
 const (
-	gatewayCount = 3
+	defaultGatewayCount = 3
 	// delayedClientCount clients use tickets or DNS answers that a fault may have outdated.
 	delayedClientCount = 20
 	// recoveryTimeout bounds the retries of an operator's command.
@@ -35,12 +38,27 @@ var tenants = []string{"red", "blue"}
 type scenario struct {
 	// upFlags and setupCommand are for ovgate-sim.
 	upFlags, setupCommand []string
-	// One fault of each list can be in effect at the same time.
-	dataFaults, controlFaults, networkFaults []string
-	seed                                     uint64
+	// One fault of each schedule can be in effect at the same time. The first schedule determines the run's length.
+	schedules    []faultSchedule
+	seed         uint64
+	gatewayCount int
 	// duration is the minimum. Each fault occurs at least once.
 	duration             time.Duration
 	vmCount, clientCount int
+	// behaviors has an element for each further client, whose guest does not simply echo.
+	behaviors []behavior
+	// idleClientCount further clients hold idle sessions to one VM, so that incarnations with the same address also use the same ports.
+	idleClientCount int
+	// streamClientCount further clients only read from one VM, so that its agent hears the guest before any gateway.
+	streamClientCount int
+	// hasStandaloneAgents runs each agent as `ovgated host`, which takes no injected faults.
+	hasStandaloneAgents bool
+	// keepsVMs disables the random deletions.
+	keepsVMs bool
+	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
+	hasGuestFaults bool
+	// usesCommands adds clients of `ovgate connect` and `ovgate forward`. It needs keepsVMs, and gateways without faults.
+	usesCommands bool
 	// publishesServices makes the clients use DNS and plain TCP instead of the client library.
 	publishesServices bool
 	// sampleDirectory makes the run a soak, in which the first node of each role is never restarted.
@@ -53,6 +71,7 @@ type scenario struct {
 type run struct {
 	scenario
 	hostDeaths
+	disks
 	t        *testing.T
 	cluster  *harness.Cluster
 	operator *client.Client
@@ -62,35 +81,45 @@ type run struct {
 	slots            []*slot
 	tokens           map[string]string   // by tenant
 	nodeNames        map[string][]string // by role
-	diskTurns        map[string]*atomic.Int64
-	dataDirectories  map[string]string
+	stationarySlot   *slot
 	gatewayAddresses map[string]bool
-	nodeAddresses    map[string]string // by name
-	publicGateways   map[string]string // by public address
+	nodeAddresses    map[string]string        // by name
+	agentAddresses   map[string]*net.UnixAddr // by host
+	publicGateways   map[string]string        // by public address
+	// drainMutexes holds a mutex for each gateway, which is locked from a drain until its undrain.
+	drainMutexes map[string]*sync.Mutex
 
 	// hostMutex keeps the creation and deletion of VMs apart from host faults, during which the
 	// hypervisor stand-in cannot be asked.
 	hostMutex                sync.RWMutex
 	connectTimes             sync.Map
 	lastSessionID, lastValue atomic.Uint64
+	breakpoint               atomic.Pointer[breakpoint]
 	drainProbes              sync.WaitGroup
 }
 
 // recordHistory runs s on a new cluster.
 func recordHistory(t *testing.T, s scenario) *history {
-	if os.Geteuid() != 0 {
+	if _, err := exec.LookPath("nft"); err != nil || os.Geteuid() != 0 {
+		const reason = "linux VMs and partitions need root, and the guests' firewalls need nft"
 		if os.Getenv("CI") == "true" {
-			t.Fatal("linux VMs and partitions need root")
+			t.Fatal(reason)
 		}
-		t.Skip("linux VMs and partitions need root")
+		t.Skip(reason)
 	}
 	// The small range and the short quarantine make gateways reuse addresses within the run.
-	flags := append([]string{"--seed", fmt.Sprint(s.seed), "--hosts", "4", "--gateways", fmt.Sprint(gatewayCount), "--gateway-cores", "2", "--ingress-range", "198.19.240.0/28", "--control-flag=--ingress-quarantine=10s"}, s.upFlags...)
+	flags := append([]string{"--seed", fmt.Sprint(s.seed), "--hosts", "4", "--gateways", fmt.Sprint(s.gatewayCount), "--gateway-cores", "2", "--ingress-range", "198.19.240.0/28", "--control-flag=--ingress-quarantine=10s"}, s.upFlags...)
+	if s.hasStandaloneAgents {
+		flags = append(flags, "--standalone-agents", "--host-flag=--api-socket="+agentSocket)
+	}
 	r := &run{scenario: s, t: t, cluster: harness.Start(t, flags...), history: &history{}, hostDeaths: hostDeaths{times: map[string]time.Time{}}}
 	r.operator = r.cluster.NewClient(client.Options{})
 	r.indexNodes()
 	if s.publishesServices {
 		r.indexPublicAddresses()
+	}
+	if s.hasStandaloneAgents {
+		r.startAgentProxies()
 	}
 	r.createTenants()
 	r.saveDisks()
@@ -102,6 +131,9 @@ func recordHistory(t *testing.T, s scenario) *history {
 		t.FailNow()
 	}
 	r.runWorkload()
+	if s.historyFile != "" {
+		r.reportError(replaceDirectory(strings.TrimSuffix(s.historyFile, ".json")+"-logs", filepath.Join(r.cluster.Directory, "logs")))
+	}
 	r.history.mutex.Lock()
 	defer r.history.mutex.Unlock()
 	// Guests still report while the cluster shuts down, so the checks read the saved copy.
@@ -115,13 +147,17 @@ func recordHistory(t *testing.T, s scenario) *history {
 }
 
 func (r *run) indexNodes() {
-	r.nodeNames, r.diskTurns, r.dataDirectories, r.gatewayAddresses = map[string][]string{}, map[string]*atomic.Int64{}, map[string]string{}, map[string]bool{}
-	r.nodeAddresses = map[string]string{}
+	r.nodeNames, r.nodeAddresses = map[string][]string{}, map[string]string{}
+	r.dataDirectories = map[string]string{}
+	r.gatewayAddresses, r.drainMutexes = map[string]bool{}, map[string]*sync.Mutex{}
 	for _, node := range r.cluster.ListNodes() {
 		if node.ProcessIndex == 0 {
-			r.nodeAddresses[node.Name] = node.Address
-			r.nodeNames[node.Role], r.diskTurns[node.Role] = append(r.nodeNames[node.Role], node.Name), &atomic.Int64{}
-			r.dataDirectories[node.Name], r.gatewayAddresses[node.Address] = node.DataDirectory, node.Role == "gateway"
+			r.history.Nodes = append(r.history.Nodes, node.Name)
+			r.nodeNames[node.Role] = append(r.nodeNames[node.Role], node.Name)
+			r.nodeAddresses[node.Name], r.dataDirectories[node.Name] = node.Address, node.DataDirectory
+		}
+		if node.Role == "gateway" {
+			r.gatewayAddresses[node.Address], r.drainMutexes[node.Name] = true, &sync.Mutex{}
 		}
 	}
 }
@@ -143,11 +179,60 @@ func (r *run) createTenants() {
 func (r *run) createVMs() {
 	var creations sync.WaitGroup
 	for index := range r.vmCount {
-		s := &slot{tenant: tenants[index%len(tenants)], address: fmt.Sprint("10.7.0.", 10+index/len(tenants))}
+		s := &slot{tenant: tenants[index%len(tenants)], address: fmt.Sprint("10.7.0.", 10+index/len(tenants)), hasFirewall: index%3 == 1}
 		r.slots = append(r.slots, s)
 		creations.Go(func() { r.reportError(r.createVM(s, r.nodeNames["host"][index%len(r.nodeNames["host"])])) })
 	}
+	if r.hasGuestFaults {
+		r.stationarySlot = &slot{tenant: tenants[0], address: "10.7.0.9", hasFirewall: true}
+		r.reportError(r.createVM(r.stationarySlot, r.nodeNames["host"][0]))
+	}
 	creations.Wait()
+	if r.usesCommands && !r.t.Failed() {
+		for _, s := range r.slots {
+			vm := s.current.Load()
+			vm.forwardAddress = r.cluster.StartForward(vm.name, guestPort)
+		}
+	}
+}
+
+// startClients passes each client's loop to start.
+func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand))) {
+	clients := map[time.Duration]*client.Client{0: r.newDelayedClient(0), ticketDelay: r.newDelayedClient(ticketDelay)}
+	startClient := func(delay time.Duration, drawPlan planFunc) {
+		start(func(random *rand.Rand) {
+			if r.publishesServices {
+				r.runPublicClient(ctx, random, delay, drawPlan)
+			} else {
+				r.runClient(ctx, random, clients[delay], drawPlan)
+			}
+		})
+	}
+	for index := range r.clientCount {
+		startClient(0, newEchoPlanner(index))
+	}
+	for range delayedClientCount {
+		startClient(ticketDelay, newEchoPlanner(0))
+	}
+	for _, guestBehavior := range r.behaviors {
+		startClient(0, newBehaviorPlanner(guestBehavior))
+	}
+	for range r.idleClientCount {
+		start(func(random *rand.Rand) { r.runSlotClient(ctx, random, clients[0], r.getBusiestSlot(), drawIdlePlan) })
+	}
+	for range r.streamClientCount {
+		start(func(random *rand.Rand) {
+			r.runSlotClient(ctx, random, clients[0], r.getQuietestSlot(), newBehaviorPlanner(behaviorStream))
+		})
+	}
+	if !r.usesCommands {
+		return
+	}
+	for _, command := range []string{commandConnect, commandForward} {
+		for _, guestBehavior := range slices.Compact(append([]behavior{behaviorEcho}, r.behaviors...)) {
+			start(func(random *rand.Rand) { r.runCommandClient(ctx, random, command, newBehaviorPlanner(guestBehavior)) })
+		}
+	}
 }
 
 func (r *run) runWorkload() {
@@ -164,22 +249,7 @@ func (r *run) runWorkload() {
 	for _, s := range r.slots {
 		start(&load, func(random *rand.Rand) { r.runSlot(ctx, random, s) })
 	}
-	clients := map[time.Duration]*client.Client{0: r.newDelayedClient(0), ticketDelay: r.newDelayedClient(ticketDelay)}
-	startClient := func(index int, delay time.Duration) {
-		start(&load, func(random *rand.Rand) {
-			if r.publishesServices {
-				r.runPublicClient(ctx, random, index, delay)
-			} else {
-				r.runClient(ctx, random, index, clients[delay])
-			}
-		})
-	}
-	for index := range r.clientCount {
-		startClient(index, 0)
-	}
-	for range delayedClientCount {
-		startClient(0, ticketDelay)
-	}
+	r.startClients(ctx, func(task func(*rand.Rand)) { start(&load, task) })
 	var controls []harness.ControlClient
 	for _, name := range r.nodeNames["control"] {
 		control, member := r.cluster.NewControlClient(name, ""), r.cluster.NewControlClient(name, r.tokens[tenants[0]])
@@ -187,22 +257,27 @@ func (r *run) runWorkload() {
 		start(&load, func(random *rand.Rand) { r.runAPIClient(ctx, random, control) })
 		start(&load, func(random *rand.Rand) { r.probeBroker(ctx, random, name, tenants[0], member) })
 	}
+	load.Go(func() { r.saveHostDisks(ctx) })
 	load.Go(func() { r.watchEpochs(ctx) })
 	load.Go(func() { r.watchScheduling(ctx) })
 	if r.sampleDirectory != "" {
 		load.Go(func() { r.recordSamples(ctx, r.sampleDirectory) })
 	}
 
-	// The other faults go on for as long as the data faults do.
-	dataContext, cancel := context.WithTimeout(ctx, r.duration)
+	firstContext, cancel := context.WithTimeout(ctx, r.duration)
 	defer cancel()
 	otherContext, stopOtherFaults := context.WithCancel(ctx)
 	start(&injectors, func(random *rand.Rand) {
 		defer stopOtherFaults()
-		r.runFaults(dataContext, random, r.dataFaults, time.Second)
+		r.runFaults(firstContext, random, r.schedules[0])
 	})
-	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.controlFaults, 5*time.Second) })
-	start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, r.networkFaults, 6*time.Second) })
+	for _, schedule := range r.schedules[1:] {
+		start(&injectors, func(random *rand.Rand) { r.runFaults(otherContext, random, schedule) })
+	}
+	if r.hasGuestFaults {
+		dialer := r.newDelayedClient(0)
+		injectors.Go(func() { r.runSilentAbort(dialer) })
+	}
 	injectors.Wait()
 	r.drainProbes.Wait()
 	stopLoad()
@@ -247,6 +322,14 @@ func (r *run) requireSim(arguments ...string) string {
 func (r *run) listProcesses() (processes []harness.Node) {
 	r.reportError(json.Unmarshal([]byte(r.requireSim("node", "list", "--output", "json")), &processes))
 	return processes
+}
+
+// retryOvgate repeats an operator's command until it succeeds.
+func (r *run) retryOvgate(arguments ...string) {
+	r.retryUntilSuccess(func() error {
+		_, err := harness.Run(r.cluster.NewOvgateCommand(arguments...))
+		return err
+	})
 }
 
 func (r *run) retryUntilSuccess(operation func() error) {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -25,8 +26,15 @@ type safeguard struct {
 	edits []edit
 }
 
-// publishedPrefix starts the name of a safeguard that needs the run with published services.
-const publishedPrefix = "published_"
+// testNames maps the first word of a safeguard's name to the test that must fail, if that is not TestFleetKeepsPromises.
+var testNames = map[string]string{
+	"published":  "TestPublishedServicesKeepPromises",
+	"agents":     "TestRestartedAgentsKeepPromises",
+	"migrations": "TestInterruptedMigrationsKeepPromises",
+	"partitions": "TestPartitionsKeepPromises",
+	"restores":   "TestRestoredStoresKeepPromises",
+	"guests":     "TestGuestsKeepPromises",
+}
 
 var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining():", "case g.status.isTerminating:"}
 
@@ -50,16 +58,41 @@ var safeguards = map[string]safeguard{
 	// that would hide that: the cap on the retransmission timeout, and the host's buffer.
 	"resume_retransmission": {ruleStall, []edit{
 		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
-		{"tcp/conn.go", "if !c.isPaused {\n\t\tc.pausedAt = now", "if !c.isPaused {\n\t\treturn"},
+		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\treturn"},
 		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
 		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
 	}},
 	"verdict":     {ruleClientReset, []edit{{"liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},
 	// The closing of the listeners would hide the missing check.
-	publishedPrefix + "drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},
+	"published_drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},
 	// A backup takes over the address, but resets no client.
-	publishedPrefix + "takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.connections})", "})"}}},
+	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.connections}", "}"}}},
+	"published_urgent_data":    {ruleBytes, []edit{{"gateway/clientleg/socket.go", "unix.SO_OOBINLINE, 1", "unix.SO_OOBINLINE, 0"}}},
+	// A guest's firewall drops the only kind of tickle that remains.
+	"tickle_syn": {ruleGuestReset, []edit{{"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
+	// An agent believes the connections in its state file.
+	"agents_unverified_entries": {ruleSurvival, []edit{{"host/state.go", "connections.AddUnverified(", "connections.Decode("}}},
+	// An agent resets a connection whose gateway it does not know.
+	"agents_positive_evidence": {ruleGuestSurvival, []edit{{"host/outbound.go", `return "no_gateway"`, `
+		if outbound.TCP != nil {
+			attached.answerWithReset(&outbound)
+		}
+		return "no_gateway"`}}},
+	"migrations_expected_epoch": {ruleMigration, []edit{{"host/placement/table.go", `record.checkEpoch("pause", cmp.Or(expectedEpoch, record.offeredEpoch))`, "nil"}}},
+	// A majority of the hosts is a quorum by itself.
+	"partitions_host_quorum":     {ruleSurvival, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() || votes.gateways.isAtLeastHalf()", "return true"}}},
+	"partitions_observer_quorum": {ruleClientReset, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() && votes.gateways.isMajority()", "return false"}}},
+	// A gateway applies whatever drain the store has.
+	"restores_drain_order":    {ruleSurvival, []edit{{"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"}}},
+	"restores_creation_guard": {ruleEmptyStore, []edit{{"control/creation.go", "checkCreation() error {", "checkCreation() error {\n\treturn nil"}}},
+	// A gateway reports success when the client closes.
+	"guests_delivery_check": {ruleUpload, []edit{
+		{"gateway/session/session.go", "case s.isDelivered:", "default:"},
+		{"gateway/session/timeouts.go", "guestFinTimeout = time.Minute", "guestFinTimeout = 5 * time.Second"},
+	}},
+	"guests_reset_timeout": {ruleClientEnd, []edit{{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"}}},
+	"guests_keepalive":     {ruleClientEnd, []edit{{"tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
 }
 
 // TestCheckDetectsRemovedSafeguards runs a scenario on altered programs, and expects it to fail.
@@ -69,12 +102,13 @@ func TestCheckDetectsRemovedSafeguards(t *testing.T) {
 	}
 	for name, removed := range safeguards {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			testName := "TestFleetKeepsPromises"
-			if strings.HasPrefix(name, publishedPrefix) {
-				testName = "TestPublishedServicesKeepPromises"
+			allowParallelRun(t)
+			prefix, _, _ := strings.Cut(name, "_")
+			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-seed", fmt.Sprint(*seed)}
+			if testNames[prefix] == "" || prefix == "published" {
+				arguments = append(arguments, "-vms=12", "-clients=64")
 			}
-			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+testName+"$", "-seed", fmt.Sprint(*seed), "-vms=12", "-clients=64")
+			command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 			command.Env = append(os.Environ(), "OVGATE_TEST_BIN="+buildWithout(t, removed))
 			output, _ := command.CombinedOutput()
 			var summary string

@@ -22,8 +22,9 @@ const (
 	// The run is divided into windowCount windows. The first is the warm-up, and the second the reference.
 	windowCount     = 6
 	maxGrowthFactor = 1.25
-	// retention is the hour for which deletions and verdicts are kept, and a minute for their removal.
-	retention = 61 * time.Minute
+	// Deletions and verdicts are kept for these periods, which include a minute for their removal.
+	deletionRetention = time.Hour + time.Minute
+	verdictRetention  = 13*time.Hour + time.Minute
 
 	tombstoneGauge = `ovgate_control_records{kind="tombstone"}`
 	gatewayGauge   = `ovgate_control_records{kind="gateway"}`
@@ -165,19 +166,19 @@ func checkStoreUsage(t *testing.T, samples []sample) {
 	}
 }
 
-// checkRetention compares the records of deleted VMs and dead gateways with the events of the last hour.
+// checkRetention compares the records of deleted VMs and dead gateways with the events of their retention periods.
 func checkRetention(t *testing.T, h *history, samples []sample) {
 	last := samples[len(samples)-1]
-	period, removalCount := span{last.Time.Add(-retention), last.Time}, 0
+	period, removalCount := span{last.Time.Add(-deletionRetention), last.Time}, 0
 	for _, removal := range h.Removals {
 		if removal.Interval.overlaps(period) {
 			removalCount++
 		}
 	}
-	lossCount := len((&checker{history: h}).findFaults("", period, gatewayLosses...))
+	lossCount := len((&checker{history: h}).findFaults("", span{last.Time.Add(-verdictRetention), last.Time}, gatewayLosses...))
 	for name, limit := range map[string]int{
 		tombstoneGauge: removalCount,
-		gatewayGauge:   lossCount + gatewayCount,
+		gatewayGauge:   lossCount + defaultGatewayCount,
 	} {
 		t.Logf("%s is %.0f, and at most %d are due", name, last.Values[name], limit)
 		if last.Values[name] > float64(limit) {

@@ -16,16 +16,24 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
+// firewallRules drop what connection tracking calls invalid, as ufw and firewalld do by default.
+const firewallRules = "add table inet filter; add chain inet filter input { type filter hook input priority 0; }; " +
+	"add rule inet filter input ct state invalid drop"
+
 // slot is one address of one tenant. A succession of VMs with unique names occupies it.
 type slot struct {
 	tenant, address string
+	hasFirewall     bool
 	generation      int
 	current         atomic.Pointer[virtualMachine]
+	// lastHost is the host of the current VM after its last migration.
+	lastHost atomic.Pointer[string]
 }
 
 type virtualMachine struct {
-	name, tenant string
-	publication  *ovgatev1.Publication
+	name, tenant   string
+	publication    *ovgatev1.Publication
+	forwardAddress string
 	// host and residenceStart belong to the slot's goroutine.
 	host           string
 	residenceStart time.Time
@@ -38,6 +46,9 @@ func (r *run) createVM(s *slot, host string) error {
 	s.generation++
 	vm := &virtualMachine{name: fmt.Sprintf("%s-%s-%d", s.tenant, s.address, s.generation), tenant: s.tenant, host: host, residenceStart: time.Now()}
 	_, err := r.runSim("vm", "create", vm.name, "--kind", "linux", "--tenant", s.tenant, "--overlay", "main", "--address", s.address, "--host", host)
+	if err == nil && s.hasFirewall {
+		_, err = r.runSim("vm", "exec", vm.name, "--", "nft", firewallRules)
+	}
 	if err == nil {
 		err = r.startGuest(vm.name)
 	}
@@ -51,6 +62,7 @@ func (r *run) createVM(s *slot, host string) error {
 		r.publishVM(vm)
 	}
 	s.current.Store(vm)
+	s.lastHost.Store(&host)
 	return nil
 }
 
@@ -101,8 +113,12 @@ func (r *run) runSlot(ctx context.Context, random *rand.Rand, s *slot) {
 		lossTime := r.getLossTime(vm.host, vm.residenceStart)
 		if lossTime.IsZero() && destination != vm.host {
 			lossTime = r.migrateVM(random, vm, destination)
+			s.lastHost.Store(new(vm.host))
 		}
-		if lossTime.IsZero() && random.IntN(25) == 0 {
+		if r.hasGuestFaults && s == r.slots[len(r.slots)/2] && random.IntN(4) == 0 {
+			r.requireSim("vm", "exec", vm.name, "--", "ip", "link", "set", "eth0", "address", fmt.Sprintf("02:00:00:00:00:%02x", random.IntN(256)))
+		}
+		if lossTime.IsZero() && random.IntN(25) == 0 && !r.keepsVMs {
 			lossTime = time.Now()
 		}
 		if !lossTime.IsZero() {
@@ -123,7 +139,7 @@ func (r *run) migrateVM(random *rand.Rand, vm *virtualMachine, destination strin
 		// TCP's own timer would next fire 6.2 s after the pause.
 		blackout += 3200 * time.Millisecond
 	}
-	start, isAborted := time.Now(), random.IntN(8) == 0
+	start, isAborted := time.Now(), random.IntN(8) == 0 || r.isAbortAwaited()
 	migration, err := r.cluster.Migrate(vm.name, blackout, "--to", destination, fmt.Sprint("--abort=", isAborted))
 	record := pauseRecord{VM: vm.name, Pause: span{migration.PauseTime, migration.ResumeTime}}
 	if err != nil {

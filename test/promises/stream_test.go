@@ -3,6 +3,7 @@ package promises
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/fnv"
 )
@@ -14,6 +15,8 @@ const (
 	requestMarker = "request:"
 	replyMarker   = "reply..:"
 )
+
+var errCorrupt = errors.New("corrupt stream")
 
 type stream struct {
 	marker           string
@@ -48,5 +51,5 @@ func (s stream) checkBytes(offset int, data []byte) error {
 		index++
 	}
 	end := min(len(data), index+blockSize)
-	return fmt.Errorf("bytes at offset %d are %x, expected %x", offset+index, data[index:end], expected[index:end])
+	return fmt.Errorf("%w: bytes at offset %d are %x, expected %x", errCorrupt, offset+index, data[index:end], expected[index:end])
 }
