@@ -63,6 +63,8 @@ type Gateway interface {
 	// ProbeEndpoint asks the host at endpoint about a VM.
 	ProbeEndpoint(endpoint netip.AddrPort, vm model.VMID)
 	IsHostEndpoint(endpoint netip.AddrPort) bool
+	// IsChainEndpoint reports whether the host at endpoint may send the packets of a VM.
+	IsChainEndpoint(vm model.VMID, endpoint netip.AddrPort) bool
 	// HandleCoverageReceipt takes a receipt with tunnel.PurposeCoverage.
 	HandleCoverageReceipt(source netip.AddrPort, loopIndex int)
 	// ExpectsReceipts reports whether the host at endpoint answers a tunnel.Probe.
@@ -120,6 +122,7 @@ type Loop struct {
 	receiver        *tunnel.Receiver
 	sender          *tunnel.Sender
 	strayResets     *rate.Limiter
+	held            heldDatagrams
 	counters        counters
 	clientSide
 

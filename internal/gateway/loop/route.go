@@ -98,6 +98,10 @@ func (loop *Loop) leaveRoute(leg *guestLeg) {
 // NotifyRoute applies an event of the gateway's locator.Table.
 func (loop *Loop) NotifyRoute(kind locator.EventKind, location model.Location) {
 	loop.postTask(func() {
+		// They precede the resume, so that its first ACK covers them.
+		for _, datagram := range loop.held.takeDatagrams(location) {
+			loop.handleDatagram(location.Host.Endpoint, datagram)
+		}
 		r := loop.routes[location.VM]
 		switch {
 		case r == nil:

@@ -51,6 +51,11 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		r.nextProbe = loop.now + senderProbeInterval
 		loop.config.Gateway.ProbeEndpoint(source, outer.VM)
 	}
+	if source != r.location.Host.Endpoint && !loop.config.Gateway.IsChainEndpoint(outer.VM, source) {
+		loop.config.Metrics.CountDrop("host_not_in_chain")
+		loop.held.addDatagram(outer.VM, source, datagram)
+		return
+	}
 	loop.counters.packetsFromGuests++
 	switch {
 	case inner.TCP == nil:
