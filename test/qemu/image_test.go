@@ -63,19 +63,21 @@ func buildGuestImage(t *testing.T) guestImage {
 		return absolutePathPattern.FindAllString(requireSuccess(t, exec.Command(testenv.RequireProgram(t, arguments[0]), arguments[1:]...)), -1)
 	}
 	busybox, sshd := testenv.RequireProgram(t, "busybox"), testenv.RequireFile(t, "/usr/sbin/sshd")
+	// BusyBox cannot set the TCP parameters of a route.
+	iproute := testenv.RequireFile(t, "/sbin/ip")
 	addFile("init", initScript)
 	addFile("bin/busybox", readFile(t, busybox))
 	addFile("etc/passwd", []byte("root:*:0:0::/:/bin/sh\nsshd:*:100:100::/run/sshd:/bin/false\n"))
 	// OpenSSH 9.8 and later consist of several programs.
 	programs, _ := filepath.Glob("/usr/lib/openssh/sshd-*")
-	for _, program := range append(programs, sshd) {
+	for _, program := range append(programs, sshd, iproute) {
 		for _, path := range append(findPaths("ldd", program), program) {
 			addFile(path, readFile(t, path))
 		}
 	}
 	version := strings.TrimPrefix(filepath.Base(image.kernel), "vmlinuz-")
 	isAdded := map[string]bool{}
-	for index, path := range findPaths("modprobe", "--set-version", version, "--show-depends", "--all", "virtio_pci", "virtio_net") {
+	for index, path := range findPaths("modprobe", "--set-version", version, "--show-depends", "--all", "virtio_pci", "virtio_net", "tcp_bbr") {
 		if !isAdded[path] {
 			addFile(fmt.Sprintf("modules/%02d-%s", index, filepath.Base(path)), readFile(t, path))
 		}

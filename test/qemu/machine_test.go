@@ -53,7 +53,7 @@ func (h *host) startMachine(t *testing.T, isIncoming bool, extraFlags ...string)
 	name := fmt.Sprint("qemu-", s.processCount)
 	prefix := filepath.Join(s.directory, name)
 	m := &machine{
-		host: h, tap: fmt.Sprint("vnet", s.processCount), migrationURI: fmt.Sprintf("tcp:%s:%d", h.address, 4000+s.processCount),
+		host: h, tap: fmt.Sprint("vnet", s.processCount), migrationURI: "unix:" + prefix + ".in",
 		agentSocket: prefix + ".proxy", eventTimes: map[string]time.Time{},
 	}
 	arguments := append([]string{

@@ -30,7 +30,8 @@ type scenario struct {
 	session, neighborSession *echoSession
 }
 
-func TestGuest(t *testing.T) {
+// startScenario boots the guest on the first host.
+func startScenario(t *testing.T) *scenario {
 	s := &scenario{site: startSite(t)}
 	s.guest = s.hosts[0].startMachine(t, false)
 	harness.WaitUntil(t, waitTimeout, func() error {
@@ -42,7 +43,12 @@ func TestGuest(t *testing.T) {
 	s.importVM(t, s.guest.host)
 	requireSuccess(t, s.guest.host.newAgentCommand(s.guest.listAttachArguments(s.vmID)...))
 	s.session = s.startEchoSession(t, s.newSSHCommand("cat"))
+	return s
+}
 
+func TestGuest(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
 	for _, step := range []struct {
 		name string
 		run  func(t *testing.T)

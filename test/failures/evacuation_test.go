@@ -1,0 +1,83 @@
+package failures
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/duplex"
+)
+
+// icmpFirewall is guestFirewall with a rule that also drops the ICMP errors that revert a backoff.
+const icmpFirewall = "table inet filter { chain input { type filter hook input priority 0; ct state invalid drop; ip protocol icmp drop; }; }"
+
+// The guests send into the outage, so their next retransmission is due about 5 s after the resume.
+func TestVMLeavesAHostAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []struct {
+		name, firewall            string
+		isAgentDown, hasFullQueue bool
+	}{
+		{name: "cut", firewall: icmpFirewall},
+		{name: "agent_down", firewall: icmpFirewall, isAgentDown: true},
+		// Only the guest has these segments, and nothing but ICMP makes it retransmit them early.
+		{name: "agent_down_with_full_queue", firewall: guestFirewall, isAgentDown: true, hasFullQueue: true},
+	} {
+		t.Run(outage.name, func(t *testing.T) {
+			t.Parallel()
+			fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1", fmt.Sprint("--standalone-agents=", outage.isAgentDown))
+			sessions := map[string][]*duplex.Session{}
+			for _, guest := range createGuestVariants(t, fleet, outage.firewall) {
+				sessions[guest.Name] = guest.OpenEachState(fleet.Dialer, victim)
+			}
+			setQueueLength := func(name, length string) {
+				if outage.hasFullQueue {
+					fleet.RunSim("vm", "exec", name, "--", testenv.RequireProgram(t, "ip"), "link", "set", "eth0", "txqueuelen", length)
+				}
+			}
+			if outage.isAgentDown {
+				killAgent(t, fleet)
+			} else {
+				fleet.RunSim("fault", "partition", "host-0", "gateways,controls")
+			}
+			for name, guestSessions := range sessions {
+				setQueueLength(name, "0")
+				sendIfActive(guestSessions)
+			}
+			time.Sleep(hostOutageDuration)
+			for name := range sessions {
+				setQueueLength(name, "1000")
+			}
+			if outage.isAgentDown {
+				fleet.RunSim("node", "start", "host-0", "--timeout", "500ms")
+			}
+			for name, guestSessions := range sessions {
+				resumeTime := fleet.RequireMigration(name, 50*time.Millisecond, "--to", "host-1").ResumeTime
+				requireTransfers(t, guestSessions, resumeTime, (*duplex.Session).Download, (*duplex.Session).Upload)
+				t.Logf("%s: stall %s", name, time.Since(resumeTime).Round(time.Millisecond))
+			}
+			for _, guestSessions := range sessions {
+				duplex.RequireExchange(t, guestSessions...)
+			}
+		})
+	}
+}
+
+// createGuestVariants returns guests on host-0 with and without TCP timestamps and firewall.
+func createGuestVariants(t *testing.T, fleet *duplex.Fleet, firewall string) []*duplex.Guest {
+	addFirewall := []string{testenv.RequireProgram(t, "nft"), firewall}
+	disableTimestamps := []string{"sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_timestamps"}
+	guests := []*duplex.Guest{fleet.Guest}
+	for name, commands := range map[string][][]string{
+		"firewall":               {addFirewall},
+		"no-timestamps":          {disableTimestamps},
+		"firewall-no-timestamps": {addFirewall, disableTimestamps},
+	} {
+		guests = append(guests, duplex.CreateGuest(t, fleet.Cluster, name, "host-0"))
+		for _, command := range commands {
+			fleet.RunSim(append([]string{"vm", "exec", name, "--"}, command...)...)
+		}
+	}
+	return guests
+}
