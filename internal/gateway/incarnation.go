@@ -231,6 +231,7 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 			inc.lastSupervision.Store(int64(now))
 			inc.locations.runTimers()
 			inc.sampleLoopDelays()
+			inc.updateFleetLoopCount()
 		}
 	}
 }

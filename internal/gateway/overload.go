@@ -145,6 +145,7 @@ func (control loadControl) getAdmissionRate() rate.Limit {
 type monitoredLoop struct {
 	*loop.Loop
 	overloadDetector
+	fleetLoopCount int
 	// costs holds the aged costs of the overlays since the loop was last without a delay.
 	costs map[model.VNI]float64
 }

@@ -68,7 +68,7 @@ func (flow *Flow) Submit() {
 	vm, path := flow.vm, flow.vm.path
 	switch space := min(path.getSpace(), vm.getSpace()); {
 	case space > 0 && path.turns.isEmpty() && !vm.hasBacklog():
-		flow.transmit(max(space, quantum))
+		flow.transmit(max(space, vm.getTurnCost()))
 	case flow.conn.HasUrgentOutput():
 		flow.enqueue(classUrgent)
 	default:

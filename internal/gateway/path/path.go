@@ -45,7 +45,7 @@ func (t *tenant) isReady() bool {
 // NewPath returns a Path, which is live until it is known to be silent.
 func (scheduler *Scheduler) NewPath(effects Effects, mtu MTURange) *Path {
 	search := mtuSearch{MTURange: mtu, size: mtu.Max}
-	return &Path{mtu: search, scheduler: scheduler, effects: effects, window: window{size: initialWindow}, tenants: map[string]*tenant{}}
+	return &Path{mtu: search, scheduler: scheduler, effects: effects, window: window{size: scheduler.initialWindow}, tenants: map[string]*tenant{}}
 }
 
 // getSpace returns the cost that the path may send now, which is negative after a turn that exceeded it.

@@ -8,8 +8,9 @@ import (
 
 // A message of messageSize costs 4,416, so that 238 fill the initial window. A bare ACK costs 4,352, and 241 fill it.
 const (
-	messageSize = 64
-	endlessSize = 1 << 30
+	messageSize     = 64
+	endlessSize     = 1 << 30
+	initialVMWindow = 2 * maxInitialWindow
 )
 
 func countEvents(events []string, name string) int {
@@ -43,6 +44,29 @@ func TestRequestsAndResponsesNeedNoProbe(t *testing.T) {
 	if len(s.probes) > 0 {
 		t.Errorf("the path sent %d probes, expected the guest's ACKs to free the window", len(s.probes))
 	}
+}
+
+func TestLightTrafficNeedsNoProbe(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	for range 1000 {
+		s.addConns(vm, 1, testConn{name: "ack", isAckDue: true})
+		s.advanceTime(2 * time.Millisecond)
+	}
+	s.expect("1000*ack")
+	if len(s.probes) > 0 {
+		t.Errorf("the path sent %d probes for 500 packets a second, expected none", len(s.probes))
+	}
+}
+
+func TestLoopsOfAFleetShareTheInitialWindow(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	s.scheduler.SetFleetLoopCount(16)
+	s.advanceTime(time.Second)
+	vm.MoveTo(s.Path)
+	s.addConns(vm, 400, testConn{name: "data", unsentSize: messageSize})
+	s.expect("90*data") // A quarter of 238, and half as many that count as light traffic.
 }
 
 func TestOldAndInventedReceiptsAreIgnored(t *testing.T) {
@@ -122,7 +146,7 @@ func TestWindowFollowsTheQueueAndNotTheDistance(t *testing.T) {
 		{time.Millisecond, time.Second, 200, maxWindow},
 		{50 * time.Millisecond, 0, 20, maxWindow},
 		{50 * time.Millisecond, time.Second, 1, maxWindow},
-		{50 * time.Millisecond, time.Second, 20, minWindow},
+		{50 * time.Millisecond, time.Second, 20, s.scheduler.getMinWindow()},
 	} {
 		for range step.roundCount {
 			answerConns(conns)
@@ -146,7 +170,7 @@ func TestTenantsThenVMsShareTheCostEqually(t *testing.T) {
 	s.takeEvents()
 	for range 50 {
 		answerConns(conns)
-		s.window.size = initialWindow
+		s.window.size = maxInitialWindow
 		s.answerProbes(time.Millisecond, 0)
 	}
 	events := s.takeEvents()

@@ -30,6 +30,8 @@ type prober struct {
 	probedPosition uint64
 	probedAt       time.Duration
 	latestReceipt  Receipt
+	// skippedAt is the last time at which light traffic counted as delivered without a probe.
+	skippedAt time.Duration
 	// unansweredSince starts the wait for a receipt. It is zero if the latest probe has one.
 	unansweredSince time.Duration
 	// While a probe is unanswered, the next one is due at repeatAt.
@@ -64,9 +66,17 @@ func (path *Path) probeIfDue() {
 	if !path.turns.isEmpty() {
 		spacing /= 2
 	}
-	if int(path.window.sentPosition-max(path.probedPosition, path.window.deliveredPosition)) >= spacing {
-		path.sendProbe()
+	duePosition := max(path.probedPosition, path.window.deliveredPosition) + uint64(spacing)
+	if path.window.sentPosition < duePosition {
+		return
 	}
+	// Half a window in silenceTimeout is too little to build a queue.
+	if now := path.scheduler.getTime(); path.unansweredSince == 0 && now-max(path.probedAt, path.skippedAt) >= silenceTimeout {
+		path.skippedAt = now
+		path.window.markDelivered(duePosition)
+		return
+	}
+	path.sendProbe()
 }
 
 func (path *Path) sendProbe() {
@@ -149,7 +159,7 @@ func (path *Path) applyReceipt(receipt Receipt, queueingDelay time.Duration) {
 	now := path.scheduler.getTime()
 	hasLostPackets := path.IsSilent() && receipt.SentAt-path.unansweredSince >= silenceTimeout/2
 	path.window.markDelivered(receipt.Position)
-	path.window.adjustSize(int(receipt.Position-path.latestReceipt.Position), receipt.SentAt, queueingDelay, now)
+	path.window.adjustSize(int(receipt.Position-path.latestReceipt.Position), path.scheduler.getMinWindow(), receipt.SentAt, queueingDelay, now)
 	path.latestReceipt = receipt
 	path.unansweredSince, path.silenceReportAt = 0, 0
 	if receipt.Position < path.probedPosition {

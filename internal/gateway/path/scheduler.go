@@ -24,7 +24,7 @@ const (
 	PacketCost = 256
 	// TransmissionCost is added for each run of one connection's packets, which is one write to the guest's device.
 	TransmissionCost = 4 << 10
-	// quantum is the cost of one turn.
+	// quantum is the cost of one turn, unless a window is smaller.
 	quantum = 128 << 10
 )
 
@@ -43,12 +43,22 @@ type Scheduler struct {
 	timers  *timerwheel.Wheel
 	// ready holds the paths that may have both waiting flows and window space.
 	ready fifo[*Path]
+	// initialWindow is this loop's share of fleetWindow.
+	initialWindow int
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
 func NewScheduler(getTime func() time.Duration) *Scheduler {
-	return &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond)}
+	return &Scheduler{getTime: getTime, timers: timerwheel.New(time.Millisecond), initialWindow: maxInitialWindow}
 }
+
+// SetFleetLoopCount takes the number of event loops in all gateways.
+func (scheduler *Scheduler) SetFleetLoopCount(count int) {
+	scheduler.initialWindow = min(max(fleetWindow/max(count, 1), minInitialWindow), maxInitialWindow)
+}
+
+// getMinWindow returns the lower bound for the windows of paths and of VMs.
+func (scheduler *Scheduler) getMinWindow() int { return scheduler.initialWindow / 4 }
 
 // RunTimers repeats the probes that are due.
 func (scheduler *Scheduler) RunTimers() { scheduler.timers.Advance(scheduler.getTime()) }

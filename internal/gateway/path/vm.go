@@ -3,9 +3,7 @@ package path
 import "time"
 
 const (
-	initialVMWindow = 2 << 20
-	minVMWindow     = 2 * quantum
-	maxVMWindow     = 64 << 20
+	maxVMWindow = 64 << 20
 	// guestTargetDelay is the queueing delay behind the agent beyond which a VM's window shrinks.
 	guestTargetDelay = 20 * time.Millisecond
 	// maxPriorityRun is the number of consecutive turns of a class while a lower one waits.
@@ -66,9 +64,10 @@ func (vm *VM) MoveTo(path *Path) {
 	vm.Close()
 	vm.attach(path)
 	path.CheckMTU() // A move begins with a pause, so the result precedes the resume.
-	if path.turns.isEmpty() {
-		// A window that has grown while this loop was alone is too large for a resume, at which all loops start together.
-		path.window.size = initialWindow
+	if path.turns.isEmpty() && path.scheduler.getTime()-path.probedAt >= silenceTimeout {
+		// The path has little traffic, so its window is from a time with other competition.
+		path.window.size = path.scheduler.initialWindow
+		path.window.markDelivered(path.window.sentPosition)
 	}
 	vm.requestTurn()
 }
@@ -81,7 +80,7 @@ func (vm *VM) attach(path *Path) {
 	}
 	owner.vmCount++
 	vm.path, vm.attached = path, &attachment{vm: vm, tenant: owner}
-	vm.window = max(vm.window, initialVMWindow)
+	vm.window = max(vm.window, 2*path.scheduler.initialWindow)
 	if path.smoothedRoundTrip == 0 {
 		path.CheckMTU()
 		path.RequestProbe() // Measures the round trip before there is a queue.
@@ -106,6 +105,8 @@ func (vm *VM) IsIdle() bool {
 func (vm *VM) hasBacklog() bool {
 	return !vm.queues[classSparse].isEmpty() || !vm.queues[classBulk].isEmpty()
 }
+
+func (vm *VM) getTurnCost() int { return min(quantum, vm.window, vm.path.window.size) }
 
 func (vm *VM) getSpace() int { return vm.window - vm.unansweredCost }
 
@@ -152,7 +153,7 @@ func (vm *VM) serveFlow() {
 	if selected == classUrgent {
 		flow.transmit(0)
 	} else {
-		flow.transmit(quantum)
+		flow.transmit(vm.getTurnCost())
 	}
 }
 
@@ -170,6 +171,6 @@ func (vm *VM) adjustWindow(cost int, delay time.Duration) {
 
 // shrinkWindow also probes the path, because the host may be the cause of a late or missing answer.
 func (vm *VM) shrinkWindow(decrement int) {
-	vm.window = max(vm.window-decrement, minVMWindow)
+	vm.window = max(vm.window-decrement, vm.path.scheduler.getMinWindow())
 	vm.path.RequestProbe()
 }

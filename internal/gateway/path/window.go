@@ -3,12 +3,11 @@ package path
 import "time"
 
 const (
-	// A host's socket buffer holds the initial windows of 16 loops with room to spare.
-	initialWindow = 1 << 20
-	minWindow     = 2 * quantum
-	maxWindow     = 8 << 20
-	// windowIncrement is the additive increase for each window of delivered cost.
-	windowIncrement = 2 * quantum
+	// At a resume, all loops of the fleet start together. They share fleetWindow, within the bounds for one loop.
+	fleetWindow      = 4 << 20
+	minInitialWindow = 64 << 10
+	maxInitialWindow = 1 << 20
+	maxWindow        = 8 << 20
 	// targetDelay is the queueing delay that all loops together may cause at a host.
 	targetDelay = 5 * time.Millisecond
 	// congestionInterval is the time for which the delay must exceed targetDelay before the window
@@ -34,19 +33,20 @@ func (w *window) markDelivered(position uint64) {
 }
 
 // adjustSize takes a receipt that covers cost, for a probe that was sent at sentAt and waited for queueingDelay.
-func (w *window) adjustSize(cost int, sentAt, queueingDelay, now time.Duration) {
+func (w *window) adjustSize(cost, minSize int, sentAt, queueingDelay, now time.Duration) {
 	switch {
 	case queueingDelay <= targetDelay:
 		w.congestedSince = 0
 		if w.isLimiting {
-			w.size = min(w.size+windowIncrement*min(cost, w.size)/w.size, maxWindow)
+			increment := max(minSize, w.size/8) // For each window of delivered cost.
+			w.size = min(w.size+increment*min(cost, w.size)/w.size, maxWindow)
 		}
 	case w.congestedSince == 0:
 		w.congestedSince = sentAt
 	case sentAt-w.congestedSince >= congestionInterval:
 		// The decrease is half of the excess. Only the probes from now on show its effect.
 		excess := w.size * int(queueingDelay-targetDelay) / int(queueingDelay)
-		w.size = max(w.size-excess/2, minWindow)
+		w.size = max(w.size-excess/2, minSize)
 		w.congestedSince = now - congestionInterval
 	}
 	w.isLimiting = false
