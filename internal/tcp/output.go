@@ -27,7 +27,7 @@ type Status struct {
 
 	// WindowIncrement is the distance by which this call has moved the receive window's right edge.
 	WindowIncrement int
-	// IsGuestBacklogged means that the guest's last segment was full, or has filled the window.
+	// IsGuestBacklogged means that the guest's last segment was full or has filled the window, and no restart holds it back.
 	IsGuestBacklogged bool
 
 	// SendSegmentSize is the MSS, and ReceiveSegmentSize the mean payload of the guest's recent segments.
@@ -56,7 +56,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	send, receive := &c.send, &c.receive
 	if allowance.WindowIncrement > 0 {
 		status.WindowIncrement = c.openWindow(allowance.WindowIncrement)
-		status.IsGuestBacklogged = receive.isGuestBacklogged
+		status.IsGuestBacklogged = receive.isGuestBacklogged && c.restart == nil
 		receive.isAckDue = receive.isAckDue || (receive.isRepeatDue && !c.isHoldingAck())
 	}
 	if c.restart != nil {

@@ -153,7 +153,8 @@ func (s *sender) removeFlights(acknowledgment seqnum.Value, now time.Duration) {
 		s.countBytes(f, -int32(end-s.unacknowledged))
 		s.unacknowledged = end
 	}
-	if sample >= 0 {
+	// A probe that still waits for its turn means that the path was blocked, and an earlier ACK may be lost.
+	if sample >= 0 && sample < MaxRetransmissionTimeout && !s.isProbeDue {
 		s.roundTrip.addSample(sample)
 	}
 	if s.flights = slices.Delete(s.flights, 0, count); len(s.flights) == 0 && cap(s.flights) > retainedFlightCapacity {

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 const (
 	pathStep    = time.Millisecond
 	underlayMTU = 1500
+	innerMTU    = underlayMTU - tunnel.Overhead
 	// An agent handles hostCapacity in each step. A packet takes its size plus hostPacketOverhead of that.
 	hostCapacity       = 200 << 10
 	hostPacketOverhead = 1 << 10
@@ -150,7 +152,7 @@ func newPathSimulation(t *testing.T, seed uint64) *pathSimulation {
 	for range loopCount {
 		loop := &pathLoop{pathSimulation: s, scheduler: path.NewScheduler(getTime), links: map[*pathHost]*pathLink{}}
 		loop.scheduler.SetFleetLoopCount(loopCount)
-		loop.stack = tcp.NewStack(tcp.StackConfig{Address: ingressAddress, MTU: underlayMTU - tunnel.Overhead, Now: getTime})
+		loop.stack = tcp.NewStack(tcp.StackConfig{Address: ingressAddress, MTU: innerMTU, Now: getTime})
 		for _, host := range s.hosts {
 			link := &pathLink{pathSimulation: s, host: host}
 			link.Path = loop.scheduler.NewPath(link, path.MTURange{Min: underlayMTU, Max: underlayMTU})
@@ -171,7 +173,10 @@ func (s *pathSimulation) addVM(tenant string, host *pathHost, transferCount int)
 		route := vm.routes[index%len(vm.routes)]
 		x := &transfer{route: route}
 		x.flow.Open(route.scheduled, x)
-		x.endpoint = route.loop.stack.Connect(uint16(1+index), guestEndpoint, x)
+		local := netip.AddrPortFrom(ingressAddress, uint16(1+index))
+		x.endpoint = route.loop.stack.Connect(local.Port(), guestEndpoint, x)
+		// The seed must also determine the numbers that the Stack draws.
+		x.endpoint.Open(tcp.Config{Local: local, Remote: guestEndpoint, MTU: innerMTU, InitialSequence: s.random.Uint32(), TimestampOffset: s.random.Uint32()}, x)
 		x.endpoint.Scheduler = &x.flow
 		x.endpoint.Resume()
 		route.transfers = append(route.transfers, x)

@@ -23,6 +23,10 @@ const (
 	shortTurnReadSize  = 128 << 10
 	shortTurnWriteSize = 192 << 10
 	interactivePeriod  = 2 * time.Second
+	// The waiting sessions share what the loop relays in roundPeriod, in turns of at least minTurnSize,
+	// so that each gets its next turn soon.
+	roundPeriod = 150 * time.Millisecond
+	minTurnSize = 32 << 10
 	// maxInteractiveSize bounds an interactive message, together with its session's traffic since the previous one.
 	maxInteractiveSize = 4 << 10
 	// An iteration gives turns until they have relayed iterationBulkSize, and eventBulkSize more for each
@@ -38,13 +42,22 @@ type bulkScheduler struct {
 	flushing         *relay
 	allowance        int
 	interactiveUntil time.Duration
+	// periodSize counts the bytes of the turns since periodStart, which is zero while no session waits.
+	// roundSize is that count for the previous roundPeriod, or zero if the queue was empty in it.
+	periodStart           time.Duration
+	periodSize, roundSize int
 }
 
 func (bulk *bulkScheduler) getTurnSizes(now time.Duration) (readSize, writeSize int) {
+	readSize, writeSize = clientleg.MaxReadSize, turnWriteSize
 	if now < bulk.interactiveUntil {
-		return shortTurnReadSize, shortTurnWriteSize
+		readSize, writeSize = shortTurnReadSize, shortTurnWriteSize
 	}
-	return clientleg.MaxReadSize, turnWriteSize
+	if bulk.roundSize == 0 {
+		return readSize, writeSize
+	}
+	limit := max(bulk.roundSize/(1+bulk.queue.Len()), minTurnSize)
+	return min(readSize, limit), min(writeSize, limit)
 }
 
 // countClientData records size bytes from the client, before the stream takes them.
@@ -69,13 +82,29 @@ func (s *relay) queueBulkWork() {
 // runBulkTurns gives at most as many turns as sessions wait.
 func (loop *Loop) runBulkTurns(eventCount int) {
 	bulk, counters := &loop.bulk, &loop.counters
-	end := counters.getByteCount() + iterationBulkSize + eventCount*eventBulkSize
+	start := counters.getByteCount()
+	end := start + iterationBulkSize + eventCount*eventBulkSize
 	for remainingCount := bulk.queue.Len(); remainingCount > 0 && counters.getByteCount() < end; remainingCount-- {
 		s := bulk.queue.Pop()
 		s.isBulkQueued = false
 		s.relayPending(bulk.getTurnSizes(loop.now))
 		// The send queue's new bytes are still in the cache.
 		loop.flushTunnel()
+	}
+	bulk.measureRound(counters.getByteCount()-start, loop.now)
+}
+
+// measureRound takes the size of one iteration's turns.
+func (bulk *bulkScheduler) measureRound(size int, now time.Duration) {
+	bulk.periodSize += size
+	switch elapsed := now - bulk.periodStart; {
+	case bulk.queue.Len() == 0:
+		bulk.periodStart, bulk.roundSize = 0, 0
+	case bulk.periodStart == 0:
+		bulk.periodStart, bulk.periodSize = now, 0
+	case elapsed >= roundPeriod:
+		bulk.roundSize = bulk.periodSize * int(roundPeriod) / int(elapsed)
+		bulk.periodStart, bulk.periodSize = now, 0
 	}
 }
 

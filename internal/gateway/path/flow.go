@@ -139,7 +139,7 @@ func (flow *Flow) recordWindowUpdate(status *tcp.Status) {
 func (flow *Flow) startUpdateTimer() {
 	if !flow.hasTimer {
 		flow.hasTimer = true
-		flow.vm.path.scheduler.timers.Schedule(flow, flow.updatedAt+updateTimeout)
+		flow.vm.path.scheduler.timers.Schedule(flow, flow.getTime()+guestTargetDelay)
 	}
 }
 
@@ -148,11 +148,13 @@ func (flow *Flow) HandleTimer() {
 	flow.hasTimer = false
 	switch {
 	case flow.updateCost == 0:
-	case flow.getTime() < flow.updatedAt+updateTimeout:
+	case flow.getTime() < flow.updatedAt+flow.vm.path.smoothedRoundTrip+updateTimeout && !flow.vm.isOvertaken(flow.updatedAt):
 		flow.startUpdateTimer()
 	default:
-		flow.vm.shrinkWindow(int(flow.updateCost) / 2)
-		flow.setUnansweredCost(flow.dataCost, 0)
+		if !flow.vm.isOvertaken(flow.updatedAt) {
+			flow.vm.path.RequestProbe()
+		}
+		flow.endUpdate()
 	}
 }
 
@@ -185,16 +187,20 @@ func (flow *Flow) HandleAck(size int) {
 		ackDelay = longAckDelay
 	}
 	cost := int(flow.dataCost) * min(size, int(flow.pipeSize)) / int(flow.pipeSize)
-	vm.adjustWindow(cost, flow.getTime()-flow.oldestSentAt-ackDelay)
+	vm.adjustWindow(cost, flow.oldestSentAt, ackDelay)
 	vm.requestTurn()
 }
 
 // HandleData takes the arrival of new data or a FIN, which answers the flow's window updates.
 func (flow *Flow) HandleData() {
 	if flow.updateCost > 0 {
-		flow.vm.adjustWindow(int(flow.updateCost), flow.getTime()-flow.updatedAt)
-		flow.setUnansweredCost(flow.dataCost, 0)
+		flow.endUpdate()
 	}
+}
+
+func (flow *Flow) endUpdate() {
+	flow.vm.adjustWindow(int(flow.updateCost), flow.updatedAt, 0)
+	flow.setUnansweredCost(flow.dataCost, 0)
 }
 
 // HandleTimeout takes an expiry of the connection's retransmission timer. Submit must follow.

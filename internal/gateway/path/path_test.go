@@ -260,9 +260,28 @@ func TestUnusedWindowUpdateExpires(t *testing.T) {
 	s.addConns(vm, 1, testConn{credit: quantum})
 	s.advanceTime(updateTimeout - time.Millisecond)
 	wasIdle := vm.IsIdle()
-	s.advanceTime(time.Millisecond)
-	if wasIdle || !vm.IsIdle() || len(s.probes) != 1 {
-		t.Errorf("IsIdle went from %t to %t with %d probes, expected false, true and 1", wasIdle, vm.IsIdle(), len(s.probes))
+	s.advanceTime(2 * guestTargetDelay)
+	if wasIdle || !vm.IsIdle() || len(s.probes) == 0 {
+		t.Errorf("IsIdle went from %t to %t with %d probes, expected false, true and a probe", wasIdle, vm.IsIdle(), len(s.probes))
+	}
+}
+
+func TestPacedDownloadsAreNotTakenForAQueue(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	shell := s.addConns(vm, 1, testConn{})
+	s.addConns(vm, 100, testConn{name: "update", credit: quantum / 2})
+	for range 10 {
+		s.answerProbes(0, 0)
+	}
+	shell[0].unsentSize = messageSize
+	shell[0].Submit()
+	s.takeEvents()
+	answerConns(shell)
+	s.takeEvents()
+	s.advanceTime(guestTargetDelay)
+	if count := len(s.takeEvents()); count < 10 || vm.window < initialVMWindow {
+		t.Errorf("%d further window updates left with a window of %d, expected a prompt ACK to release the unanswered ones", count, vm.window)
 	}
 }
 

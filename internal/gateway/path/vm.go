@@ -37,6 +37,8 @@ type VM struct {
 	window, unansweredCost int
 	// answeredSentAt is the latest send time of data that the guest has acknowledged.
 	answeredSentAt time.Duration
+	// promptSentAt is the latest send time of data or a window update that it has answered within guestTargetDelay.
+	promptSentAt time.Duration
 	// probingFlow is the only flow that sends tail loss probes until the guest answers, or nil.
 	probingFlow *Flow
 }
@@ -106,7 +108,8 @@ func (vm *VM) hasBacklog() bool {
 	return !vm.queues[classSparse].isEmpty() || !vm.queues[classBulk].isEmpty()
 }
 
-func (vm *VM) getTurnCost() int { return min(quantum, vm.window, vm.path.window.size) }
+// getTurnCost lets several flows share even the smallest windows, which shortens the wait for a turn.
+func (vm *VM) getTurnCost() int { return min(quantum, vm.window/4, vm.path.window.size/4) }
 
 func (vm *VM) getSpace() int { return vm.window - vm.unansweredCost }
 
@@ -157,13 +160,23 @@ func (vm *VM) serveFlow() {
 	}
 }
 
-// adjustWindow takes the guest's answer to cost. delay excludes the time for which TCP lets a guest wait.
-func (vm *VM) adjustWindow(cost int, delay time.Duration) {
+// isOvertaken reports whether the guest has promptly answered something that was sent at sentAt or later.
+// Its queues are first in, first out, so they do not explain a late answer.
+func (vm *VM) isOvertaken(sentAt time.Duration) bool { return sentAt <= vm.promptSentAt }
+
+// adjustWindow takes the end of the wait for cost that was sent at sentAt. TCP lets the guest delay its answer by ackDelay.
+func (vm *VM) adjustWindow(cost int, sentAt, ackDelay time.Duration) {
+	excessDelay := vm.path.scheduler.getTime() - sentAt - vm.path.smoothedRoundTrip - guestTargetDelay
+	if excessDelay <= 0 {
+		vm.promptSentAt = max(vm.promptSentAt, sentAt)
+	}
 	switch {
 	case 2*vm.unansweredCost < vm.window:
 		// The window limits nothing, so the answer says nothing about its size.
-	case delay <= vm.path.smoothedRoundTrip+guestTargetDelay:
-		vm.window = min(vm.window+cost/2, maxVMWindow)
+	case excessDelay <= ackDelay || vm.isOvertaken(sentAt):
+		// A small window grows faster than a large one, so that the loops of all gateways get similar shares.
+		increment := max(cost/4, cost*vm.path.scheduler.initialWindow/vm.window/2)
+		vm.window = min(vm.window+increment, maxVMWindow)
 	default:
 		vm.shrinkWindow(cost / 2)
 	}
