@@ -50,7 +50,7 @@ type entry struct {
 	// idleCount is the number of sweeps since the last packet.
 	idleCount  uint8
 	resetCount uint8
-	// hasUnansweredACK is set if the last tickle was an ACK, and has not led to a RST.
+	// hasUnansweredACK is set if the last tickle was an ACK, and no usable answer has followed.
 	hasUnansweredACK bool
 	// initialSequence is that of the SYN that TrackSYN has seen on this host, or 0.
 	initialSequence seqnum.Value
@@ -128,9 +128,8 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	}
 	next := previous
 	isDead = previous.isDead()
-	if isDead {
-		next.hasUnansweredACK = false
-	} else {
+	next.hasUnansweredACK = false
+	if !isDead {
 		next.idleCount = 0
 	}
 	if flags.Contains(header.TCPFlagFin) {

@@ -147,6 +147,17 @@ func TestSavedEntryIsDeadOnlyIfItsAddressIsUnused(t *testing.T) {
 	}
 }
 
+func TestSavedEntryBehindAFirewallGetsASYNAndNoReset(t *testing.T) {
+	var table Table
+	if err := table.AddUnverified(newOpenTable().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	listTickles(&table)
+	if tickles := listTickles(&table); !slices.Equal(tickles, []Tickle{{Key: testKey, IsSYN: true}}) || isAnsweredWithReset(&table) {
+		t.Fatalf("the second round lists %v, expected a SYN whose answer is left to the address's holder", tickles)
+	}
+}
+
 func TestGatewayPacketVerifiesASavedEntry(t *testing.T) {
 	var table Table
 	if err := table.AddUnverified(newOpenTable().Encode()); err != nil {

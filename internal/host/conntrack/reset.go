@@ -38,7 +38,7 @@ type Tickle struct {
 //
 // A verdict on the incarnation of an unverified entry is not enough, because a later holder of the
 // address may have reused the 4-tuple. Such a connection is dead only if the address is unused. Until
-// then it gets tickle ACKs, whose answers the holder resets unless it has the connection.
+// then the answers to its tickles go to the holder, which resets a connection that it does not have.
 func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepetition bool) {
 	for key, value := range table.entries {
 		if !value.isDead() {
@@ -55,11 +55,13 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 			if isVerified || evidence.IsAddressUnused(key.Gateway) {
 				value.flags |= flagDead
 				value.idleCount = max(value.idleCount, idleSweepCount)
+				// The answers of earlier rounds had no destination, and a firewall may not pass another ACK.
+				value.hasUnansweredACK = value.resetCount > 0
 				value.resetCount = 0
 			}
 		}
 		if value.resetCount < maxResetCount {
-			isSYN := value.isDead() && value.hasUnansweredACK
+			isSYN := value.hasUnansweredACK
 			value.hasUnansweredACK = !isSYN
 			value.resetCount++
 			table.entries[key] = value
