@@ -18,6 +18,14 @@ const (
 	standaloneAgents = "--standalone-agents"
 )
 
+// The default CPUs of each role.
+var (
+	gatewayCPUs = cpuIndexes{0, 1}
+	hostCPUs    = cpuIndexes{2, 3}
+	guestCPUs   = cpuIndexes{4}
+	clientCPUs  = cpuIndexes{5, 6}
+)
+
 // List returns all scenarios.
 func List() []Scenario {
 	return []Scenario{
@@ -55,7 +63,7 @@ func newLoad(kind load.Kind, port, sessionCount, messagesPerSecond int, duration
 	steps := []load.Step{{MessagesPerSecond: messagesPerSecond, Duration: duration}}
 	return loadSpec{
 		Plan:   load.Plan{Kind: kind, SessionCount: sessionCount, MessageBytes: load.MessageBytes, Steps: steps},
-		tenant: busyTenant, vms: []string{mainVM}, port: port, cpus: cpuIndexes{5, 6},
+		tenant: busyTenant, vms: []string{mainVM}, port: port, cpus: clientCPUs,
 	}
 }
 
@@ -82,11 +90,11 @@ func (spec loadSpec) withTargets(guests ...vm) loadSpec {
 	return spec
 }
 
-// newScenario has two CPUs for the gateways and two that both hosts share. mainVM starts on the first host.
+// newScenario has two hosts, and mainVM on the first.
 func newScenario(name string, main loadSpec) Scenario {
 	return Scenario{
-		Name: name, gatewayCPUs: cpuIndexes{0, 1}, hostCPUs: []cpuIndexes{{2, 3}, {2, 3}},
-		vms: []vm{{name: mainVM, tenant: busyTenant, cpus: cpuIndexes{4}}}, loads: map[string]loadSpec{mainLoad: main},
+		Name: name, gatewayCPUs: gatewayCPUs, hostCPUs: []cpuIndexes{hostCPUs, hostCPUs},
+		vms: []vm{{name: mainVM, tenant: busyTenant, cpus: guestCPUs}}, loads: map[string]loadSpec{mainLoad: main},
 	}
 }
 
@@ -114,7 +122,7 @@ func newHotVM(sessionCount, messagesPerSecond int, goalMs float64) Scenario {
 	scenario.computeFigures = func(observed *observation) []Figure {
 		span := listStallWindows(observed.resumes[mainVM])[0]
 		stall := newMaximum("stall", observed.measureStalls(mainLoad, mainVM)).withGoal(goalMs)
-		return append([]Figure{stall, observed.measureCPUFloor(span.start, stall)}, observed.computeOtherTenantFigures(span)...)
+		return slices.Concat([]Figure{stall}, observed.measureCPUTimes(span.start, stall), observed.computeOtherTenantFigures(span))
 	}
 	return scenario
 }
@@ -321,7 +329,7 @@ func newMultiSegment() Scenario {
 	for _, congestionControl := range []string{"bbr", "cubic"} {
 		for timestampSetting, suffix := range []string{"-no-timestamps", ""} {
 			guest := vm{
-				name: congestionControl + suffix, tenant: busyTenant, cpus: cpuIndexes{4},
+				name: congestionControl + suffix, tenant: busyTenant, cpus: guestCPUs,
 				congestionControl: congestionControl, sysctls: []string{fmt.Sprint("net.ipv4.tcp_timestamps=", timestampSetting)},
 			}
 			scenario.vms = append(scenario.vms, guest)

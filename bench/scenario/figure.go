@@ -90,9 +90,9 @@ func (observed *observation) computeOtherTenantFigures(span window) []Figure {
 	}
 }
 
-// measureCPUFloor returns the busiest CPU's time from startTime until a stall ended. No scheduling
-// of the same work could have made the stall shorter.
-func (observed *observation) measureCPUFloor(startTime int64, stall Figure) Figure {
+// measureCPUTimes returns the time of each role's busiest CPU, in the layout of newScenario, from
+// startTime until a stall ended. The largest is the stall's floor for the same work.
+func (observed *observation) measureCPUTimes(startTime int64, stall Figure) (figures []Figure) {
 	findSnapshot := func(instant int64) testbed.CPUSnapshot {
 		index, _ := slices.BinarySearchFunc(observed.cpuSnapshots, time.Now().Add(monotime.Until(instant)),
 			func(snapshot testbed.CPUSnapshot, target time.Time) int { return snapshot.Time.Compare(target) })
@@ -100,11 +100,15 @@ func (observed *observation) measureCPUFloor(startTime int64, stall Figure) Figu
 	}
 	first := findSnapshot(startTime)
 	last := findSnapshot(startTime + int64(stall.Value*float64(time.Millisecond)))
-	floor := Figure{Name: "cpu_floor", Unit: "ms"}
-	for _, cpu := range observed.cpus {
-		floor.Value = max(floor.Value, 1e3*last.ComputeBusySeconds(first, testbed.CPUSet{cpu}))
+	roles := map[string]cpuIndexes{"gateway": gatewayCPUs, "host": hostCPUs, "guest": guestCPUs, "client": clientCPUs}
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		figure := Figure{Name: role + "_cpu_in_stall", Unit: "ms"}
+		for _, cpu := range observed.config.selectCPUs(roles[role]) {
+			figure.Value = max(figure.Value, 1e3*last.ComputeBusySeconds(first, testbed.CPUSet{cpu}))
+		}
+		figures = append(figures, figure)
 	}
-	return floor
+	return figures
 }
 
 func (observed *observation) computeCommonFigures() []Figure {

@@ -96,7 +96,7 @@ type action func(context.Context, *testbed.Cluster, *observation) error
 // observation is what a run has recorded. Times are CLOCK_MONOTONIC nanoseconds.
 type observation struct {
 	startTime    int64
-	cpus         testbed.CPUSet
+	config       Config
 	cpuSnapshots []testbed.CPUSnapshot
 
 	mutex            sync.Mutex
@@ -127,7 +127,7 @@ func (scenario Scenario) Run(ctx context.Context, config Config) (result Result,
 		return result, err
 	}
 	observed := &observation{
-		startTime: monotime.Now() + int64(startDelay), cpus: config.CPUs[:min(len(config.CPUs), CPUCount)],
+		startTime: monotime.Now() + int64(startDelay), config: config,
 		recordings: map[string]load.Recording{}, resumes: map[string][]resume{},
 	}
 	var duration time.Duration
