@@ -26,6 +26,8 @@ type Conn interface {
 type Flow struct {
 	vm   *VM
 	conn Conn
+	// urgentSince is the time at which the flow joined classUrgent.
+	urgentSince time.Duration
 	// dataCost and updateCost are the flow's parts of VM.unansweredCost: its data in the network, and
 	// its window updates since updatedAt, for which the guest is expected to have data.
 	dataCost, updateCost int32
@@ -79,6 +81,9 @@ func (flow *Flow) Submit() {
 func (flow *Flow) enqueue(selected class) {
 	if !flow.isQueued[selected] {
 		flow.isQueued[selected] = true
+		if selected == classUrgent {
+			flow.urgentSince = flow.getTime()
+		}
 		flow.vm.queues[selected].push(flow)
 		flow.vm.requestTurn()
 	}

@@ -198,6 +198,16 @@ func TestIdleTenantPrecedesABacklog(t *testing.T) {
 	}
 }
 
+func TestSmallMessagesPrecedeRecentAcks(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	s.fillWindow()
+	s.addConns(vm, 20, testConn{name: "ack", isAckDue: true})
+	s.addConns(vm, 10, testConn{name: "data", unsentSize: messageSize})
+	s.answerProbes(urgentDelay-1, 0)
+	s.expect("10*data, 20*ack")
+}
+
 func TestPrioritiesWithinAVMAreBounded(t *testing.T) {
 	s := newScript(t)
 	vm := s.addVM("a")
@@ -206,7 +216,7 @@ func TestPrioritiesWithinAVMAreBounded(t *testing.T) {
 	s.addConns(vm, 10, testConn{name: "data", unsentSize: messageSize})
 	s.addConns(vm, 20, testConn{name: "ack", isAckDue: true})
 	s.expect("")
-	s.answerProbes(time.Millisecond, 0)
+	s.answerProbes(urgentDelay, 0)
 	s.expect("8*ack, data, 8*ack, data, 4*ack, 6*data, repeat, 2*data, 2*repeat")
 }
 
@@ -222,7 +232,7 @@ func TestSilentGuestBlocksOnlyItsOwnData(t *testing.T) {
 	s.expect("other")
 	s.addConns(silent, 1, testConn{name: "ack", isAckDue: true})
 	s.addConns(silent, 1, testConn{name: "keystroke", unsentSize: messageSize})
-	s.expect("ack, keystroke")
+	s.expect("keystroke, ack")
 	answerConns(uploads)
 	if countEvents(s.takeEvents(), "upload") == 0 {
 		t.Error("the guest's ACKs did not free its window")

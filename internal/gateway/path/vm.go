@@ -8,6 +8,8 @@ const (
 	guestTargetDelay = 20 * time.Millisecond
 	// maxPriorityRun is the number of consecutive turns of a class while a lower one waits.
 	maxPriorityRun = 8
+	// urgentDelay is the time for which classUrgent yields to classSparse. Guests allow that much for a delayed ACK.
+	urgentDelay = 40 * time.Millisecond
 )
 
 // class selects one of a VM's queues. A lower value has priority.
@@ -143,14 +145,25 @@ func (vm *VM) requestTurn() {
 	}
 }
 
-// serveFlow gives one flow its turn. canServe(classUrgent) must hold.
-func (vm *VM) serveFlow() {
+// selectClass returns the class whose turn it is. canServe(classUrgent) must hold.
+func (vm *VM) selectClass() class {
 	selected := classUrgent
+	if urgent := &vm.queues[classUrgent]; !urgent.isEmpty() && !vm.queues[classSparse].isEmpty() && vm.hasSpaceFor(classSparse) {
+		if vm.path.scheduler.getTime()-urgent.peek().urgentSince < urgentDelay {
+			selected = classSparse
+		}
+	}
 	for vm.queues[selected].isEmpty() || (vm.runLengths[selected] == maxPriorityRun && vm.canServe(selected+1)) {
 		vm.runLengths[selected] = 0
 		selected++
 	}
 	vm.runLengths[selected] = min(vm.runLengths[selected]+1, maxPriorityRun)
+	return selected
+}
+
+// serveFlow gives one flow its turn. canServe(classUrgent) must hold.
+func (vm *VM) serveFlow() {
+	selected := vm.selectClass()
 	flow := vm.queues[selected].pop()
 	flow.isQueued[selected] = false
 	if selected == classUrgent {
