@@ -33,8 +33,6 @@ type outboundBatch struct {
 	// isRetransmission is set from the tracking of a retransmitted segment until it is sent.
 	isRetransmission       bool
 	packetCount, byteCount int
-	// hasSent is set once any batch has sent a packet.
-	hasSent bool
 }
 
 // acquireSender lends a Sender, whose buffer is too large to keep one for each VM.
@@ -166,7 +164,7 @@ func (batch *outboundBatch) EndBatch() {
 		agent.releaseSender(batch.sender)
 		agent.metrics.outbound.countTraffic(batch.packetCount, batch.byteCount)
 	}
-	*batch = outboundBatch{attached: batch.attached, hasSent: batch.hasSent || batch.sender != nil}
+	*batch = outboundBatch{attached: batch.attached}
 }
 
 func (batch *outboundBatch) HandleForeignFrame() {

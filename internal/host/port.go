@@ -14,8 +14,8 @@ type Port interface {
 
 // device is an open Port.
 type device interface {
-	// drainQueue sends what the guest has emitted while it was disconnected, and reports whether there was any.
-	drainQueue(attached *attachment) (hasSent bool)
+	// drainQueue sends what the guest has emitted while it was disconnected.
+	drainQueue(attached *attachment)
 	// startReading passes the guest's packets to attached from now on.
 	startReading(attached *attachment)
 	// Write gives packets to the guest and returns how many it refused. Calls are not concurrent.
@@ -54,7 +54,7 @@ func (port *MemoryPort) open() (device, error) { return memoryDevice{port}, nil 
 type memoryDevice struct{ port *MemoryPort }
 
 func (device memoryDevice) startReading(attached *attachment) { device.port.attached.Store(attached) }
-func (device memoryDevice) drainQueue(*attachment) bool       { return false }
+func (device memoryDevice) drainQueue(*attachment)            {}
 func (device memoryDevice) Close() error                      { return nil }
 
 func (device memoryDevice) Write(packets [][]byte) int {
@@ -76,10 +76,8 @@ func (port TAPPort) open() (device, error) {
 
 type tapDevice struct{ *tap.Device }
 
-func (device tapDevice) drainQueue(attached *attachment) bool {
-	batch := outboundBatch{attached: attached}
-	device.Drain(&batch)
-	return batch.hasSent
+func (device tapDevice) drainQueue(attached *attachment) {
+	device.Drain(&outboundBatch{attached: attached})
 }
 
 func (device tapDevice) startReading(attached *attachment) {

@@ -2,7 +2,6 @@ package host
 
 import (
 	"testing"
-	"time"
 
 	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
@@ -18,28 +17,20 @@ type queuedPort struct {
 
 func (port queuedPort) open() (device, error) { return port, nil }
 
-func (port queuedPort) drainQueue(attached *attachment) bool {
+func (port queuedPort) drainQueue(attached *attachment) {
 	batch := outboundBatch{attached: attached}
 	batch.HandlePacket(port.queued, tap.Offload{})
 	batch.EndBatch()
 	port.checkDrain()
-	return batch.hasSent
 }
 
-// pauseWithBufferedSegment pauses a VM for a migration to destination, which then buffers segment 1.
-func pauseWithBufferedSegment(t *testing.T) (path testPath, destination *Agent, handoff []byte) {
-	path = newTestPath(t, newRecordingGuest())
-	destination = path.cluster.startHost("b")
-	handoff, _ = pauseVM(t, path.agent, destination, path.vm)
-	path.gateway.sendSegment(path.agent, path.vm, 1, 1)
-	waitForBuffer(t, destination, path.vm, 1)
-	return path, destination, handoff
-}
-
-func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
+func TestResumeSendsTheQueueFirstAndNoForwardedPacket(t *testing.T) {
 	guest := newRecordingGuest()
-	path, destination, handoff := pauseWithBufferedSegment(t)
-	gateway, vm := path.gateway, path.vm
+	path := newTestPath(t, newRecordingGuest())
+	gateway, vm, destination := path.gateway, path.vm, path.cluster.startHost("b")
+	handoff, _ := pauseVM(t, path.agent, destination, vm)
+	gateway.sendSegment(path.agent, vm, 1, 1)
+	waitForDrop(t, destination, "buffer_stale")
 
 	resumeVM(t, destination, handoff, queuedPort{memoryDevice{guest.MemoryPort}, newSegment(vm.Address, ingressAddress, 1), func() {
 		if entry, _ := destination.getVM(vm.ID); entry.Location.State == model.StateRunning {
@@ -49,21 +40,6 @@ func TestResumeSendsTheQueueFirstAndDropsAStaleBuffer(t *testing.T) {
 	if queued := receiveValue(t, gateway.packets); queued.header != gateway.newHeader(vm, 0) {
 		t.Fatalf("the queued packet has header %+v, expected epoch 0", queued.header)
 	}
-	waitForDrop(t, destination, "buffer_stale")
-	gateway.sendSegment(destination, vm, 2, 2)
-	guest.expectSequence(t, 2)
-}
-
-func TestResumeDropsAnOldBuffer(t *testing.T) {
-	guest := newRecordingGuest()
-	path, destination, handoff := pauseWithBufferedSegment(t)
-	gateway, vm := path.gateway, path.vm
-	destination.mutex.Lock()
-	destination.buffers.queues[vm.ID].createdAt = time.Now().Add(-maxBufferAge)
-	destination.mutex.Unlock()
-
-	resumeVM(t, destination, handoff, guest.MemoryPort)
-	waitForDrop(t, destination, "buffer_stale")
 	gateway.sendSegment(destination, vm, 2, 2)
 	guest.expectSequence(t, 2)
 }

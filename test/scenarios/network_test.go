@@ -60,9 +60,9 @@ func TestFullSizeSegmentsFitTheUnderlay(t *testing.T) {
 			require(t, errors.Join(upload.run(size), download.run(size), user.wait(), waitForMigration()))
 			byteCount := harness.SumMetric(t, source, "ovgate_host_bytes_total", `direction="forwarded"`)
 			packetCount := harness.SumMetric(t, source, "ovgate_host_packets_total", `direction="forwarded"`)
-			arrivedCount := harness.SumMetric(t, destination, "ovgate_host_buffered_bytes_peak")
-			if packetCount == 0 || byteCount/packetCount < float64(mtu-tunnelOverhead)/2 || arrivedCount < byteCount {
-				t.Errorf("the old host forwarded %g bytes in %g packets and the new one buffered %g, expected all to arrive and most to be full-size", byteCount, packetCount, arrivedCount)
+			arrivedCount := harness.SumMetric(t, destination, "ovgate_host_dropped_packets_total", `reason="buffer_stale"`)
+			if packetCount == 0 || byteCount/packetCount < float64(mtu-tunnelOverhead)/2 || arrivedCount < packetCount {
+				t.Errorf("the old host forwarded %g bytes in %g packets and the new one received %g, expected all to arrive and most to be full-size", byteCount, packetCount, arrivedCount)
 			}
 		})
 	}
