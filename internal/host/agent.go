@@ -92,6 +92,7 @@ type Agent struct {
 	table *placement.Table
 	// attachments has an entry for exactly the VMs with placement.RoleRunning.
 	attachments map[model.VMID]*attachment
+	buffers     packetBuffers
 	gateways    gatewayRecords
 }
 
@@ -113,6 +114,7 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},
 		handoffs:        map[model.VMID][]byte{},
 		attachments:     map[model.VMID]*attachment{},
+		buffers:         packetBuffers{queues: map[model.VMID]*packetQueue{}},
 		gateways:        newGatewayRecords(),
 	}
 	agent.close = sync.OnceValue(agent.shutDown)

@@ -45,6 +45,8 @@ type inboundPacket struct {
 	packet.Packet
 	vni         model.VNI
 	isForwarded bool
+	// isFromGuest marks a packet of bufferOverdueSegment, which is never delivered to the guest.
+	isFromGuest bool
 	gateway     model.IncarnationID
 }
 

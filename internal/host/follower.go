@@ -159,6 +159,7 @@ func (f *follower) pauseLocked() error {
 	if err != nil {
 		return err
 	}
+	attached.forwardOverdueSegments(model.Location{VM: f.vm.ID, Epoch: epoch, Host: decodeHost(f.record.Destination)})
 	f.agent.logger.Info("QEMU guest has stopped", "vm", f.vm.ID, "epoch", epoch, "destination", f.record.Destination.GetName())
 	paused, err := decodeTransfer(handoff)
 	if err != nil {

@@ -40,6 +40,8 @@ func newMetrics(registry *prometheus.Registry, agent *Agent) *metrics {
 	addGauge("running_vms", "VMs that run on this host.", func() int { return len(agent.attachments) })
 	addGauge("location_records", "VMs that run here, have left, are expected or were deleted recently.", func() int { return len(agent.table.ListEntries()) })
 	addGauge("unreported_locations", "Locations that the control plane has not confirmed.", func() int { return len(agent.table.ListReports()) })
+	addGauge("buffered_bytes", "Memory of the packets that wait for a resume.", func() int { return agent.buffers.size })
+	addGauge("buffered_bytes_peak", "The maximum of ovgate_host_buffered_bytes since the start.", func() int { return agent.buffers.peakSize })
 	addGauge("reduced_mtu_paths", "Paths from gateways' event loops whose MTU is below --mtu.", agent.countReducedPaths)
 	addGauge("connections", "Tracked guest connections, including recently closed ones.", func() (count int) {
 		for _, attached := range agent.attachments {

@@ -6,11 +6,26 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
+
+// waitForBuffer also keeps the buffer from becoming stale on a slow machine.
+func waitForBuffer(t *testing.T, agent *Agent, vm VM, packetCount int) {
+	t.Helper()
+	waitUntil(t, "the packets are buffered", func() bool {
+		agent.mutex.Lock()
+		defer agent.mutex.Unlock()
+		queue := agent.buffers.queues[vm.ID]
+		if queue != nil {
+			queue.createdAt = time.Now().Add(time.Hour)
+		}
+		return queue != nil && len(queue.packets) == packetCount
+	})
+}
 
 func requireError(t *testing.T, err, expected error) {
 	t.Helper()
@@ -26,6 +41,10 @@ func TestMigrationBuffersAndAnnounces(t *testing.T) {
 	source, destination, gateway, vm := path.agent, path.cluster.startHost("b"), path.gateway, path.vm
 	handoff, epoch := pauseVM(t, source, destination, vm)
 	gateway.waitForLocation(vm, 2, model.StatePaused, destination)
+	gateway.sendSegment(destination, vm, 2, 1)
+	waitForBuffer(t, destination, vm, 1)
+	gateway.sendSegment(destination, vm, 2, 2)
+	waitForBuffer(t, destination, vm, 2)
 
 	oldGuest.Send([][]byte{newSegment(vm.Address, ingressAddress, 1)})
 	if late := receiveValue(t, gateway.packets); late.header != gateway.newHeader(vm, 1) {
@@ -33,7 +52,9 @@ func TestMigrationBuffersAndAnnounces(t *testing.T) {
 	}
 	resumeVM(t, destination, handoff, newGuest)
 	gateway.sendSegment(source, vm, 1, 3)
-	newGuest.expectSequence(t, 3)
+	for sequence := range uint32(3) {
+		newGuest.expectSequence(t, sequence+1)
+	}
 	gateway.waitForLocation(vm, 2, model.StateRunning, destination)
 	requireError(t, destination.Cancel(t.Context(), vm.ID), ErrConflict)
 	requireSuccess(t, source.Detach(t.Context(), vm.ID, epoch))
@@ -80,7 +101,10 @@ func TestReturnSurvivesLateCleanup(t *testing.T) {
 	// The packet goes from A to B and back, where its new epoch ends the forwarding.
 	gateway.sendSegment(a, vm, 1, 9)
 	waitForDrop(t, a, "buffer_stale")
+	gateway.sendSegment(a, vm, 3, 1)
+	waitForBuffer(t, a, vm, 1)
 	resumeVM(t, a, secondHandoff, guest)
+	guest.expectSequence(t, 1)
 
 	requireSuccess(t, a.Detach(t.Context(), vm.ID, firstEpoch))
 	_, err := b.Resume(t.Context(), firstHandoff, guest)
@@ -101,7 +125,10 @@ func TestAbortAfterPause(t *testing.T) {
 	if err != nil || !slices.Equal(repeated, handoff) {
 		t.Fatalf("a repeated Pause returned another handoff, or error %v", err)
 	}
+	path.gateway.sendSegment(destination, vm, 2, 1)
+	waitForBuffer(t, destination, vm, 1)
 	requireSuccess(t, destination.Cancel(t.Context(), vm.ID))
+	waitForDrop(t, destination, "migration_cancelled")
 	_, err = destination.Resume(t.Context(), handoff, guest)
 	requireError(t, err, ErrConflict)
 	if epoch, err := source.Abort(t.Context(), handoff, guest); epoch != 3 || err != nil {
@@ -112,6 +139,27 @@ func TestAbortAfterPause(t *testing.T) {
 	guest.expectSequence(t, 2)
 	if !destination.buildStatus().RebootSafe {
 		t.Fatal("the destination may not reboot after Cancel")
+	}
+}
+
+func TestBufferIsBounded(t *testing.T) {
+	buffers := packetBuffers{queues: map[model.VMID]*packetQueue{}}
+	inbound := inboundPacket{}
+	inbound.Data = newSegment(ingressAddress, newTestVM().Address, 1)
+	inbound.Data = append(inbound.Data, make([]byte, 60000)...)
+	for range 2 * maxHostBufferSize / maxVMBufferSize {
+		id := model.NewVMID()
+		for buffers.add(id, inbound, time.Time{}) {
+		}
+		if size := buffers.queues[id].size; size > maxVMBufferSize || buffers.size > maxHostBufferSize {
+			t.Fatalf("one VM has %d buffered bytes and the host %d", size, buffers.size)
+		}
+	}
+	for id := range buffers.queues {
+		buffers.take(id)
+	}
+	if buffers.size != 0 || buffers.peakSize < maxHostBufferSize-maxVMBufferSize {
+		t.Fatalf("size is %d and peak %d, expected 0 and almost %d", buffers.size, buffers.peakSize, maxHostBufferSize)
 	}
 }
 

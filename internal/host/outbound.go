@@ -113,7 +113,7 @@ func (batch *outboundBatch) selectGateway(outbound *packet.Packet) {
 
 // trackSegment reports whether the segment's connection belongs to a dead gateway.
 func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) {
-	key := conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
+	key := getOutboundKey(outbound)
 	flags, hasPayload := outbound.TCP.Flags(), len(outbound.TCP.Payload()) > 0
 	if key == batch.liveKey && !changesConnection(flags) && (batch.hasPayload || !hasPayload) {
 		return false

@@ -2,9 +2,11 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // queuedPort is a port whose guest has emitted a packet during the pause, as in a TAP queue.
@@ -24,6 +26,16 @@ func (port queuedPort) drainQueue(attached *attachment) {
 	port.checkDrain()
 }
 
+// pauseWithBufferedSegment pauses a VM for a migration to destination, which then buffers segment 1.
+func pauseWithBufferedSegment(t *testing.T) (path testPath, destination *Agent, handoff []byte) {
+	path = newTestPath(t, newRecordingGuest())
+	destination = path.cluster.startHost("b")
+	handoff, _ = pauseVM(t, path.agent, destination, path.vm)
+	path.gateway.sendSegment(destination, path.vm, 2, 1)
+	waitForBuffer(t, destination, path.vm, 1)
+	return path, destination, handoff
+}
+
 func TestResumeSendsTheQueueFirstAndNoForwardedPacket(t *testing.T) {
 	guest := newRecordingGuest()
 	path := newTestPath(t, newRecordingGuest())
@@ -40,6 +52,20 @@ func TestResumeSendsTheQueueFirstAndNoForwardedPacket(t *testing.T) {
 	if queued := receiveValue(t, gateway.packets); queued.header != gateway.newHeader(vm, 0) {
 		t.Fatalf("the queued packet has header %+v, expected epoch 0", queued.header)
 	}
+	gateway.sendSegment(destination, vm, 2, 2)
+	guest.expectSequence(t, 2)
+}
+
+func TestResumeDropsAnOldBuffer(t *testing.T) {
+	guest := newRecordingGuest()
+	path, destination, handoff := pauseWithBufferedSegment(t)
+	gateway, vm := path.gateway, path.vm
+	destination.mutex.Lock()
+	destination.buffers.queues[vm.ID].createdAt = time.Now().Add(-tunnel.MaxBufferAge)
+	destination.mutex.Unlock()
+
+	resumeVM(t, destination, handoff, guest.MemoryPort)
+	waitForDrop(t, destination, "buffer_stale")
 	gateway.sendSegment(destination, vm, 2, 2)
 	guest.expectSequence(t, 2)
 }

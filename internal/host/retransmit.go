@@ -7,7 +7,9 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/host/snoop"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 const (
@@ -112,7 +114,45 @@ func (attached *attachment) getOverdueSegments() [][]byte {
 	return attached.retransmitter.overdue
 }
 
-// importSegments takes the result of getOverdueSegments from a handoff.
+// forwardOverdueSegments sends those packets to the host of next, for a hypervisor that carries no handoff.
+func (attached *attachment) forwardOverdueSegments(next model.Location) {
+	sender := attached.agent.acquireSender()
+	defer attached.agent.releaseSender(sender)
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	header := tunnel.Header{VNI: attached.vm.VNI, VM: next.VM, Epoch: next.Epoch, HopCount: 1}
+	for _, data := range attached.retransmitter.overdue {
+		var outbound packet.Packet
+		if packet.Parse(data, &outbound) == nil {
+			header.Incarnation = attached.connections.GetIncarnation(getOutboundKey(&outbound))
+			datagram := sender.Reserve(next.Host.Endpoint, tunnel.HeaderSize+len(data))
+			header.Encode(datagram)
+			copy(datagram[tunnel.HeaderSize:], data)
+			attached.agent.metrics.forwarded.countTraffic(1, len(data))
+		}
+	}
+}
+
+// bufferOverdueSegment takes a packet from forwardOverdueSegments.
+func (batch *inboundBatch) bufferOverdueSegment(segment inboundPacket) (dropReason string) {
+	agent, id := batch.agent, batch.header.VM
+	segment.isFromGuest = true
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	switch {
+	case !agent.table.GetEntry(id).Prepared:
+		return "unknown_vm"
+	case !agent.buffers.add(id, segment, time.Now()):
+		return "buffer_full"
+	}
+	return ""
+}
+
+func getOutboundKey(outbound *packet.Packet) conntrack.Key {
+	return conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
+}
+
+// importSegments takes the previous host's overdue segments.
 func (attached *attachment) importSegments(segments [][]byte) {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
@@ -122,7 +162,7 @@ func (attached *attachment) importSegments(segments [][]byte) {
 			attached.agent.metrics.countDrops("malformed_packet", 1)
 			continue
 		}
-		key := conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
+		key := getOutboundKey(&outbound)
 		attached.scheduleRetransmissionLocked(attached.retransmitter.cache.Import(key, &outbound, attached.agent.getUptime()))
 	}
 }

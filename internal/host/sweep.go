@@ -30,6 +30,11 @@ func (agent *Agent) removeExpiredRecords(now time.Time) {
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
 	agent.table.RemoveExpired(now)
+	for id := range agent.buffers.queues {
+		if !agent.table.GetEntry(id).Prepared {
+			agent.metrics.countDrops("migration_cancelled", len(agent.buffers.take(id)))
+		}
+	}
 	for id := range agent.handoffs {
 		if agent.table.GetEntry(id).Role != placement.RolePaused {
 			delete(agent.handoffs, id)

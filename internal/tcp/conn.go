@@ -60,6 +60,8 @@ type Conn struct {
 	pausedAt                         time.Duration
 	// keepaliveAt is the earliest time of the next keepalive probe.
 	keepaliveAt time.Duration
+	// preloadEnd is the argument of Preload, until Resume.
+	preloadEnd time.Duration
 
 	endpoints
 	timestamps timestamps
@@ -100,11 +102,16 @@ func (c *Conn) Pause(now time.Duration) {
 	}
 }
 
-// Resume makes the next Flush retransmit everything outstanding and repeat the ACK.
+// Resume makes the next Flush retransmit everything that is outstanding and not preloaded, and repeat the ACK.
 func (c *Conn) Resume(now time.Duration) {
 	c.Pause(now)
 	c.isPaused = false
-	c.send.handleResume()
+	if now < c.preloadEnd && len(c.send.flights) > 0 {
+		c.send.handlePreloadDelivery(now)
+	} else {
+		c.send.handleResume()
+	}
+	c.preloadEnd = 0
 	c.resumeRestart(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0

@@ -18,6 +18,9 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.state == stateClosed || !c.parseSegment(packet, &in) {
 		return
 	}
+	if c.preloadEnd != 0 {
+		c.send.handlePreloadDelivery(now) // The guest's ACK can overtake the announcement of the resume.
+	}
 	c.observeSegment(&in, now)
 	switch {
 	case c.state == stateSynSent:

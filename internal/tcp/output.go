@@ -41,7 +41,9 @@ func (c *Conn) Flush(now time.Duration) { c.FlushWithin(unlimited, now) }
 func (c *Conn) FlushWithin(allowance Allowance, now time.Duration) (status Status) {
 	status.SendSegmentSize, status.ReceiveSegmentSize = int(c.send.mss), int(c.receive.meanSegmentSize)
 	switch {
-	case c.isPaused || c.state == stateClosed:
+	case c.state == stateClosed:
+	case c.isPaused:
+		c.flushPreload(allowance, now, &status)
 	case c.state != stateSynSent:
 		c.flushSynchronized(allowance, now, &status)
 	case allowance.DataSize > 0:

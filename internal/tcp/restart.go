@@ -360,7 +360,7 @@ func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
 		c.receive.isAckDue = true
 	case r.phase == restartReleased:
 		c.repeatRepair(now)
-	case r.maySkipProbe && !isUrgent && c.send.hasBacklog():
+	case r.maySkipProbe && !isUrgent && (c.send.hasBacklog() || c.send.getPipe() > 0):
 		r.deadline = now + minGuestTimeout
 	default:
 		// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
@@ -413,7 +413,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
 		return smallRestartWindow, true
 	}
-	r.deadline = r.answeredAt + min(segmentInterval/2, maxTimeoutMeasurement)
+	r.deadline = r.answeredAt + maxTimeoutMeasurement
 	return mss, r.timeoutBound != 0 || now >= r.deadline
 }
 

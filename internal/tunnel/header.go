@@ -16,6 +16,7 @@ package tunnel
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -36,6 +37,9 @@ const (
 	Overhead = OuterHeaderSize + HeaderSize
 	// MaxHopCount is the number of times that old hosts may forward one packet.
 	MaxHopCount = 8
+	// MaxBufferAge is the time for which a destination keeps the packets for a paused VM. It is too short
+	// for sequence numbers to wrap if the guest meanwhile runs on its source again.
+	MaxBufferAge = 1500 * time.Millisecond
 
 	baseHeaderSize  = 8
 	optionSize      = 40

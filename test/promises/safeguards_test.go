@@ -60,6 +60,7 @@ var safeguards = map[string]safeguard{
 		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
 		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\treturn"},
 		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
+		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
 	}},
 	"verdict":     {ruleClientReset, []edit{{"liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},

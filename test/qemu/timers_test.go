@@ -194,13 +194,13 @@ func copyWithClockStep(output io.Writer, input *bufio.Reader, step time.Duration
 }
 
 // migrateAfterOutage makes the guest send into an outage of its host, and then migrates it.
-func (s *scenario) migrateAfterOutage(t *testing.T, beginOutage func()) {
+func (s *scenario) migrateAfterOutage(t *testing.T, beginOutage func(destination *machine)) {
 	const replySize = 10_000
 	session := s.startShellSession(t)
 	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
 	session.requestBytes(t, "echo; sleep 0.5;", replySize)
 	session.receiveBytes(t, 1)
-	beginOutage()
+	beginOutage(destination)
 	time.Sleep(outageDuration)
 	source.startBlackout(t, destination)
 	source.switchOver(t, "completed")
@@ -209,12 +209,17 @@ func (s *scenario) migrateAfterOutage(t *testing.T, beginOutage func()) {
 
 func (s *scenario) testMigrationAfterCut(t *testing.T) {
 	h := s.guest.host
-	s.migrateAfterOutage(t, func() { s.runScript(t, h.namespace, `ip route add blackhole $1`, coreAddress) })
+	s.migrateAfterOutage(t, func(destination *machine) {
+		s.runScript(t, h.namespace, `ip route add blackhole $1`, coreAddress)
+		// Without ICMP, only the source's copies can end the guest's backoff.
+		s.runScript(t, destination.host.namespace, `ip tuntap add discard mode tap
+			tc filter add dev $1 egress priority 1 protocol ip u32 match ip protocol 1 0xff action mirred egress redirect dev discard`, destination.tap)
+	})
 	s.runScript(t, h.namespace, `ip route delete blackhole $1`, coreAddress)
 	s.runOvgate(t, "host", "wait-reboot-safe", h.name, "--timeout", waitTimeout.String())
 }
 
 func (s *scenario) testMigrationAfterAgentOutage(t *testing.T) {
 	h := s.guest.host
-	s.migrateAfterOutage(t, func() { killProcess(t, h.agentPID) })
+	s.migrateAfterOutage(t, func(*machine) { killProcess(t, h.agentPID) })
 }

@@ -125,7 +125,9 @@ func (loop *Loop) timeOutRoute(r *route) {
 func (loop *Loop) moveRoute(r *route, location model.Location) {
 	previousHost := r.lastHost
 	wasReachable := r.isRunning() && loop.now-r.heardAt < tcp.MaxReachableAge
+	isPreloadDelivered := r.isPaused() && location.State == model.StateRunning && location.Host == r.location.Host
 	loop.setLocation(r, location)
+	preloadEnd := loop.getPreloadEnd(r)
 	if !r.isDeleted() && location.Host.Endpoint != r.path.endpoint {
 		r.setPath(loop.getPath(location.Host.Endpoint))
 		r.vm.MoveTo(r.path.Path)
@@ -134,6 +136,9 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 		leg.flow.Reset()
 		if leg.conn != nil {
 			leg.conn.Pause()
+			if !isPreloadDelivered {
+				leg.conn.Preload(preloadEnd)
+			}
 			if wasReachable {
 				leg.conn.ConfirmReachable()
 			}
@@ -148,6 +153,15 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 	case model.StateDeleted:
 		failRoute(r, func(s *relay) *ovgatev1.Failure { return newVMGoneFailure(s.getTarget().Name) })
 	}
+}
+
+// getPreloadEnd returns the time until which the destination of a VM that has just paused keeps data for it, or 0.
+func (loop *Loop) getPreloadEnd(r *route) time.Duration {
+	// An agent that is too old for receipts also discards its buffer earlier.
+	if !r.isPaused() || !loop.config.Gateway.ExpectsReceipts(r.location.Host.Endpoint) {
+		return 0
+	}
+	return loop.now + tunnel.MaxBufferAge
 }
 
 // failRoute fails the sessions of r. The legs without one stay unless the VM is deleted, because

@@ -1,0 +1,87 @@
+package host
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+// During a pause, each gateway loop sends up to one window of the VM's waiting data to the destination.
+// A packet beyond these limits is dropped, and its gateway retransmits it after the resume.
+const (
+	maxVMBufferSize   = 4 << 20
+	maxHostBufferSize = 64 << 20
+	// bufferedPacketOverhead accounts for the inboundPacket of each buffered packet.
+	bufferedPacketOverhead = 80
+)
+
+// packetBuffers holds the packets that arrive between Prepare and Resume.
+type packetBuffers struct {
+	queues         map[model.VMID]*packetQueue
+	size, peakSize int
+}
+
+type packetQueue struct {
+	packets []inboundPacket
+	size    int
+	// createdAt is the arrival of the first packet.
+	createdAt time.Time
+}
+
+// add copies inbound to the queue of id, and reports whether it had room.
+func (buffers *packetBuffers) add(id model.VMID, inbound inboundPacket, now time.Time) bool {
+	if buffers.isStale(id, now) {
+		buffers.take(id) // The guest has run on its source since that pause.
+	}
+	queue := buffers.queues[id]
+	if queue == nil {
+		queue = &packetQueue{createdAt: now}
+		buffers.queues[id] = queue
+	}
+	size := len(inbound.Data) + bufferedPacketOverhead
+	if queue.size+size > maxVMBufferSize || buffers.size+size > maxHostBufferSize || packet.Parse(bytes.Clone(inbound.Data), &inbound.Packet) != nil {
+		return false
+	}
+	queue.packets = append(queue.packets, inbound)
+	queue.size += size
+	buffers.size += size
+	buffers.peakSize = max(buffers.peakSize, buffers.size)
+	return true
+}
+
+func (buffers *packetBuffers) isStale(id model.VMID, now time.Time) bool {
+	queue := buffers.queues[id]
+	return queue != nil && now.Sub(queue.createdAt) > tunnel.MaxBufferAge
+}
+
+// take removes and returns the packets of id, in the order of their arrival.
+func (buffers *packetBuffers) take(id model.VMID) []inboundPacket {
+	queue := buffers.queues[id]
+	if queue == nil {
+		return nil
+	}
+	delete(buffers.queues, id)
+	buffers.size -= queue.size
+	return queue.packets
+}
+
+// takeBufferLocked removes the buffer of a VM that resumes. It returns the packets for the guest, and
+// the guest's own from forwardOverdueSegments. The caller holds Agent.mutex.
+func (agent *Agent) takeBufferLocked(id model.VMID, now time.Time) (inbound []inboundPacket, overdueSegments [][]byte) {
+	if agent.buffers.isStale(id, now) {
+		agent.metrics.countDrops("buffer_stale", len(agent.buffers.take(id)))
+	}
+	buffered := agent.buffers.take(id)
+	inbound = buffered[:0]
+	for _, held := range buffered {
+		if held.isFromGuest {
+			overdueSegments = append(overdueSegments, held.Data)
+		} else {
+			inbound = append(inbound, held)
+		}
+	}
+	return inbound, overdueSegments
+}
