@@ -35,6 +35,8 @@ const (
 	smallRestartWindow = 32
 	// smallWindowTimeout ends that window for a guest that only resembles Linux, and never fills it.
 	smallWindowTimeout = time.Minute
+	// exactAckPeriod covers an ACK and its shortRepeatCount repeats.
+	exactAckPeriod = 100 * time.Millisecond
 	// maxTimeoutMeasurement bounds the wait for the two transmissions that show the guest's timeout.
 	maxTimeoutMeasurement = time.Second
 	// guestTimerLatency is the time in which a guest runs the timers that a step of its clock has expired.
@@ -95,6 +97,9 @@ type restart struct {
 	// window, unless it is 0, limits the advertised window for the guest's next segmentsLeft segments.
 	window       seqnum.Size
 	segmentsLeft uint8
+	// From exactAckEnd on, packets with the small window acknowledge one byte less, because Linux restarts
+	// its persist timer at each ACK that is not old.
+	exactAckEnd time.Duration
 }
 
 func subtractTimestamps(later, earlier uint32) time.Duration {
@@ -217,7 +222,11 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	c.isGuestEstablished = true
 	next, end := c.receive.next, in.getPayloadEnd()
 	isNew := in.sequence.LessThanEq(next) && next.LessThan(end) && next != c.receive.edge
-	isDuplicate := len(in.payload) > 0 && end.LessThanEq(next)
+	isWindowProbe := in.sequence == next-1 && c.receive.acknowledged == next
+	isDuplicate := len(in.payload) > 0 && end.LessThanEq(next) && !isWindowProbe
+	if c.restart != nil && in.sequence.LessThan(next) {
+		c.restart.exactAckEnd = now + exactAckPeriod
+	}
 	showsPause := (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now)
 	if showsPause {
 		c.beginRestart()
@@ -225,7 +234,8 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	}
 	if c.isHoldingAck() {
 		// In an open run, new data may instead be the tail loss probe for earlier data whose ACK was lost.
-		if isNew && c.receive.acknowledged == next && (showsPause || !c.write.isRunOpen(next)) {
+		mayBeLossProbe := c.write.isRunOpen(next) && !c.write.hasFilledWindow && c.restart.idleTime < minGuestTimeout
+		if isNew && c.receive.acknowledged == next && (showsPause || !mayBeLossProbe) {
 			c.measureOutageFrom(in)
 		}
 		c.recordTransmission(in, isDuplicate, now)
@@ -385,6 +395,9 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	switch {
 	case outage < minGuestTimeout:
 		return 0, true
+	case c.receive.getWindow() < smallRestartWindow:
+		// The guest's persist timer backs off until the window opens.
+		return mss, true
 	case c.hasLostGuestData():
 		c.revertBackoff(r.guestUnacknowledged)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
@@ -438,6 +451,7 @@ func (c *Conn) releaseAck(window seqnum.Size, now time.Duration) {
 	r.phase = restartReleased
 	r.attemptCount = 0
 	r.segmentsLeft = 2
+	r.exactAckEnd = now + exactAckPeriod
 	r.deadline = now + smallWindowTimeout
 	if c.hasLostGuestData() {
 		r.deadline = now + MaxRetransmissionTimeout
@@ -475,7 +489,7 @@ func (c *Conn) revertBackoff(sequence seqnum.Value) {
 }
 
 // advertiseRestartWindow is receiver.advertiseWindow during a restart.
-func (c *Conn) advertiseRestartWindow(outgoing *segment) (acknowledgment seqnum.Value, window uint16) {
+func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (acknowledgment seqnum.Value, window uint16) {
 	r, receive := c.restart, &c.receive
 	if c.isHoldingAck() {
 		window = uint16(receive.getWindow() >> receive.windowScale)
@@ -485,10 +499,9 @@ func (c *Conn) advertiseRestartWindow(outgoing *segment) (acknowledgment seqnum.
 		}
 		return r.heldAcknowledgment, window
 	}
-	isAckDue := receive.isAckDue
 	acknowledgment, window = receive.advertiseWindow()
-	if r.window == smallRestartWindow && !isAckDue && outgoing.payloadSize > 0 {
-		acknowledgment-- // Linux restarts its persist timer at each ACK that is not old.
+	if r.window == smallRestartWindow && now >= r.exactAckEnd {
+		acknowledgment--
 	}
 	if r.window != 0 {
 		window = min(window, uint16((r.window-1)>>receive.windowScale+1))

@@ -118,11 +118,75 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.expect("A -1+1 ack 1000")
 	s.sendSegment(1000, 0)
 	s.expectWindow("A 1+0 ack 1000", smallRestartWindow)
+	s.now += exactAckPeriod
 	s.Write([]byte("y"))
 	s.expectWindow("A 1+1 ack 999", smallRestartWindow)
 	s.acknowledged = 2
 	s.sendSegment(1000, smallRestartWindow)
 	s.expectWindow("acked 1, A 2+0 ack 1032", minOpenWindow)
+}
+
+func TestWindowUpdatesDoNotRestartTheGuestsPersistTimer(t *testing.T) {
+	s := startRestartScript(t, true, 32000, 32000)
+	s.pauseFor(3*time.Second, 64000, fullSize, 0, 200, 600)
+	s.expect("A -2+1 ack 64988")
+	s.sendSegment(64988, 0)
+	s.expectWindow("A 0+0 ack 64988", smallRestartWindow)
+	s.GrantWindow(InitialWindow)
+	for range 10 {
+		s.now += MaxRetransmissionTimeout
+		s.expectWindow("A 0+0 ack 64987", smallRestartWindow)
+	}
+	s.sendSegment(64987, 0) // A window probe shows that the exact ACKs were lost.
+	s.expectWindow("A 0+0 ack 64988", smallRestartWindow)
+}
+
+func TestClosedWindowIsNotReopenedAsASmallOne(t *testing.T) {
+	for name, fillWindow := range map[string]func(*testing.T) *restartScript{
+		"in the pause": func(t *testing.T) *restartScript {
+			s := startRestartScript(t, true, 32000, 33000)
+			s.pauseFor(3*time.Second, 65000, 536, 0, 200, 600)
+			return s
+		},
+		"long before a short pause": func(t *testing.T) *restartScript {
+			s := startRestartScript(t, true, 32000, 33000)
+			s.now += 6 * time.Second
+			s.GrantWindow(InitialWindow)
+			s.expect("A 0+0 ack 65000")
+			s.pauseFor(700*time.Millisecond, 65000, 536, 0, 200, 600)
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := fillWindow(t)
+			s.expect("A -2+1 ack 65536")
+			s.sendSegment(InitialWindow, 0)
+			s.expect("A 0+0 ack 65536")
+			s.GrantWindow(InitialWindow)
+			s.now += repeatInterval
+			s.expectWindow("A 0+0 ack 65536", fullSize)
+		})
+	}
+}
+
+func TestDataBeyondTheWindowAndWindowProbesCauseNoRestart(t *testing.T) {
+	s := startRestartScript(t, true, 32000, InitialWindow-32000)
+	sendProbes := func() {
+		for _, size := range []int{0, 1, fullSize} {
+			s.now += time.Second
+			s.sendSegment(InitialWindow-1, size)
+			s.sendSegment(InitialWindow, size)
+		}
+	}
+	sendProbes()
+	if s.restart != nil {
+		t.Fatalf("a restart began without a pause: %+v", s.restart)
+	}
+	s.Pause(s.now)
+	sendProbes()
+	if s.restart.hasRetransmission {
+		t.Fatal("a probe in a pause counts as a retransmission")
+	}
 }
 
 func TestSmallRestartWindowEnds(t *testing.T) {

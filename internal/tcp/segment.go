@@ -93,7 +93,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 		if c.restart == nil {
 			acknowledgment, window = c.receive.advertiseWindow()
 		} else {
-			acknowledgment, window = c.advertiseRestartWindow(&outgoing)
+			acknowledgment, window = c.advertiseRestartWindow(&outgoing, now)
 		}
 	}
 	data := packet[ipHeaderSize:]
