@@ -31,6 +31,7 @@ linters:
             - "**/internal/control/directory/*.go"
             - "**/internal/gateway/coverage/*.go"
             - "**/internal/gateway/locator/*.go"
+            - "**/internal/gateway/path/*.go"
             - "**/internal/host/conntrack/*.go"
             - "**/internal/host/placement/*.go"
             - "**/internal/host/snoop/*.go"
