@@ -70,3 +70,33 @@ func FuzzGrantPayload(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkGrant(b *testing.B) {
+	host, _, gateway := newGrantSigners(b)
+	grant := model.Grant{VM: model.NewVMID(), Epoch: 2, From: "a", To: "b"}
+	signed, err := host.SignGrant(grant)
+	if err != nil {
+		b.Fatal(err)
+	}
+	paused := model.Location{VM: grant.VM, Epoch: 2, State: model.StatePaused, Host: model.Host{Name: "b"}, Source: "a"}
+	ownership, resume := model.Ownership{Location: paused, Chain: model.Chain{signed}}, model.Claim{Sender: "b", Location: grant.GetLocation()}
+	for name, run := range map[string]func() error{
+		"sign": func() error {
+			_, err := host.SignGrant(grant)
+			return err
+		},
+		"verify": func() error { return gateway.VerifyGrant(signed) },
+		"resume": func() error {
+			_, err := ownership.ApplyClaim(resume, func(string) model.HostRegistration { return model.HostRegistration{} })
+			return err
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := run(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

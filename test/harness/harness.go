@@ -47,10 +47,16 @@ type Cluster struct {
 // The test fails if a node crashes, and a failed test prints the end of each node's log.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
+	return StartWithSimulator(t, GetBinary(t, "ovgate-sim"), flags...)
+}
+
+// StartWithSimulator is Start with the nodes of another ovgate-sim. Later commands use the current one.
+func StartWithSimulator(t testing.TB, simulator string, flags ...string) *Cluster {
+	t.Helper()
 	directory := t.TempDir()
 	c := &Cluster{Directory: directory, ConfigFile: filepath.Join(directory, "admin.yaml"), t: t}
 	t.Cleanup(c.checkLogs)
-	up := c.NewSimCommand(slices.Concat([]string{"up"}, flags)...)
+	up := c.NewCommand(simulator, slices.Concat([]string{"--dir", directory, "up"}, flags)...)
 	// A killed `up` would leave its nodes to end in the background, during the directory's removal.
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.WaitDelay = commandTimeout

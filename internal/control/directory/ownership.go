@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -73,6 +74,10 @@ func (transaction *Transaction) PlaceVM(vm *ovgatev1.StoredVM, hostName string, 
 	if transaction.Hosts[hostName] == nil {
 		return nil, newNotFoundError("host", hostName)
 	}
+	host := transaction.getHostRegistration(hostName)
+	if host.PredatesGrants {
+		return nil, NewError(connect.CodeFailedPrecondition, "the agent of host %q is too old to learn of a placement: upgrade it first", hostName)
+	}
 	epoch := model.Epoch(vm.Location.Epoch)
 	if epoch.IsNearOverflow() {
 		epoch = 0
@@ -82,6 +87,6 @@ func (transaction *Transaction) PlaceVM(vm *ovgatev1.StoredVM, hostName string, 
 		Generation: model.Generation(max(vm.Location.Generation+1, uint64(now.UnixMilli()))),
 		Epoch:      epoch + 1,
 		State:      model.StateRunning,
-		Host:       model.Host{Name: hostName, Endpoint: transaction.getHostRegistration(hostName).Endpoint},
+		Host:       model.Host{Name: hostName, Endpoint: host.Endpoint},
 	}}), nil
 }

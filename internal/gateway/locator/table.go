@@ -134,7 +134,6 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 	*e = entry{location: location, previousHost: e.previousHost, users: e.users}
 	if location.State == model.StateDeleted {
 		table.tombstones = append(table.tombstones, tombstone{location.VM, now})
-		delete(table.chains, location.VM)
 	}
 	if e.users != 0 {
 		delete(table.watched, location.VM)
@@ -263,6 +262,7 @@ func (table *Table) Tick(now time.Duration) {
 	}
 	for len(table.tombstones) > 0 && now-table.tombstones[0].deletedAt >= tombstoneLifetime {
 		delete(table.entries, table.tombstones[0].vm)
+		delete(table.chains, table.tombstones[0].vm)
 		table.tombstones = table.tombstones[1:]
 	}
 }
