@@ -165,3 +165,15 @@ The first three are fixed, and probes no longer wait for a tick. Those changes, 
 By reading, of 4024521, 251f4da, 4342c29, 3554951 and 75228d3. The simulator's changes weaken no check, but lighten a batched run's load further. The compaction by every member is safe. [linux-guest-timers.md](linux-guest-timers.md#a-tail-loss-probe-is-not-a-timeout) has the costs of 4342c29.
 
 The soak's new rule for the store was **not** as strict as the one that it replaced, since it took only each window's minimum. It now also bounds the last median, as the review proposed. The review also warned that three members' compactions may each free too little to be detected.
+
+## Ninth review
+
+By reading, of every changed or deleted test from fc94469 to 33e3a5e, outside `test/promises`. No limit, timeout, seed or load was loosened. Three earlier relaxations were undone: the pacing test's turns, the loss tests' MTU, and the unbounded clock allowance.
+
+| Change | Judgment |
+| --- | --- |
+| The tests of batch mode, the netstack engine, the retransmission budget and the resume backlog are gone. | So is their code. |
+| The tests of the stream, the restart guard and the order of locations are rewritten. | Each has a successor, except the one for window probes during a pause. That one was restored after the review. |
+| A deletion report before a VM's creation no longer prevents the creation. | Intended: a host can no longer write a tombstone for an unknown VM, and repeats its report. |
+| `TestUploadContinuesWithoutFurtherEvents` sends half of its payload. | A plain leg's window has halved. The payload still exceeds one event's read. |
+| The deterministic simulation accepts a delivery by a host that has attached another host's VM ID. | Only under that new fault. It shows that a packet in transit to a former location reaches whatever that host has attached. |
