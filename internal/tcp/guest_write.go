@@ -32,9 +32,9 @@ type guestWrite struct {
 // isRunOpen reports whether the guest probably has more data after next.
 func (w *guestWrite) isRunOpen(next seqnum.Value) bool { return w.runStart != next }
 
-// isContinuedBy reports whether in, which has the data from next on, belongs to the same write.
-func (w *guestWrite) isContinuedBy(in *incoming, next seqnum.Value) bool {
-	isReply := in.acknowledgment != w.acknowledgment
+// isContinuedBy reports whether the data from next on, in a segment with acknowledgment, belongs to the same write.
+func (w *guestWrite) isContinuedBy(next, acknowledgment seqnum.Value) bool {
+	isReply := acknowledgment != w.acknowledgment
 	return w.isRunOpen(next) || (w.isLastRunLong && !isReply)
 }
 
@@ -42,7 +42,7 @@ func (w *guestWrite) isContinuedBy(in *incoming, next seqnum.Value) bool {
 // It reports whether the segment is part of a run of several.
 func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Value) (isBulk bool) {
 	next := receive.next
-	if !w.isContinuedBy(in, next) {
+	if !w.isContinuedBy(next, in.acknowledgment) {
 		w.start = next
 	} else if w.start.Size(next) > maxWriteSize {
 		w.start = next - maxWriteSize/2

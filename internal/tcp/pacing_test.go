@@ -54,15 +54,15 @@ type pausePath struct {
 	// lastAck is the gateway's last packet.
 	lastAck []byte
 	// queue holds the guest's packets while isPaused, as a TAP device does.
-	isPaused  bool
-	queue     [][]byte
-	dropsAcks bool
+	isPaused             bool
+	queue                [][]byte
+	dropsAcks, dropsICMP bool
 }
 
 func (path *pausePath) filterPacket(direction int, data []byte) bool {
 	var parsed packet.Packet
 	if packet.Parse(data, &parsed) != nil || parsed.TCP == nil {
-		return !path.isPaused
+		return !path.isPaused && !path.dropsICMP
 	}
 	switch segment := parsed.TCP; {
 	case direction == toGuest && segment.Flags().Contains(header.TCPFlagSyn):
@@ -93,7 +93,9 @@ type pacingCase struct {
 	freezeTime time.Duration
 	// isPauseUnknown and isQueueLate mean that the gateway learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
-	disabledOptions             []string
+	// isQueueLost means a cut. With hasHostCopy, the guest's last packet survives it, and the guest drops ICMP.
+	isQueueLost, hasHostCopy bool
+	disabledOptions          []string
 }
 
 // measureStall returns the time from the resume, or from a later write, to the end of a reply.
@@ -170,6 +172,12 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	d.runFor(c.pause)
 
 	path.isPaused = false
+	if c.hasHostCopy {
+		path.queue = path.queue[max(0, len(path.queue)-1):]
+		path.dropsICMP = true
+	} else if c.isQueueLost {
+		path.queue = nil
+	}
 	start := d.now
 	if c.isQueueLate {
 		d.conn.Resume()
@@ -192,7 +200,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 
 func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 	t.Parallel()
-	const pause = 5 * time.Second
+	const pause, cut = 5 * time.Second, 8 * time.Second
 	cases := []pacingCase{
 		{name: "one segment", algorithm: "bbr", segmentCount: 1, pause: pause},
 		{name: "20 segments", algorithm: "bbr", segmentCount: 20, pause: pause},
@@ -202,6 +210,11 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "idle guest", algorithm: "bbr", segmentCount: 1, pause: pause, idleTime: 1500 * time.Millisecond},
 		{name: "unknown pause", algorithm: "bbr", segmentCount: 1, pause: pause, isPauseUnknown: true},
 		{name: "late queue", algorithm: "bbr", segmentCount: 1, pause: pause, isQueueLate: true},
+		{name: "lost segment", algorithm: "bbr", segmentCount: 1, pause: cut, isQueueLost: true},
+		{name: "lost flight", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true},
+		{name: "lost flight with a copy", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, hasHostCopy: true},
+		{name: "lost flight without timestamps", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "CUBIC with a copy and no timestamps", algorithm: "cubic", segmentCount: 1, pause: cut, isQueueLost: true, hasHostCopy: true, disabledOptions: []string{"tcp_timestamps"}},
 		{name: "CUBIC after a freeze", algorithm: "cubic", segmentCount: 1, pause: time.Second, freezeTime: 1800 * time.Millisecond},
 		{name: "BBR after a freeze", algorithm: "bbr", segmentCount: 1, pause: time.Second, freezeTime: 1800 * time.Millisecond},
 		{name: "no timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},

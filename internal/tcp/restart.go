@@ -251,7 +251,7 @@ func (c *Conn) showsUnannouncedPause(in *incoming, isNew bool, now time.Duration
 	next := c.receive.next
 	guestInterval := subtractTimestamps(in.timestamp, c.write.timestamp)
 	if isNew {
-		return c.timestamps.isEnabled && now-c.receive.lastData-guestInterval >= minGuestTimeout && c.write.isContinuedBy(in, next)
+		return c.timestamps.isEnabled && now-c.receive.lastData-guestInterval >= minGuestTimeout && c.write.isContinuedBy(next, in.acknowledgment)
 	}
 	return max(guestInterval, now-c.receive.lastData) >= minGuestTimeout && c.write.start.LessThan(in.sequence)
 }
@@ -388,6 +388,8 @@ func (c *Conn) hasLostGuestData() bool { return c.receive.next.LessThan(c.restar
 func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen bool) {
 	r, mss := c.restart, c.write.mss
 	segmentCount := time.Duration((r.guestUnacknowledged.Size(c.receive.next) + mss - 1) / mss)
+	// gVisor has Linux's options, but no IP identification, and cuts no retransmission to the window.
+	isLinux := c.isGuestLinux && r.identification != 0
 	outage := r.elapsed
 	if !r.hasRetransmission && !c.hasLostGuestData() {
 		outage -= r.idleTime
@@ -401,7 +403,8 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	case c.hasLostGuestData():
 		c.revertBackoff(r.guestUnacknowledged)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
-		if c.write.isRunOpen(c.receive.next) || (segmentCount > 0 && c.write.hasSentBulk) {
+		isSampled := c.write.isContinuedBy(c.receive.next, c.send.unacknowledged) || (segmentCount > 0 && c.write.hasSentBulk)
+		if isSampled && isLinux {
 			return smallRestartWindow, true
 		}
 		return 0, true
@@ -416,7 +419,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 		return window, now >= r.deadline || r.idleTime >= recentActivityPeriod
 	}
 	segmentInterval := outage / segmentCount
-	if segmentInterval <= maxSegmentInterval || !c.isGuestLinux {
+	if segmentInterval <= maxSegmentInterval || !isLinux {
 		return mss, true
 	}
 	// The small window costs the guest's timeout, which the echo or else revertBackoff frees of its backoff.
