@@ -165,7 +165,8 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 	return table.entries[key].incarnation
 }
 
-// Sweep removes closed and unresponsive connections, and returns the idle ones that need a tickle ACK.
+// Sweep removes closed and unresponsive connections, and returns the tickles for the idle ones
+// and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
 	for key, value := range table.entries {
 		isClosed := value.flags&^flagUnverified == flagsClosed
@@ -174,10 +175,12 @@ func (table *Table) Sweep() (tickles []Tickle) {
 			continue
 		}
 		value.idleCount++
-		table.entries[key] = value
-		if value.idleCount > idleSweepCount {
+		if value.resetCount > 0 {
+			tickles = append(tickles, value.takeTickle(key))
+		} else if value.idleCount > idleSweepCount {
 			tickles = append(tickles, Tickle{Key: key})
 		}
+		table.entries[key] = value
 	}
 	if len(table.entries) == 0 {
 		// A map keeps its buckets after deletions.

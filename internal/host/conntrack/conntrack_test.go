@@ -158,6 +158,17 @@ func TestSavedEntryBehindAFirewallGetsASYNAndNoReset(t *testing.T) {
 	}
 }
 
+func TestSweepContinuesTheTickleSYNs(t *testing.T) {
+	table := newOpenTable()
+	for range maxResetCount {
+		listTickles(table)
+	}
+	tickles := append(table.Sweep(), table.Sweep()...)
+	if !slices.Contains(tickles, Tickle{Key: testKey, IsSYN: true}) {
+		t.Fatalf("two sweeps list %v, expected a SYN", tickles)
+	}
+}
+
 func TestGatewayPacketVerifiesASavedEntry(t *testing.T) {
 	var table Table
 	if err := table.AddUnverified(newOpenTable().Encode()); err != nil {

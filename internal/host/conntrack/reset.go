@@ -32,6 +32,13 @@ type Tickle struct {
 	IsSYN bool
 }
 
+// takeTickle returns a SYN after an unanswered ACK, and otherwise an ACK.
+func (value *entry) takeTickle(key Key) Tickle {
+	isSYN := value.hasUnansweredACK
+	value.hasUnansweredACK = !isSYN
+	return Tickle{Key: key, IsSYN: isSYN}
+}
+
 // ListResets marks the connections of dead incarnations, and returns the tickles that are due. The
 // owner answers the guest's ACK with a RST. The guest's answer to the next tickle confirms the reset
 // and removes the entry. needsRepetition asks for another call after ResetInterval.
@@ -61,11 +68,9 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 			}
 		}
 		if value.resetCount < maxResetCount {
-			isSYN := value.hasUnansweredACK
-			value.hasUnansweredACK = !isSYN
+			tickles = append(tickles, value.takeTickle(key))
 			value.resetCount++
 			table.entries[key] = value
-			tickles = append(tickles, Tickle{Key: key, IsSYN: isSYN})
 			needsRepetition = true
 		}
 	}
