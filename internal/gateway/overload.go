@@ -29,8 +29,6 @@ const (
 	maxRecoveryRate         = 10000
 	recoveryGrowthFactor    = 1.15
 
-	// costDecayFactor ages the tenants' costs at each sample, so that they cover about half a second.
-	costDecayFactor = 0.8
 	// maxLimitedTenantCount bounds the list in a report. An overload with more causes limits all tenants.
 	maxLimitedTenantCount = 32
 )
@@ -53,7 +51,7 @@ func (detector *overloadDetector) addSample(delay time.Duration) {
 	}
 }
 
-// tenantCosts holds the recent work of all loops for each tenant, while a loop is delayed.
+// tenantCosts holds the recent work of the overloaded loops for each tenant.
 type tenantCosts map[string]float64
 
 // selectCauses returns the sorted names of the tenants that cause an overload, or nil if it has no
@@ -146,8 +144,6 @@ type monitoredLoop struct {
 	*loop.Loop
 	overloadDetector
 	fleetLoopCount int
-	// costs holds the aged costs of the overlays since the loop was last without a delay.
-	costs map[model.VNI]float64
 }
 
 // sampleLoopDelays closes the gate while at least half of the loops are overloaded. Fewer are probably
@@ -162,7 +158,7 @@ func (inc *incarnation) sampleLoopDelays() {
 		}
 	}
 	slices.Sort(delays)
-	sample := loadSample{isOverloaded: 2*overloadedCount >= len(inc.loops), medianDelay: delays[len(delays)/2], causes: inc.sampleTenantCosts().selectCauses()}
+	sample := loadSample{isOverloaded: 2*overloadedCount >= len(inc.loops), medianDelay: delays[len(delays)/2], causes: inc.sumTenantCosts().selectCauses()}
 	previous, current := inc.gate.updateLoad(sample)
 	if current.isRefusing() != previous.isRefusing() || !slices.Equal(current.listRefusedTenants(), previous.listRefusedTenants()) {
 		inc.reporter.Trigger()
@@ -174,36 +170,18 @@ func (inc *incarnation) sampleLoopDelays() {
 	}
 }
 
-// sampleTenantCosts returns the costs in the loops that are delayed.
-func (inc *incarnation) sampleTenantCosts() tenantCosts {
-	costs := tenantCosts{}
+func (inc *incarnation) sumTenantCosts() tenantCosts {
+	overlayCosts := map[model.VNI]int{}
 	for _, loop := range inc.loops {
-		loop.sampleCosts()
-		for vni, cost := range loop.costs {
-			costs[inc.gate.getOverlayTenant(vni)] += cost
+		if loop.isOverloaded.Load() {
+			loop.AddOverlayCosts(overlayCosts)
 		}
+	}
+	costs := tenantCosts{}
+	for vni, cost := range overlayCosts {
+		costs[inc.gate.getOverlayTenant(vni)] += float64(cost)
 	}
 	return costs
-}
-
-func (loop *monitoredLoop) sampleCosts() {
-	isDelayed := loop.count > 0
-	intervals := loop.TakeOverlayCosts(isDelayed)
-	if !isDelayed {
-		loop.costs = nil
-		return
-	}
-	if loop.costs == nil {
-		loop.costs = map[model.VNI]float64{}
-	}
-	for vni := range loop.costs {
-		loop.costs[vni] *= costDecayFactor
-	}
-	for _, interval := range intervals {
-		for vni, cost := range interval {
-			loop.costs[vni] += float64(cost)
-		}
-	}
 }
 
 // GetAdmissionRate implements public.Gateway.

@@ -75,7 +75,7 @@ func (s *relay) countClientData(size int) {
 func (s *relay) queueBulkWork() {
 	if !s.isBulkQueued {
 		s.isBulkQueued = true
-		s.loop.bulk.queue.Push(s.request.Tenant, s)
+		s.loop.bulk.queue.Push(s.tenant, s)
 	}
 }
 

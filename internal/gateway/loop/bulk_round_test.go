@@ -3,6 +3,7 @@ package loop
 import (
 	"testing"
 	"time"
+	"unique"
 )
 
 func TestTurnsShrinkWhenARoundTakesTooLong(t *testing.T) {
@@ -10,7 +11,7 @@ func TestTurnsShrinkWhenARoundTakesTooLong(t *testing.T) {
 	for sessionCount, expected := range map[int]int{10: turnWriteSize, 150: sizePerMillisecond, 5000: minTurnSize} {
 		var bulk bulkScheduler
 		for range sessionCount - 1 {
-			bulk.queue.Push("tenant", nil)
+			bulk.queue.Push(unique.Make("tenant"), nil)
 		}
 		now := time.Hour
 		for end := now + time.Second; now < end; now += time.Millisecond {

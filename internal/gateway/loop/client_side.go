@@ -45,7 +45,7 @@ func (loop *Loop) acceptClientEvents(descriptor int, events uint32, isBacklogged
 		return
 	}
 	if s.queuedEvents == 0 {
-		loop.eventQueue.Push(s.request.Tenant, s)
+		loop.eventQueue.Push(s.tenant, s)
 	}
 	s.queuedEvents |= events
 }

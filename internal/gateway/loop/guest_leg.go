@@ -92,7 +92,7 @@ func (leg *guestLeg) HasUrgentOutput() bool {
 
 func (leg *guestLeg) Transmit(allowance tcp.Allowance) tcp.Status {
 	if leg.conn != nil {
-		leg.loop.overlayCosts.addCost(leg.route.vni, path.TransmissionCost)
+		leg.loop.overlayCosts.addRouteCost(leg.route, path.TransmissionCost)
 		leg.conn.SetMTU(leg.route.path.GetMTU() - tunnel.Overhead)
 		return leg.conn.Transmit(allowance)
 	}
@@ -109,7 +109,7 @@ func (leg *guestLeg) ReservePacket(size int) []byte {
 	*(*[tunnel.HeaderSize]byte)(datagram) = route.header
 	leg.loop.counters.packetsToGuests++
 	leg.flow.CountPacket(size)
-	leg.loop.overlayCosts.addCost(route.vni, size+path.PacketCost)
+	leg.loop.overlayCosts.addRouteCost(route, size+path.PacketCost)
 	return datagram[tunnel.HeaderSize:]
 }
 

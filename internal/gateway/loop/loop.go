@@ -332,6 +332,7 @@ func (loop *Loop) finishIteration(eventCount int) time.Duration {
 		loop.flushClients()
 	}
 	loop.counters.publishCounts(loop.config.Metrics)
+	loop.overlayCosts.endIntervalIfDue(loop.now)
 	if len(loop.deferred)+loop.bulk.queue.Len()+loop.eventQueue.Len() > 0 {
 		return loop.now
 	}

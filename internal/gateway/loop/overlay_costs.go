@@ -2,49 +2,76 @@ package loop
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// overlayCosts attributes a loop's work to the overlays that cause it, in the cost units of package
-// path. It counts only while the gateway needs to know the cause of a delay.
-type overlayCosts struct {
-	// counting belongs to the loop's goroutine. It is nil while nothing is counted.
-	counting map[model.VNI]int
+// A loop keeps the costs of its last costIntervalCount intervals. Each lasts costInterval, or one longer iteration.
+const (
+	costInterval      = 100 * time.Millisecond
+	costIntervalCount = 5
+)
 
-	mutex sync.Mutex
-	// finished holds the counts that TakeOverlayCosts has not returned yet.
-	finished []map[model.VNI]int
-	// isRequested is the latest argument of TakeOverlayCosts.
-	isRequested bool
+type overlayCost struct {
+	vni  model.VNI
+	cost int
+}
+
+// overlayCosts attributes a loop's work to the overlays that cause it, in the cost units of package
+// path. It always counts, because a loop that is far behind would answer a request too late.
+type overlayCosts struct {
+	// routes holds those with a cost in the current interval, and current the costs without a route.
+	// They and intervalEnd belong to the loop's goroutine.
+	routes      []*route
+	current     []overlayCost
+	intervalEnd time.Duration
+
+	mutex       sync.Mutex
+	finished    [costIntervalCount][]overlayCost
+	oldestIndex int
+}
+
+func (costs *overlayCosts) addRouteCost(r *route, cost int) {
+	if r.cost == 0 {
+		costs.routes = append(costs.routes, r)
+	}
+	r.cost += cost
 }
 
 func (costs *overlayCosts) addCost(vni model.VNI, cost int) {
-	if costs.counting != nil {
-		costs.counting[vni] += cost
+	if last := len(costs.current) - 1; last >= 0 && costs.current[last].vni == vni {
+		costs.current[last].cost += cost
+		return
 	}
+	costs.current = append(costs.current, overlayCost{vni, cost})
 }
 
-// TakeOverlayCosts returns the costs of the intervals that have ended since the previous call. It
-// ends the current interval, and starts another if isCounting. It does not wait for the loop.
-func (loop *Loop) TakeOverlayCosts(isCounting bool) []map[model.VNI]int {
+func (costs *overlayCosts) endIntervalIfDue(now time.Duration) {
+	if now < costs.intervalEnd {
+		return
+	}
+	for _, r := range costs.routes {
+		costs.addCost(r.vni, r.cost)
+		r.cost = 0
+	}
+	clear(costs.routes)
+	costs.routes, costs.intervalEnd = costs.routes[:0], now+costInterval
+	costs.mutex.Lock()
+	defer costs.mutex.Unlock()
+	oldest := &costs.finished[costs.oldestIndex]
+	*oldest, costs.current = costs.current, (*oldest)[:0]
+	costs.oldestIndex = (costs.oldestIndex + 1) % costIntervalCount
+}
+
+// AddOverlayCosts adds the loop's recent work for each overlay to totals. It does not wait for the loop.
+func (loop *Loop) AddOverlayCosts(totals map[model.VNI]int) {
 	costs := &loop.overlayCosts
 	costs.mutex.Lock()
 	defer costs.mutex.Unlock()
-	if isCounting || costs.isRequested {
-		loop.postTask(func() { costs.endInterval(isCounting) })
-	}
-	finished := costs.finished
-	costs.finished, costs.isRequested = nil, isCounting
-	return finished
-}
-
-func (costs *overlayCosts) endInterval(isCounting bool) {
-	costs.mutex.Lock()
-	defer costs.mutex.Unlock()
-	costs.finished = append(costs.finished, costs.counting)
-	costs.counting = nil
-	if isCounting {
-		costs.counting = map[model.VNI]int{}
+	for _, interval := range costs.finished {
+		for _, entry := range interval {
+			totals[entry.vni] += entry.cost
+		}
 	}
 }

@@ -2,10 +2,12 @@ package loop
 
 import (
 	"time"
+	"unique"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/tcp"
 )
@@ -18,6 +20,7 @@ type relay struct {
 	loop    *Loop
 	guest   *guestLeg // nil after the guest's connection has closed
 	client  clientleg.Leg
+	tenant  path.TenantName
 	machine session.Session
 
 	isDeferred, isBulkQueued bool
@@ -42,6 +45,7 @@ func (s *relay) start() {
 		loop.clients = append(loop.clients, make([]*relay, missing)...)
 	}
 	loop.clients[descriptor] = s
+	s.tenant = unique.Make(s.request.Tenant)
 	loop.sessions[s] = int32(descriptor)
 	watchErr := loop.watchDescriptor(descriptor, clientleg.Events)
 	s.connect(session.ConnectTimeout)

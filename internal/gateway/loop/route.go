@@ -25,6 +25,8 @@ type route struct {
 	// path leads to the host of location, and vm schedules the legs on it.
 	path *hostPath
 	vm   *path.VM
+	// cost is the work for the VM in the current interval of overlayCosts.
+	cost int
 	// lastHost is the name of the host on which the VM last ran.
 	lastHost  string
 	nextProbe time.Duration

@@ -30,11 +30,12 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		loop.config.Metrics.CountDrop("invalid_inner_packet")
 		return
 	}
-	loop.overlayCosts.addCost(outer.VNI, len(payload)+path.PacketCost)
+	cost := len(payload) + path.PacketCost
 	leg := loop.ports.getLeg(inner.GetDestinationPort())
 	if leg == nil || !leg.matchesPacket(&outer, &inner) {
 		loop.config.Metrics.CountDrop("no_connection")
 		if loop.config.Gateway.IsHostEndpoint(source) {
+			loop.overlayCosts.addCost(outer.VNI, cost)
 			loop.sendReset(source, &outer, &inner)
 		}
 		return
@@ -57,6 +58,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		return
 	}
 	loop.counters.packetsFromGuests++
+	loop.overlayCosts.addRouteCost(r, cost)
 	switch {
 	case inner.TCP == nil:
 		if leg.isRelaying() && header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unique"
 )
 
 // A message of messageSize costs 4,416, so that 238 fill the initial window. A bare ACK costs 4,352, and 241 fill it.
@@ -335,7 +336,7 @@ func TestTenantQueueAlternatesBetweenTenants(t *testing.T) {
 	var order []string
 	for range 2 {
 		for _, item := range []string{"a1", "a2", "a3", "b1", "c1", "b2"} {
-			queue.Push(item[:1], item)
+			queue.Push(unique.Make(item[:1]), item)
 		}
 		for order = nil; queue.Len() > 0; {
 			order = append(order, queue.Pop())

@@ -1,9 +1,14 @@
 package path
 
+import "unique"
+
+// TenantName is compared and hashed without reading the name.
+type TenantName = unique.Handle[string]
+
 // TenantQueue holds a loop's other work, for which tenants take turns with one item each. The zero value is empty.
 type TenantQueue[Item any] struct {
 	// turns holds the values of backlogs, none of which is empty.
-	backlogs map[string]*tenantBacklog[Item]
+	backlogs map[TenantName]*tenantBacklog[Item]
 	turns    fifo[*tenantBacklog[Item]]
 	// spare saves an allocation for each item while the queue alternates between one and none.
 	spare  *tenantBacklog[Item]
@@ -11,7 +16,7 @@ type TenantQueue[Item any] struct {
 }
 
 type tenantBacklog[Item any] struct {
-	tenantName string
+	tenantName TenantName
 	fifo[Item]
 }
 
@@ -19,7 +24,7 @@ type tenantBacklog[Item any] struct {
 func (queue *TenantQueue[Item]) Len() int { return queue.length }
 
 // Push adds item behind the others of the named tenant.
-func (queue *TenantQueue[Item]) Push(tenantName string, item Item) {
+func (queue *TenantQueue[Item]) Push(tenantName TenantName, item Item) {
 	backlog := queue.backlogs[tenantName]
 	if backlog == nil {
 		backlog = queue.addTenant(tenantName)
@@ -28,9 +33,9 @@ func (queue *TenantQueue[Item]) Push(tenantName string, item Item) {
 	queue.length++
 }
 
-func (queue *TenantQueue[Item]) addTenant(name string) *tenantBacklog[Item] {
+func (queue *TenantQueue[Item]) addTenant(name TenantName) *tenantBacklog[Item] {
 	if queue.backlogs == nil {
-		queue.backlogs = map[string]*tenantBacklog[Item]{}
+		queue.backlogs = map[TenantName]*tenantBacklog[Item]{}
 	}
 	backlog := queue.spare
 	if backlog == nil {
