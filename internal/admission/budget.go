@@ -3,7 +3,9 @@
 package admission
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -47,11 +49,7 @@ type budget struct {
 // ServeRequest calls next once request fits allowance, which must be the same for every request of caller.
 // Otherwise it returns an error with connect.CodeResourceExhausted.
 func (budgets *Budgets) ServeRequest(writer http.ResponseWriter, request *http.Request, caller string, allowance Allowance, next http.Handler) error {
-	size := request.ContentLength
-	if size < 0 {
-		size = allowance.RequestBytes
-	}
-	if size > allowance.RequestBytes {
+	if size := request.ContentLength; size > allowance.RequestBytes {
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request has %d bytes, expected at most %d: split it", size, allowance.RequestBytes))
 	}
 	bytes, requestCount := budgets.countRequests(caller, allowance, 1)
@@ -59,8 +57,15 @@ func (budgets *Budgets) ServeRequest(writer http.ResponseWriter, request *http.R
 	if allowance.TransferTimeout > 0 {
 		setDeadlines(writer, time.Now().Add(allowance.TransferTimeout))
 	}
-	weight := max(size, allowance.TotalBytes/int64(allowance.RequestCount))
 	mayWait := requestCount <= allowance.RequestCount+maxWaitingRequestCount
+	if mayWait && request.ContentLength < 0 && allowance.RequestBytes > 0 {
+		measureSmallBody(request)
+	}
+	size := request.ContentLength
+	if size < 0 {
+		size = allowance.RequestBytes
+	}
+	weight := max(size, allowance.TotalBytes/int64(allowance.RequestCount))
 	if !mayWait || !acquireBudget(request, bytes, weight) {
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the unfinished requests of %s exceed %d, or %d bytes: send fewer at a time", caller, allowance.RequestCount, allowance.TotalBytes))
 	}
@@ -70,6 +75,16 @@ func (budgets *Budgets) ServeRequest(writer http.ResponseWriter, request *http.R
 	}
 	next.ServeHTTP(writer, request)
 	return nil
+}
+
+// measureSmallBody sets the ContentLength of a request that declares none, if its body is small.
+// A client declares none for an empty message, which must not count as the largest possible one.
+func measureSmallBody(request *http.Request) {
+	reader := bufio.NewReaderSize(request.Body, maxWaitingBodyBytes)
+	if body, err := reader.Peek(maxWaitingBodyBytes); errors.Is(err, io.EOF) {
+		request.ContentLength = int64(len(body))
+	}
+	request.Body = io.NopCloser(reader)
 }
 
 // acquireBudget lets only a small request wait, and reads its body first. An unread body would fill
