@@ -24,7 +24,8 @@ type virtualMachine struct {
 	isPaused, isDeleted bool
 	handoff             placement.Transfer
 	// probes holds the requests about the VM that gateways send at the end of the step.
-	probes []func()
+	probes      []func()
+	connections *guestConnections
 }
 
 func (m *machine) getHost() model.Host {

@@ -93,7 +93,7 @@ type simulation struct {
 
 // counts shows that a run has exercised what it checks.
 type counts struct {
-	deliveries, forwards, migrations, verdicts, addressReuses, refusals, placements int
+	deliveries, forwards, migrations, verdicts, addressReuses, guestResets, refusals, placements int
 }
 
 // violation is the panic value of a broken invariant.

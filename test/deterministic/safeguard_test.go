@@ -37,6 +37,12 @@ var safeguards = map[string][3]string{
 	"silence queries":        {"liveness/monitor.go", "isGateway && monitor.knowsAllHosts", "isGateway && !monitor.knowsAllHosts"},
 	"quarantine":             {"control/directory/janitor.go", "age >= janitor.quarantine &&", "age >= janitor.quarantine/2 &&"},
 	"address is held":        {"control/directory/leases.go", "if !gateway.Released {", "if gateway.Verdict == nil {"},
+	"unverified entries":     {"host/conntrack/reset.go", "isVerified := value.flags&flagUnverified == 0", "isVerified := true"},
+	"handoff before file":    {"host/conntrack/conntrack.go", "if _, found := table.entries[key]; !found {", "if true {"},
+	"tickle SYN":             {"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"},
+	"order of drains":        {"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
+	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},
+	"restored deadline":      {"control/directory/drains.go", "Draining: drain.Draining, DecidedUnixUs:", "Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs:"},
 }
 
 var violationPattern = regexp.MustCompile(`seed \d+ violates an invariant.*`)
@@ -59,7 +65,7 @@ func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
 			if err := errors.Join(err, os.WriteFile(alteredPath, []byte(altered), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 				t.Fatal(err)
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^TestSimulation$", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^Test(Simulation|Partitions|DrainsThroughRestores)$", ".").CombinedOutput()
 			violations := violationPattern.FindAll(output, -1)
 			if len(violations) == 0 {
 				t.Fatalf("the simulation found no violation:\n%s", output)

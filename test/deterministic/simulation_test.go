@@ -48,6 +48,7 @@ func newSimulation(seed uint64) *simulation {
 	}
 	for index := range vmCount {
 		vm := &virtualMachine{id: model.VMID{byte(index), 1}, owner: drawElement(s, s.hosts), epoch: 1}
+		vm.connections = newGuestConnections(seed, index)
 		s.vms = append(s.vms, vm)
 		s.recordLocation(vm, model.StateRunning, vm.owner)
 		location := wire.EncodeLocation(model.Location{VM: vm.id, Epoch: 1, State: model.StateRunning, Host: vm.owner.getHost()})
@@ -81,6 +82,7 @@ func (s *simulation) runStep() {
 			send()
 		}
 		vm.probes = nil
+		s.runConnections(vm)
 		s.checkPlacement(vm)
 	}
 }
@@ -267,16 +269,19 @@ func (s *simulation) checkDetection() {
 	}
 }
 
+// recoverViolation is a deferred call that stores the violation of a run in err.
+func recoverViolation(seed uint64, err *error) {
+	switch failure := recover().(type) {
+	case nil:
+	case violation:
+		*err = fmt.Errorf("seed %d violates an invariant %s", seed, failure)
+	default:
+		panic(failure)
+	}
+}
+
 func runSimulation(seed uint64) (result counts, err error) {
-	defer func() {
-		switch failure := recover().(type) {
-		case nil:
-		case violation:
-			err = fmt.Errorf("seed %d violates an invariant %s", seed, failure)
-		default:
-			panic(failure)
-		}
-	}()
+	defer recoverViolation(seed, &err)
 	s := newSimulation(seed)
 	s.runFor(2 * time.Second)
 	for range 3 {
@@ -289,8 +294,18 @@ func runSimulation(seed uint64) (result counts, err error) {
 		}
 	}
 	s.checkConvergence()
+	s.checkGuestResets()
 	s.checkDetection()
 	return s.counts, nil
+}
+
+func runSeeds(t *testing.T, runSeed func(seed uint64) error) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if err := runSeed(seed); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestSimulation(t *testing.T) {
@@ -301,14 +316,15 @@ func TestSimulation(t *testing.T) {
 		failures = append(failures, err)
 		total = counts{
 			total.deliveries + result.deliveries, total.forwards + result.forwards, total.migrations + result.migrations,
-			total.verdicts + result.verdicts, total.addressReuses + result.addressReuses, total.refusals + result.refusals, total.placements + result.placements,
+			total.verdicts + result.verdicts, total.addressReuses + result.addressReuses, total.guestResets + result.guestResets,
+			total.refusals + result.refusals, total.placements + result.placements,
 		}
 	}
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)
 	}
 	t.Logf("%+v", total)
-	if *seedCount >= 10 && min(total.deliveries, total.forwards, total.migrations, total.verdicts, total.addressReuses, total.refusals, total.placements) == 0 {
+	if *seedCount >= 10 && min(total.deliveries, total.forwards, total.migrations, total.verdicts, total.addressReuses, total.guestResets, total.refusals, total.placements) == 0 {
 		t.Errorf("the counts are %+v, expected every kind of event", total)
 	}
 }

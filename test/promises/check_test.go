@@ -137,7 +137,7 @@ func (c *checker) findLosses(s sessionRecord, end time.Time) []faultRecord {
 	losses := slices.DeleteFunc(c.findFaults(s.Gateway, interval, gatewayLosses...), func(loss faultRecord) bool { return s.Dial.Start.After(loss.Inner.End) })
 	// The losing side may learn the verdict only with the first heartbeat after the partition.
 	for _, fault := range c.findFaults("", interval.shift(-deliveryAllowance, 0), networkPartition) {
-		if fault.Sides.isOnLosingSide(s.Gateway) {
+		if fault.Sides.IsOnLosingSide(s.Gateway) {
 			losses = append(losses, fault)
 		}
 	}

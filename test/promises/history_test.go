@@ -5,6 +5,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 // span is an interval of the machine's wall clock, which the guests share with the clients.
@@ -102,7 +104,7 @@ type faultRecord struct {
 	Disk, Detail string
 	// Gateway is the other end of a one-way cut.
 	Gateway string
-	Sides   partition
+	Sides   harness.Partition
 }
 
 // admissionRecord lasts from a confirmed undrain until the gateway's last refusal of a probe.

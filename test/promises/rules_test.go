@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 const (
@@ -75,7 +76,7 @@ func (g guestRecord) String() string {
 
 func (f faultRecord) String() string {
 	if f.Kind == networkPartition {
-		return fmt.Sprintf("%s %s %v, won by %v", f.Outer, f.Kind, f.Sides, f.Sides.findWinningSide())
+		return fmt.Sprintf("%s %s %v, won by %v", f.Outer, f.Kind, f.Sides, f.Sides.FindWinningSide())
 	}
 	return fmt.Sprintf("%s %s (in effect %s)", f.Outer, strings.TrimSpace(strings.Join([]string{f.Kind, f.Node, f.Disk, f.Detail}, " ")), f.Inner)
 }
@@ -169,7 +170,7 @@ func (c *checker) checkFailedDial(s sessionRecord) {
 func (c *checker) mayLackCoverage(s sessionRecord) bool {
 	for _, fault := range c.findFaults("", s.Dial, networkPartition) {
 		for _, side := range fault.Sides {
-			hasCoverage := fault.Sides.compareWithHalf(side, "control") > 0 && countRole(side, "gateway") > 0 && !fault.Sides.isOnLosingSide(side[0])
+			hasCoverage := fault.Sides.CompareWithHalf(side, "control") > 0 && harness.CountRole(side, "gateway") > 0 && !fault.Sides.IsOnLosingSide(side[0])
 			if !hasCoverage && c.mayReside(s.VM, fault.Outer.intersect(s.Dial), side...) {
 				return true
 			}
@@ -254,7 +255,7 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 		if cut.Kind == hostOneWayCut {
 			return cut.Node == host && cut.Gateway == s.Gateway
 		}
-		return cut.Sides.separates(host, s.Gateway)
+		return cut.Sides.Separates(host, s.Gateway)
 	})
 	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss)) {
 		outages = append(outages, fault.Outer)
@@ -270,7 +271,7 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule string) {
 	silenceStart := c.findQuorumSilence(s.Gateway, loss.Inner.Start)
 	deadline := silenceStart.Add(resetLimit)
-	if loss.Kind == networkPartition && c.mayReside(s.VM, span{loss.Outer.Start, deadline}, loss.Sides.getSide(s.Gateway)...) {
+	if loss.Kind == networkPartition && c.mayReside(s.VM, span{loss.Outer.Start, deadline}, loss.Sides.GetSide(s.Gateway)...) {
 		// The session works for as long as its gateway and its host do not know the verdict.
 		deadline = loss.Outer.End.Add(stallLimit)
 	}
@@ -298,7 +299,7 @@ func (c *checker) findQuorumSilence(gateway string, lossTime time.Time) time.Tim
 				running = append(running, node)
 			}
 		}
-		if slices.Equal(partition{running, absent}.findWinningSide(), running) {
+		if slices.Equal(harness.Partition{running, absent}.FindWinningSide(), running) {
 			return start
 		}
 	}
@@ -313,7 +314,7 @@ func (f faultRecord) interrupts(node string) bool {
 func (c *checker) getGuestDeadline(s sessionRecord, lossTime time.Time) time.Time {
 	deadline := lossTime.Add(resetLimit)
 	// A guest that cannot be reached at the deadline is reset when it resumes.
-	for _, outage := range c.listOutages(s.VM, func(cut faultRecord, host string) bool { return cut.Sides.isOnLosingSide(host) }) {
+	for _, outage := range c.listOutages(s.VM, func(cut faultRecord, host string) bool { return cut.Sides.IsOnLosingSide(host) }) {
 		if outage.Start.Before(deadline) && outage.End.Add(stallLimit).After(deadline) {
 			deadline = outage.End.Add(stallLimit)
 		}
@@ -363,11 +364,11 @@ func (c *checker) checkOffer(o offerRecord) {
 		}
 	}
 	for _, fault := range c.findFaults("", o.Request, networkPartition) {
-		if fault.Inner.shift(quorumLimit+deliveryAllowance, 0).contains(o.Request) && fault.Sides.compareWithHalf(fault.Sides.getSide(o.Broker), "control") <= 0 {
+		if fault.Inner.shift(quorumLimit+deliveryAllowance, 0).contains(o.Request) && fault.Sides.CompareWithHalf(fault.Sides.GetSide(o.Broker), "control") <= 0 {
 			c.expect(ruleQuorum, len(o.Gateways) == 0 && !isNotFound, "%+v during %s", o, fault)
 		}
 		if fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(o.Request) {
-			isSeparated := func(gateway string) bool { return fault.Sides.separates(o.Broker, gateway) }
+			isSeparated := func(gateway string) bool { return fault.Sides.Separates(o.Broker, gateway) }
 			c.expect(ruleCoverage, !slices.ContainsFunc(o.Gateways, isSeparated), "%+v during %s", o, fault)
 		}
 	}
