@@ -26,6 +26,8 @@ const (
 	// fault, as if the call had timed out in the accept queue of the frozen agent.
 	phaseLateRequest  = "late request"
 	phaseLostResponse = "lost response"
+	// lateRequestDelay lets the hypervisor's next call overtake a late request.
+	lateRequestDelay = 100 * time.Millisecond
 )
 
 var migrationCalls = []string{"Offer", "Prepare", "Pause", "Resume", "Detach", "Abort", "Cancel"}
@@ -74,6 +76,7 @@ func addBreakpoint(f fault, method string, phases ...string) fault {
 		held.released <- struct{}{}
 		return func() {
 			restore()
+			time.Sleep(lateRequestDelay)
 			close(held.released)
 		}
 	}
@@ -248,19 +251,19 @@ func newAgentRestart(signal syscall.Signal) injectFunc {
 	}
 }
 
-// newOldDiskRestart restarts the agent under the VM of a slot.
-func newOldDiskRestart(disk string, getSlot func(*run) *slot) fault {
+// newSlotRestart restarts the agent under the VM of a slot.
+func newSlotRestart(disk string, getSlot func(*run) *slot) fault {
 	restart := getFault(hostAgentRestart)
 	restart.disk, restart.duration = disk, 200*time.Millisecond
 	restart.prepare = func(r *run, _ *rand.Rand, record *faultRecord) { record.Node = *getSlot(r).lastHost.Load() }
 	return restart
 }
 
-// newUnaidedRestart freezes the control nodes, so that a restarted agent has only its old disk when its guest sends.
-func newUnaidedRestart() fault {
+// newUnaidedRestart freezes the control nodes, so that a restarted agent has only disk when its guest sends.
+func newUnaidedRestart(disk string) fault {
 	freeze := getFault(controlPlaneFreeze)
 	freeze.extend = func(r *run, random *rand.Rand, _ *faultRecord) {
-		r.runFault(random, newOldDiskRestart(diskDowntime, (*run).getQuietestSlot))
+		r.runFault(random, newSlotRestart(disk, (*run).getQuietestSlot))
 		time.Sleep(300 * time.Millisecond)
 	}
 	return freeze

@@ -127,7 +127,10 @@ func TestRestartedAgentsKeepPromises(t *testing.T) {
 		// Three restarts cover an old, an empty and a current disk.
 		newSchedule(time.Second, hostAgentRestart, hostAgentRestart, hostAgentRestart, hostAgentStop),
 		{[]fault{newRecordedKill(), getFault(gatewayRestart)}, 5 * time.Second},
-		{[]fault{getFault(controlOutage), newOldDiskRestart(diskOld, (*run).getBusiestSlot), newUnaidedRestart(), newUnaidedRestart()}, 3 * time.Second},
+		{[]fault{
+			getFault(controlOutage), newSlotRestart(diskOld, (*run).getBusiestSlot),
+			newUnaidedRestart(diskDowntime), newUnaidedRestart(diskDowntime), newUnaidedRestart(diskEmpty),
+		}, 3 * time.Second},
 	}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleGuestSurvival, ruleStall, ruleClientReset, ruleAddress, ruleAPI)
 }
