@@ -61,7 +61,7 @@ type Firewall struct {
 	rescan  *time.Timer
 }
 
-// NewFirewall returns a Firewall that never filters the sockets with one of the given local ports.
+// NewFirewall returns a Firewall that never filters the sockets with one of the given ports at either end.
 func NewFirewall(exemptPorts ...uint16) *Firewall { return &Firewall{exemptPorts: exemptPorts} }
 
 // Block replaces the set of source addresses whose packets are dropped.
@@ -152,6 +152,9 @@ func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err er
 	var peer netip.Addr
 	if address, _ := unix.Getpeername(descriptor); address != nil {
 		if address, ok := address.(*unix.SockaddrInet4); ok {
+			if slices.Contains(firewall.exemptPorts, uint16(address.Port)) {
+				return false, nil
+			}
 			peer = netip.AddrFrom4(address.Addr)
 		}
 	}
