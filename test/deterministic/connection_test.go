@@ -142,8 +142,15 @@ func (s *simulation) sendGuestSegment(guest *guestConnections, key conntrack.Key
 
 // checkGuestResets expects that no guest has a dead gateway's connection that its agent knows.
 func (s *simulation) checkGuestResets() {
+	// The sweeps take over when a connection's rounds of tickles have had no effect.
+	const sweepCount = 2
 	for _, vm := range s.vms {
 		guest := vm.connections
+		for range sweepCount {
+			for _, tickle := range guest.table.Sweep() {
+				s.answerTickle(guest, tickle)
+			}
+		}
 		for key, gateway := range guest.sockets {
 			s.require(vm.isDeleted || gateway.isAlive() || guest.table.GetIncarnation(key) != gateway.id,
 				"a guest on %s (firewall: %t) keeps the connection %v of a dead incarnation", vm.owner.name, guest.hasFirewall, key)

@@ -137,7 +137,8 @@ func (r *run) proxyCall(host string, caller *net.UnixConn, agentAddress *net.Uni
 		waitForFault()
 		caller.Close()
 		<-held.released
-		request.callAgent(agentAddress, nil)
+		// The connection stays open, because the agent usually drops a call whose caller has left.
+		request.callAgent(agentAddress, io.Discard)
 	case phaseResponse:
 		var response bytes.Buffer
 		request.callAgent(agentAddress, &response)
@@ -182,7 +183,7 @@ func (request *agentRequest) readMethod() (string, error) {
 	return path.Base(parsed.URL.Path), err
 }
 
-// callAgent sends the request, and copies the answer to response unless that is nil.
+// callAgent sends the request, and copies the answer to response.
 func (request *agentRequest) callAgent(address *net.UnixAddr, response io.Writer) {
 	agent, err := net.DialUnix("unix", nil, address)
 	if err != nil {
@@ -193,7 +194,7 @@ func (request *agentRequest) callAgent(address *net.UnixAddr, response io.Writer
 	if err == nil {
 		_, err = agent.Write(request.data[1:])
 	}
-	if err == nil && response != nil {
+	if err == nil {
 		_, _ = io.Copy(response, agent)
 	}
 }

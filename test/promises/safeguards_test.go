@@ -48,7 +48,10 @@ var safeguards = map[string]safeguard{
 		}
 		if target != nil {`}}},
 	// Every node believes the location that arrives last.
-	"epoch_comparison": {ruleEpoch, []edit{{"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"}}},
+	"epoch_comparison": {ruleEpoch, []edit{
+		{"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"},
+		{"model/ownership.go", "case known.Supersedes(*claimed):", "case known.State == StateDeleted:"},
+	}},
 	// Only the gateways do.
 	"epoch_comparison_at_gateways": {ruleEpoch, []edit{
 		{"gateway/locator/table.go", "if !location.Supersedes(e.location) {", "if location == e.location || e.location.State == model.StateDeleted {"},
@@ -58,7 +61,7 @@ var safeguards = map[string]safeguard{
 	// that would hide that: the cap on the retransmission timeout, and the host's buffer.
 	"resume_retransmission": {ruleStall, []edit{
 		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
-		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\treturn"},
+		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\tif !c.isPaused {\n\t\treturn\n\t}"},
 		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
 		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
 	}},
