@@ -1,8 +1,8 @@
-// Package deterministic runs the state machines of locations, handoffs, verdicts and leases
-// together, on a simulated clock and network. A seed determines the whole run.
+// Package deterministic runs the state machines of locations, handoffs, verdicts, leases,
+// drains and guests' connections on a simulated clock and network. A seed determines the whole run.
 //
 // The product's code makes the decisions: placement.Table, locator.Table, liveness.Monitor,
-// directory.State and directory.Janitor. This package replaces the daemons' I/O and the
+// conntrack.Table, directory.State and directory.Janitor. This package replaces the daemons' I/O and the
 // hypervisors, and keeps the true history against which it checks the invariants.
 package deterministic
 
@@ -123,6 +123,7 @@ func drawElement[Element any](s *simulation, elements []Element) Element {
 func (s *simulation) schedule(delay time.Duration, event func()) {
 	dueAt := (s.now + delay + step).Truncate(step)
 	s.events[dueAt] = append(s.events[dueAt], event)
+	s.require(len(s.events[dueAt]) < 100_000, "the nodes answer each other without end")
 }
 
 func (s *simulation) isRunning(p *process) bool {

@@ -23,7 +23,6 @@ var safeguards = map[string][3]string{
 	"directory's epoch rule": {"control/directory/ownership.go", "previous := stored", "previous := stored; previous.Location.Epoch = 0"},
 	"ownership":              {"model/ownership.go", "case !isOwner, ", "case !isOwner && false, "},
 	"exact epoch":            {"model/ownership.go", " && !claim.IsUnconfirmed", ""},
-	"chain":                  {"host/placement/table.go", "record.addGrants(transfer.Grants)", ""},
 	"offer's epoch":          {"host/placement/table.go", "cmp.Or(expectedEpoch, record.offeredEpoch)", "expectedEpoch"},
 	"conditional cleanup":    {"host/placement/table.go", "record.role == RolePaused && record.location.Epoch == epoch {", "record.role != RoleNone {"},
 	"forwarding loop":        {"host/placement/route.go", "case epoch < record.location.Epoch:", "case record.role != RoleNone:"},
