@@ -20,7 +20,11 @@ func newDrain(flags ...string) injectFunc {
 	return func(r *run, _ *rand.Rand, record *faultRecord) func() {
 		r.drainMutexes[record.Node].Lock()
 		r.retryOvgate(append([]string{"gateway", "drain", record.Node}, flags...)...)
-		return func() { r.undrainGateway(record.Node) }
+		r.hasExpiredDeadline.Store(record.Kind == gatewayDeadlineDrain)
+		return func() {
+			r.hasExpiredDeadline.Store(false)
+			r.undrainGateway(record.Node)
+		}
 	}
 }
 

@@ -163,10 +163,10 @@ func TestRestoredStoresKeepPromises(t *testing.T) {
 	// A restore would undo the registration of a new VM.
 	s.keepsVMs = true
 	s.schedules = []faultSchedule{
-		newSchedule(time.Second, controlRestore, controlRestore, controlRollback, controlRollback, controlRollback, controlDataLoss),
+		newSchedule(time.Second, controlRollback, controlRollback, controlRollback, controlDataLoss),
 		newSchedule(400*time.Millisecond, gatewayDeadlineDrain, gatewayDeadlineDrain, gatewayDeadlineDrain, gatewayDrain, gatewayProbedDrain, gatewayRestart),
 	}
-	s.schedules[0].faults = append(s.schedules[0].faults, newUnknownGatewayFault())
+	s.schedules[0].faults = append(s.schedules[0].faults, newMaintenanceRestore(), newMaintenanceRestore(), newUnknownGatewayFault())
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleDrain, ruleDrainWait, ruleUndrain, ruleEmptyStore, ruleAPI)
 }
 

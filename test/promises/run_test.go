@@ -95,7 +95,9 @@ type run struct {
 	connectTimes             sync.Map
 	lastSessionID, lastValue atomic.Uint64
 	breakpoint               atomic.Pointer[breakpoint]
-	drainProbes              sync.WaitGroup
+	// hasExpiredDeadline is set from the end of a drain's wait until its undrain.
+	hasExpiredDeadline atomic.Bool
+	drainProbes        sync.WaitGroup
 }
 
 // recordHistory runs s on a new cluster.

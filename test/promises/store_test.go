@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -30,6 +31,21 @@ func waitUntilOutdated(random *rand.Rand) {
 func takeOutdatedBackup(r *run, random *rand.Rand, _ *faultRecord) {
 	r.takeBackup()
 	waitUntilOutdated(random)
+}
+
+// newMaintenanceRestore restores a backup that holds a finished drain with its deadline.
+func newMaintenanceRestore() fault {
+	restore := getFault(controlRestore)
+	restore.prepare = func(r *run, random *rand.Rand, record *faultRecord) {
+		r.retryUntilSuccess(func() error {
+			if !r.hasExpiredDeadline.Load() {
+				return errors.New("no drain with a deadline is in effect")
+			}
+			return nil
+		})
+		takeOutdatedBackup(r, random, record)
+	}
+	return restore
 }
 
 func (r *run) takeBackup() {
