@@ -34,3 +34,27 @@ It was the kernel's: `TCP_USER_TIMEOUT` for TLS, and keepalives for published po
 Go's monotonic clock stops during a suspend on Linux, so the client measures an outage on the wall clock. It uses that only to name the cause of a reset, after asking a broker for a verdict. Two wrong first versions: the threshold was the gateway's exact one, which leaves no margin for scheduling; and a session that had not yet received a heartbeat had no last contact. The second was what the test had caught.
 
 Left as it was: a backup holds a dead gateway's public address for 10 minutes, so a published client that returns later finds nobody until a new incarnation has the address.
+
+One run with default settings cut a client's network for 17 minutes. It is too long for the test suite, which has the same cases as scripts.
+
+| Session | Guest | Client |
+| --- | --- | --- |
+| Idle | Stayed open | Exchanged bytes 0.36 s after the network's return |
+| With bytes in transit | Reset after 10 min 2 s | `client_timeout` after 10 min 5 s |
+| Blocked | Reset after 10 min 0 s | `client_timeout` after 10 min 1 s |
+| Idle, on a draining gateway | Reset after 10 min 1 s | `client_timeout` at the network's return |
+
+## Cost
+
+290fc74 and its parent, alternately, on a busy machine where HAProxy's own figures varied by up to a factor of two.
+
+| Row | Before | After |
+| --- | --- | --- |
+| TLS round trips, thousands per CPU-second | 23.5, 24.6, 26.7 | 24.9, 21.3, 30.5 |
+| TLS upload, Gbit/s per core | 4.1, 5.0, 5.0 | 4.6, 3.4, 4.4 |
+| TLS download | 3.7, 4.8, 4.6 | 4.3, 4.5, 3.6 |
+| Published round trips | 13.6, 35.4, 36.7 | 28.8, 33.3, 36.9 |
+| Published upload | 4.3, 6.6, 6.1 | 5.2, 6.7, 5.5 |
+| Published download | 4.8, 4.2, 5.4 | 4.7, 5.3, 4.9 |
+
+No difference is resolved. The TLS upload's median is 12% lower, while HAProxy's in the same runs is 27% lower; that row needs a quiet machine. A TLS session's relay and client leg take 576 bytes of heap, as before.
