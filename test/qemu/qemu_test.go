@@ -18,6 +18,8 @@ const (
 	maxStall = 2 * time.Second
 	// maxResetDelay is promise P3.
 	maxResetDelay = 5 * time.Second
+	// maxDetectionDelay is the time in which a misplaced VM shows in the status.
+	maxDetectionDelay = 10 * time.Second
 	// longBlackout leaves a sender that knows nothing of the pause more than maxStall from its next retransmission.
 	longBlackout = 3500 * time.Millisecond
 )
@@ -55,6 +57,7 @@ func TestGuest(t *testing.T) {
 	}{
 		{"refusals", s.testRefusals},
 		{"security groups", s.testSecurityGroups},
+		{"migration without an offer", s.testMigrationWithoutOffer},
 		{"migration", func(t *testing.T) { s.testMigration(t, faultNone, 0) }},
 		{"long blackout", func(t *testing.T) { s.testMigration(t, faultNone, longBlackout) }},
 		{"missing events", func(t *testing.T) { s.testMigration(t, faultNoEvents, 0) }},
@@ -235,6 +238,32 @@ func (s *scenario) testFailedMigration(t *testing.T) {
 	killProcess(t, destination.pid)
 	s.guest.switchOver(t, "failed")
 	s.requireReturn(t)
+	requireRefusal(t, destination.host.newAgentCommand("delete", s.vmID), "belongs to host "+s.guest.host.name)
+	s.session.waitForEcho(t, time.Now())
+}
+
+// testMigrationWithoutOffer also leaves the VM in a new generation for the later steps.
+func (s *scenario) testMigrationWithoutOffer(t *testing.T) {
+	source, destination := s.guest, s.getOtherHost(s.guest.host).startMachine(t, true)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForResume(t)
+	killProcess(t, source.pid)
+	s.guest = destination
+	h, attach := destination.host, destination.listAttachArguments(s.vmID)
+	requireRefusal(t, h.newAgentCommand(attach...), fmt.Sprintf("ovgate vm place %s --host %s", s.vmID, h.name))
+	h.waitForRole(t, "unplaced")
+	harness.WaitUntil(t, maxDetectionDelay, func() error {
+		if status := s.runOvgate(t, "status"); !strings.Contains(status, "vm place web-1 --tenant acme --host "+h.name) {
+			return fmt.Errorf("the status does not name the misplaced VM:\n%s", status)
+		}
+		return nil
+	})
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", h.name)
+	s.requireRecovery(t, time.Now())
+	requireSuccess(t, h.newAgentCommand(attach...))
+	requireRefusal(t, source.host.newAgentCommand("delete", s.vmID), "belongs to host "+h.name)
+	s.requireOwner(t, h)
 }
 
 // testDestinationNeverStarted follows libvirt, which starts the destination with -S and may give up after the transfer.
