@@ -64,7 +64,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	if c.restart != nil {
 		c.advanceRestart(allowance.DataSize > 0, now)
 	}
-	if c.state == stateSynchronized {
+	if c.state == stateSynchronized && !c.isHoldingData() {
 		status.HasSentNewData = c.flushData(allowance.DataSize, now)
 		send.describeData(status)
 	}

@@ -27,6 +27,9 @@ const (
 	minGuestTimeout = 200 * time.Millisecond
 	// MaxReachableAge is the longest silence before a pause in which no timer of the guest can have backed off.
 	MaxReachableAge = minGuestTimeout
+	// maxHeldAckDistance bounds the distance from the held ACK to the window's edge. Netfilter passes a
+	// packet with an older ACK without tracking its data, and may then take all later packets for invalid.
+	maxHeldAckDistance = 66000
 	// maxSegmentInterval is the longest outage per unacknowledged segment that allows a window of one
 	// segment. BBR then waits for 4/3 of it at worst.
 	maxSegmentInterval = 1200 * time.Millisecond
@@ -65,7 +68,10 @@ type restart struct {
 	isDue    bool
 	deadline time.Duration
 
+	// heldAcknowledgment is the start of the guest's last write if possible, and otherwise the last ACK.
 	heldAcknowledgment seqnum.Value
+	// isHeldAckUnsafe means that the guest may not have that ACK, and would sample its rate. Data then waits for the answer.
+	isHeldAckUnsafe bool
 	// sendNext is SND.NXT before the outage. Only a guest that runs again acknowledges more.
 	sendNext seqnum.Value
 	// lastData and dataTimestamp describe the guest's last new data before the outage.
@@ -108,6 +114,8 @@ func subtractTimestamps(later, earlier uint32) time.Duration {
 
 func (c *Conn) isHoldingAck() bool { return c.restart != nil && c.restart.phase != restartReleased }
 
+func (c *Conn) isHoldingData() bool { return c.isHoldingAck() && c.restart.isHeldAckUnsafe }
+
 // hasSmallRestartWindow excludes SACKs, whose RTT sample could be the whole outage, and would delay the persist timer.
 func (c *Conn) hasSmallRestartWindow() bool {
 	return c.restart != nil && c.restart.window == smallRestartWindow
@@ -144,15 +152,16 @@ func (c *Conn) beginRestart() *restart {
 	}
 	if !c.isHoldingAck() {
 		acknowledged := c.receive.acknowledged
-		// The guest accepts data with an acknowledgment number that is at most a window old (RFC 5961, section 5.2).
-		age := max(0, int32(acknowledged-c.write.start))
 		next := &restart{
-			heldAcknowledgment:  acknowledged - seqnum.Value(min(age, InitialWindow/2)),
+			heldAcknowledgment:  acknowledged,
 			sendNext:            c.send.next,
 			lastData:            c.receive.lastData,
 			dataTimestamp:       c.write.timestamp,
 			guestUnacknowledged: acknowledged,
 			timestamp:           c.timestamps.recent,
+		}
+		if c.write.start.LessThan(acknowledged) && c.write.start.Size(c.receive.advertisedEdge) <= maxHeldAckDistance {
+			next.heldAcknowledgment = c.write.start
 		}
 		if previous := c.restart; previous != nil {
 			next.window = previous.window
@@ -174,6 +183,7 @@ func (c *Conn) pauseRestart(now time.Duration) {
 		if !wasHolding {
 			r.idleTime = now - r.lastData
 			r.wasReachable = r.idleTime < minGuestTimeout
+			r.isHeldAckUnsafe = r.wasReachable && c.isRateSampled() && r.heldAcknowledgment != c.write.start
 		}
 	}
 }
@@ -499,6 +509,9 @@ func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (ack
 		if outgoing.isProbe {
 			// A guest without the connection takes the sequence number of its RST from this.
 			return receive.next, window
+		}
+		if r.guestUnacknowledged.LessThan(r.heldAcknowledgment) {
+			return r.guestUnacknowledged, window
 		}
 		return r.heldAcknowledgment, window
 	}

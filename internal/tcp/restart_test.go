@@ -249,6 +249,18 @@ func TestStoppedClockGetsItsDataAtOnceAndNoLimit(t *testing.T) {
 	s.expectWindow("A 1+0 ack 1000", minOpenWindow)
 }
 
+func TestHeldAckStaysWithinAFirewallsWindow(t *testing.T) {
+	s := startRestartScript(t, true, 20000, 20000)
+	s.GrantWindow(40000)
+	s.expect("A 0+0 ack 40000")
+	s.pauseFor(time.Second, 0, 0)
+	s.stoppedTime = time.Second
+	s.Write([]byte("x"))
+	s.expect("A -2+1 ack 40000")
+	s.sendSegment(40000, 0)
+	s.expectWindow("A 0+1 ack 40000", minOpenWindow)
+}
+
 // A write that follows a long one without a request counts as its continuation.
 func TestIdleTimeBeforeAWriteIsNoOutage(t *testing.T) {
 	for name, resume := range map[string]func(*restartScript){

@@ -1,7 +1,10 @@
 package failures
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +83,38 @@ func createGuestVariants(t *testing.T, fleet *duplex.Fleet, firewall string) []*
 		}
 	}
 	return guests
+}
+
+// The firewall does not track data whose acknowledgment number is too old, and may then drop every ACK.
+func TestRequestDuringAPausePassesAStatefulFirewall(t *testing.T) {
+	t.Parallel()
+	const oneWayDelay, blackout, flightSize = 150 * time.Millisecond, 1200 * time.Millisecond, 40000
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
+	runNft := func(command string) string {
+		return fleet.RunSim("vm", "exec", "web", "--", testenv.RequireProgram(t, "nft"), command)
+	}
+	runNft(guestFirewall)
+	runNft("table inet audit { chain output { type filter hook output priority 0; ct state invalid counter; }; }")
+	fleet.RunSim("vm", "exec", "web", "--", "sh", "-c", `"$0" route change $("$0" route show default) initcwnd 100 congctl reno`, testenv.RequireProgram(t, "ip"))
+	fleet.RunSim("fault", "network", "--delay", oneWayDelay.String())
+	session := fleet.Guest.Open(fleet.Dialer)
+	if err := session.Download(flightSize, duplex.Timeout); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(2 * oneWayDelay)
+
+	// A second flight waits in the guest's queue, and the guest answers the request before that flight's ACK.
+	go func() { _, _ = io.CopyN(session.Guest, session.Guest, 1) }()
+	time.AfterFunc(blackout/2, func() { _, _ = session.Client.Write([]byte{1}) })
+	time.AfterFunc(blackout-oneWayDelay, func() { _, _ = session.Guest.Write(make([]byte, flightSize)) })
+	resumeTime := fleet.RequireMigration("web", blackout).ResumeTime
+	deadlineErr := session.Client.SetReadDeadline(resumeTime.Add(duplex.Timeout))
+	_, readErr := io.CopyN(io.Discard, session.Client, flightSize+1)
+	if err := errors.Join(deadlineErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	duplex.RequireExchange(t, session)
+	if rules := runNft("list table inet audit"); !strings.Contains(rules, "packets 0 ") {
+		t.Errorf("the firewall took packets of the guest for invalid, expected none: %s", rules)
+	}
 }
