@@ -146,6 +146,16 @@ func (attached *attachment) disconnectPort() {
 	attached.closeRetransmitter()
 }
 
+// removeClosedConnections keeps a web server's tens of thousands of them out of a handoff. The
+// destination would take them in while the resumes of its other VMs wait.
+func (attached *attachment) removeClosedConnections() {
+	// closingTime covers the retransmissions of a FIN.
+	const closingTime = 2 * time.Second
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	attached.connections.RemoveClosed(attached.agent.getUptime() - closingTime)
+}
+
 func (attached *attachment) encodeConnections() []byte {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()

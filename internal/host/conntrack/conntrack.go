@@ -11,6 +11,7 @@ package conntrack
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -187,6 +188,14 @@ func (table *Table) Sweep() (tickles []Tickle) {
 		table.entries = nil
 	}
 	return tickles
+}
+
+// RemoveClosed removes the connections that this host has seen from their SYN to both FINs, and
+// whose guest sent its FIN before the time finishedBefore. Sweep would remove them later.
+func (table *Table) RemoveClosed(finishedBefore time.Duration) {
+	maps.DeleteFunc(table.entries, func(_ Key, value entry) bool {
+		return value.flags == flagsClosed && value.initialSequence != 0 && value.guestSentAt < finishedBefore
+	})
 }
 
 // recordSize is the size of an encoded connection: gateway address (4), gateway port (2), guest

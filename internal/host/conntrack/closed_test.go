@@ -1,0 +1,35 @@
+package conntrack
+
+import (
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+func TestRemoveClosedKeepsWhatMayStillNeedAReset(t *testing.T) {
+	const fin, ack, rst = header.TCPFlagFin, header.TCPFlagAck, header.TCPFlagRst
+	for name, test := range map[string]struct {
+		gatewayFlags, guestFlags header.TCPFlags
+		guestSentAt              time.Duration
+		expectedCount            int
+	}{
+		"closed":             {fin, fin, time.Second, 0},
+		"just closed":        {fin, fin, time.Hour, 1},
+		"only gateway's FIN": {fin, ack, time.Second, 1},
+		"only guest's FIN":   {ack, fin, time.Second, 1},
+		"unconfirmed reset":  {rst, ack, time.Second, 1},
+	} {
+		var table Table
+		key := Key{GatewayPort: 2000, GuestPort: 80}
+		table.TrackInbound(key, 1, header.TCPFlagSyn)
+		table.TrackSYN(key, 100)
+		table.TrackOutbound(key, test.guestFlags)
+		table.TrackGuestSequence(key, 1, 2, test.guestSentAt)
+		table.TrackInbound(key, 1, test.gatewayFlags)
+		table.RemoveClosed(time.Minute)
+		if table.Len() != test.expectedCount {
+			t.Errorf("%s: %d connections remain, expected %d", name, table.Len(), test.expectedCount)
+		}
+	}
+}
