@@ -1,5 +1,7 @@
 # The resume of a VM with thousands of sessions
 
+The limits that this entry introduced were later replaced by [one window for each path](path-window.md).
+
 ## Problem
 
 Hot VMs had a stall p99 of 80 to 116 ms in `storm.yaml`, and one sample of 1,533 ms on separate machines. The suspect was a socket buffer that overflows at the resume, followed by the guest's timers.

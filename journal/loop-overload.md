@@ -1,5 +1,7 @@
 # Refusing sessions while the event loops are behind
 
+[path-window.md](path-window.md#the-gateway-itself) later limited the refusals to the tenants that cause an overload.
+
 ## Problem
 
 On starved machines, `failures-published.yaml` had stalls of 2.4 to 16 s ([failures-workload.md](failures-workload.md)). Admission counted sessions and handshakes, but not whether the loops kept up.

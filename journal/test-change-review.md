@@ -8,7 +8,7 @@
 | `TestAlteredStreamIsReported` does not wait for open sessions | Yes | The assertions are unchanged, and fail if the altered byte is never sent. |
 | `TestRestartedAgentsKeepPromises` mixes outages with other control faults | **No** | Only a third of the control faults are now outages. The ingress range was what was too small. It now has a second range and its original schedule. |
 | The memory limit in `test/scenarios` went from 64 to 128 MiB | **No** | It stayed after the [cause](large-ring-pool.md) was fixed. All three `native` runs with that defect (67 to 117 MiB) would pass. Only `netstack` needs it, and only it has that limit now. |
-| The loss and window tests use an MTU of 9000 | Not equivalent | Bytes, loss rate and stall limit are as specified, but there are a sixth as many segments and losses. No test there wraps the sequence numbers at an MTU of 1500. |
+| The loss and window tests use an MTU of 9000 | Not equivalent | Bytes, loss rate and stall limit are as specified, but there are a sixth as many segments and losses. No test there wrapped the sequence numbers at an MTU of 1500. They have since been [restored](path-window.md#the-loss-tests). |
 | The load generator paces its dials | For times, yes | Connect times and the 10 s for a result count from the scheduled time. The brokers see a smoother stampede than separate machines would send, and no run without pacing exists. |
 | A published dial that times out is reset | Yes | The client had sent that FIN itself, so the guest's EOF was not false. The dial, its time and its failure are still recorded. |
 | Host tests attach with epoch 1 | Yes | They wait for an announcement, which a new VM no longer gets. `TestAttachAnnouncesSparingly` covers epoch 0, and so does every simulated VM. |

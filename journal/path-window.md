@@ -1,0 +1,57 @@
+# One window and one scheduler for each path
+
+## Problem
+
+In fc94469, one migration of a Linux VM with 18,000 busy sessions stalled for 8 to 16 s. The destination's socket dropped 200,000 datagrams, the guest counted 35,000 timeouts and 175,000 duplicate segments, and another tenant there waited 5 s. A host at four times its usual load delivered 14 to 39% of it, and stayed collapsed afterwards. There was a resume queue, a backlog estimate, an ACK hold, a retransmission budget, a deferral limit and a recovery interval ([hot-vm-resume.md](hot-vm-resume.md)). None bounded what is in flight to a host. All six are gone.
+
+Unless noted, figures are from rented virtual machines with 8 AMD EPYC cores, each role pinned, Linux guests with BBR. Their speed varies by about 30% from run to run, and a process's first touch of memory is slow. "16 gateways" share the one or two cores that a single gateway has otherwise.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What frees the path's window? | The agent's receipt. An ACK also implies delivery of all earlier packets, and half a window in 200 ms needs no proof. Saturated round trips need 1 probe for 600 packets, an upload 1 for 29,000. | Only guests' ACKs: in an earlier prototype, a healthy server that replies after 30 ms had a median of 491 to 863 ms. |
+| What is the queueing delay? | The smaller of the round trip above its minimum, and the time since the two sockets were empty. | The round trip alone, by reasoning: a longer route looks like a queue for ever, and raising the base lets loops ratchet each other up. |
+| How are downloads bounded? | A window update costs the data that it permits, in both existing windows. | By reasoning: a budget of outstanding grants, which paced or idle guests never return; equal small windows, which cost TSO; delaying receipts for a full TAP queue, with which one guest slows every tenant. |
+| An agent without receipts? | It gets no probe. The window is freed each millisecond, and the VM's window remains. 10,000 sessions stalled for 0.73 s (one run). | Its answers to location probes: they carry no position. |
+| When is a silence followed by a resume? | Only if the answered probe is 100 ms younger than the first unanswered one. | Always: that retransmits everything to an agent that was only slow. |
+
+## What each later change gained
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| The VM's window, 1,000 downloads, one run each. Another tenant's p99 with 1 and 16 gateways; shells on the VM after a resume | 87 and 584 ms; 181 and 1,169 ms | 19 and 216 ms; 50 and 471 ms | Yes |
+| The same, 18,000 sessions. A namespace guest has no queue behind the agent. | 1.12 s | 1.17, 1.80 s | |
+| The fleet's loops share 4 MiB, instead of starting with 1 MiB each. Seeds of `TestPathSimulation` with 16 or more loops in which another tenant waits over 150 ms | All 33 | None of 100 | Yes |
+| Small messages precede ACKs that are younger than 40 ms. Median of the worst stall of a netstack VM with 1,500 sessions, on four machines | 83, 38, 35, 56 ms | 59, 37, 36, 39 ms | Yes |
+| The same with 18,000 sessions, six runs | 0.64 to 1.45 s | 0.67 to 1.33 s | |
+| Bulk turns toward clients shrink with the queue. Median of each download's longest gap among 1,000 | 360 to 450 ms | 120 to 165 ms | Yes |
+| They share 150 ms of the loop's measured rate, instead of 64 MiB. The same with 16 gateways | 630 to 880 ms | 230 ms | Yes |
+| The agent leaves closed connections out of a handoff. Another VM's stall beside one with 60,000, four machines | 20, 18, 15, 42 ms | 8, 9, 9, 13 ms | Yes |
+| An urgent turn also carries the connection's waiting data. 18,000 and 2,500 sessions | 1.12, 1.27 s; 0.47, 0.51 s | 1.58, 1.22 s; 0.47, 0.51 s | No |
+| A fixed window of 1 MiB, 2,500 sessions | 0.47, 0.51 s | 0.47, 0.47 s | No: it would limit a path of 10 ms to 90 MB/s |
+| An initial window of 4 MiB, at 1% loss and 10 ms | 1.22, 1.17 s | 1.12, 1.17 s | No |
+| At most 64 or 128 KiB of open window for each download. Another tenant's p99 with 16 gateways, five runs each | 166 to 431 ms | 128 to 758 ms | No |
+
+## Wrong guesses
+
+- **Shells beside 1,000 downloads had a median of 146 ms in the first run.** The VM's window looked guilty, so sparse connections may now fill it twice. But the guest's core had no idle time, on a machine whose memory was untouched, and the next run had 2 ms without that change. It stays because a scripted test shows the case; its gain is not measured.
+- **After some resumes, half of 1,000 downloads had gaps above 1 s.** The guess was that paced guests leave window updates unanswered, which shrinks the VM's window. The gaps also occurred without that window. The rule that a prompt answer to later data clears an earlier wait stays on the same terms. The guest's send buffers had filled the machine's TCP memory to its first limit, which is a possible cause.
+- **Small windows that grow faster, and four turns for each window,** were meant to even out 16 gateways. Medians fell from about 380 to 330 ms, which is within the noise.
+- **Gaps of 6 to 10 s with 16 gateways** were no unfairness. `ss` showed a window of 32 bytes from a restart, and a persist timer that our repeated window updates kept restarting. Zero windows had been rare before downloads waited for turns ([linux-guest-timers.md](linux-guest-timers.md)).
+
+`TestPathSimulation` found one more fault, in 2 of 200 seeds. A connection whose tail loss probe waited on a silent path took the whole cut as a round-trip sample, and then repaired one loss in 500 ms. Such an ACK now gives no sample.
+
+## The gateway itself
+
+- With downloads under control, the tunnel socket has a short standing queue and is never empty. The delay probe took that for an overload, at a real delay of 7 ms. A receipt now also proves that earlier datagrams were read.
+- In the host overload, the gateway's cores saturate before the host's does. Another tenant then waited in the kernel's epoll queue: a p99 of 268 ms in one run. The loop now fetches all events and lets tenants take turns, and the benchmark's version of that load has 63 ms.
+- An overloaded gateway refuses the tenants whose cost is at least half of the cost-weighted mean. The plain mean would include innocent tenants as soon as there are many small ones. If those tenants have less than half of the cost, the overload is general and all are refused, as before.
+- The first version counted costs only after a long delay, to save CPU time. Under the race detector on two cores, another tenant was still refused, probably because the starved loop had not yet returned a count. It now always counts, in the route.
+
+## The loss tests
+
+`TestSequenceNumbersWrapUnderLossAndReordering` and `TestLostWindowUpdate` run at an MTU of 1,500 again, and pass with longest stalls of 274 and 444 ms. The first takes 177 s for the upload and 104 s for the download, because Reno halves its window at each random loss. Ignoring losses while the receipts show no queue would be faster, but receipts do not see a switch's queue.
+
+## Result
+
