@@ -55,3 +55,30 @@ Unless noted, figures are from rented virtual machines with 8 AMD EPYC cores, ea
 
 ## Result
 
+Three runs of each `make bench` scenario, alternating on one machine. The new version is b7235dc, with other changes of the same time, and with the shorter handoff for `closed_connections`, whose pairs ran on three machines. Times are in ms.
+
+| Figure | fc94469, 1 gateway | New | fc94469, 16 gateways | New |
+| --- | --- | --- | --- | --- |
+| 18,000 sessions, longest stall | 8,313, 8,666, 8,926 | 839, 668, 657 | 10,520, 7,987, 8,894 | 763, 900, 778 |
+| Another tenant's p99 | 1,745, 2,786, 1,908 | 31, 24, 25 | 3,607, 2,459, 3,771 | 37, 31, 31 |
+| 10,000 sessions | 3,185, 988, 1,123 | 384, 376, 427 | 4,872, 1,172, 5,483 | 430, 517, 494 |
+| 2,500 sessions | 762, 595, 657 | 342, 409, 266 | 229, 293, 299 | 275, 256, 227 |
+| 1% loss and 10 ms | 548, 517, 630 | 532, 568, 510 | 472, 513, 488 | 444, 495, 453 |
+| Delayed ACKs, median | 32.0, 50.4, 32.0 | 33.0, 32.4, 31.6 | 32.0, 31.9, 31.5 | 33.7, 32.6, 32.4 |
+| Their p99 | 46, 121, 38 | 50, 38, 37 | 38, 39, 39 | 102, 84, 50 |
+| Host overload, goodput in % | 39, 14, 19 | 99, 98, 98 | 30, 23, 25 | 98, 98, 99 |
+| Recovery | None in 20 s | 500, 500, 750 | None in 20 s | 750, 750, 500 |
+| Another tenant's p99 | 15,442, 23,237, 14,611 | 63, 64, 72 | 36,016, 88,791, 81,636 | 270, 266, 249 |
+| Closed connections, another tenant's stall | 577, 555, 578 | 14, 11, 17 | 194, 904, 110 | 32, 149, 19 |
+| The busy tenant's failed connections | 0 | 0 | 9,913, 16,149, 13,591 | 26,159, 33,708, 15,562 |
+| Small segments, another tenant's failed dials | 85, 49, 44 | 0 | 0, 0, 29 | 0 |
+| Its p99 | 72, 39, 48 | 20, 20, 21 | 530, 571, 751 | 111, 128, 121 |
+| 1,000 downloads, longest gap | 1,890, 856, 2,397 | 1,110, 982, 822 | 1,913, 2,769, 2,300 | 2,160, 1,980, 2,544 |
+| Another tenant's p99 | 204, 82, 799 | 51, 61, 52 | 923, 764, 922 | 496, 583, 740 |
+
+## What is still missed
+
+- **A hot VM's stall is near the CPU time of its backlog.** Samples of 100 ms show the guest's or the load generator's cores at 100% for most of the drain. In the final runs, the guest alone needed 379 to 655 ms for 18,000 sessions.
+- **Sixteen gateways on one core.** Each has 6% of it, and its socket held up to 9 MB, so gaps exceed 2 s among 1,000 downloads. The worse runs were those in which the gateways' memory grew, which suggests page faults or garbage collection. That is not confirmed. Neither is the cause of the two rows that got worse there: the p99 with delayed ACKs, and the failed connections.
+- **A fifth of `storm.yaml`, with hot VMs of full size,** gained little. Over both phases of three runs, the p99 went from 2.5-7.8 to 3.4-5.8 ms, and the maximum from 50-107 to 41-79 ms. Paths alone changed neither. Nothing was lost there before, and the simulated guest handles all packets on one goroutine.
+- **CPU time.** In six alternating runs, the medians were 32,000 against 31,300 round trips per CPU-second, 6.7 against 8.9 Gbit/s up, and 5.7 against 5.7 down, with overlapping ranges. Nine earlier runs of an intermediate version had 40,800 against 33,400 round trips, while the commit that added paths had 37,400 against its parent's 36,800. A profile puts 3.7% of a saturated loop in the package, and 0.3% in bulk transfers. In the storm, the gateway took 96 to 100 µs for a message instead of 91 to 95. So the cost is probably a few percent.
