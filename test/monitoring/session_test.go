@@ -128,6 +128,7 @@ func TestOperatorFindsTheCauseOfAStall(t *testing.T) {
 	message := make([]byte, 1000)
 	_, err := alice.Write(message)
 	check(t, err)
+	time.Sleep(time.Second) // The idle time must show this.
 	stalled := waitForSession(t, cluster, alice, "host_silent")
 	if leg := stalled.ToGuest; stalled.Host != "host-0" || leg.QueuedBytes != len(message) || leg.RetransmissionCount == 0 || leg.WindowBytes == 0 || leg.IdleMilliseconds < 1000 {
 		t.Errorf("the session is %+v, expected %d retransmitted bytes that wait for host-0", stalled, len(message))
