@@ -190,3 +190,63 @@ Both soaks failed the first rule for the used bytes, which compared them with th
 A sixth soak of 22 minutes had both fixes (3554951, seed 3). Its 49,015 sessions and 500 faults broke no promise. The store was mostly compacted every minute, but once not for 245 s, which **fails** the new check. Its cause is not known. A likely one is that the restarted members never ran for a minute, and that a fault met each tick of `control-0`, which does not retry before its next. No run of an hour has the two fixes.
 
 The whole check passed on 3554951 with seed 2, and detected all eight removed safeguards.
+
+## The fourth check
+
+**Problem.** The check passed on fc94469, which loses sessions in a patch wave, after a restore and in a partition, and reports a truncated upload as a success. Its guests only echoed, its old disks were from before the first session, and each partition cut off one node. Its list of promises "left to other tests" named most of the broken ones.
+
+### Choices
+
+- **No hook in the programs**, so that the same check runs on older ones. A proxy on the agent's socket starts a fault at an exact call of a migration.
+- **The session's ID selects the guest's behavior**, since a published service has one port.
+- **Partitions are drawn until they meet a condition**, one for each outcome of the verdict rule. Eight unconditional draws would miss some outcomes.
+- **A backup and a restore are operations of the linearizability model**, and so need no exemption.
+- **Two exemptions became narrower.** A host's fault no longer excuses a stall after the VM has resumed elsewhere, and an agent's restart on its current disk no longer excuses a missing reset.
+
+Three rules became wider. The first two follow the design's conditions:
+
+- The 5 s of a reset count from the time since which a quorum runs. With two gateways, and two of four agents restarting, a verdict rightly took 6 s.
+- A session whose gateway and VM are both on a losing side may last until the partition ends.
+- The epoch rule skips a listed session without a host. Its guest connection has closed, and it shows epoch 0. With echoing guests, no listing had caught that state.
+
+`RestartedAgents` no longer deletes VMs at random; `InterruptedMigrations` does that with standalone agents.
+
+### What it took to find the old faults
+
+| Fault of fc94469 | Attempts, and the runs that found it |
+| --- | --- |
+| A state file's entry resets a live session | Needs the same address and port, so 1,000 idle sessions. With copies of all hosts' disks: 4 of 8. With copies and restarts of that VM's host: 8 of 8. |
+| An agent resets by the address alone | 0 of 5 with those disks. By reading, their registrations lead the agent to the new gateways at once. With a disk from a gateway's downtime: 3 of 3. |
+| A restored deadline resets sessions | Backups at random times: 2 of 3. Two backups now wait for a finished drain: 1 of 1, with one violation. |
+| A late `Pause` | The build without the expected epoch passed twice while the proxy closed the late call's connection at once. It fails since the connection stays open. |
+
+With seed 1, all eight clusters fail on fc94469:
+
+| Cluster | Violations, and their cause |
+| --- | --- |
+| `Fleet`, `LossyTunnels` | 12 and 3 guest connections that were reset late or never |
+| `PublishedServices` | 63 streams without their urgent byte |
+| `RestartedAgents` | 13 live sessions reset; 6 guests reset under a client that noticed nothing |
+| `InterruptedMigrations` | A stall and 2 failed migrations after a late `Pause` |
+| `Partitions` | 114 sessions lost without a quorum against their gateway; 24 late resets |
+| `RestoredStores` | 48 answers of an empty store; 7 sessions open after `drain --wait`; 2 ignored undrains |
+| `Guests` | 12 truncated uploads reported as complete; 10 clients that outlived their guest's connection; 56 stalls, with a changed MAC address or a half-close that `connect` hid |
+
+### Findings in the new code
+
+| Finding | Outcome |
+| --- | --- |
+| 30 ms after a partition without any quorum had healed, two live gateways got verdicts. Witnesses of several sides added up before the next heartbeat. | Fixed: the observer asks the suspect last. |
+| By reading: a losing gateway that still heard one node kept its clients waiting. The check then showed 4 late resets. | Fixed |
+| A replayed SYN on a half-closed connection made the guest's firewall drop every later ACK. | Fixed: the agent drops that SYN. |
+| A dial that waited for a paused VM failed for good at its gateway's drain deadline. | Not seen again after a fix |
+| Deterministic, 5 of 200 seeds: a saved connection of a dead gateway was never reset behind a firewall, once the address had a new holder. | Fixed: it also gets tickle SYNs. |
+| After a resume, a guest with a firewall accepted no ACK for 4.1 s. | A held ACK could be older than the firewall's window, which is fixed. The stall itself was not reproduced. |
+| The simulator's partitions filtered a hypervisor's outgoing connection, so a migration between two sides could hang. | Fixed |
+| After the first fix above, neither the simulation nor the tests of `liveness` noticed the removal of the confirmations' expiry or of the limit on a frozen witness's silence. | `deterministic.TestWitnessFaultsCauseNoVerdict` detects both with every seed. |
+
+One deterministic violation was the invariant's own error: it expected a reset after the store had forgotten the verdict.
+
+Two runs failed at load averages of 140 to 200 on 24 CPUs, with timers up to 1.9 s late. In the first, six clusters stalled within the same 3 s. The second had stalls of 2.0 to 2.8 s besides the finding above. **Two of those are unexplained**, since each met one session while others of its VM and gateway advanced. They did not recur in 3 minutes with the same seed.
+
+On b6fc026 all clusters passed with seed 1 in 122 s. On b7e1082 they passed with seed 5 and `-duration 3m`: 52,077 sessions, 2,758 migrations and 535 faults. Each of the 20 removed safeguards was detected in its last run. Four had at first been missed: two edits no longer removed their safeguard, and two needed the stronger faults above.

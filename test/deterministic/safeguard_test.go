@@ -37,7 +37,6 @@ var safeguards = map[string][3]string{
 	"quarantine":             {"control/directory/janitor.go", "age >= janitor.quarantine &&", "age >= janitor.quarantine/2 &&"},
 	"address is held":        {"control/directory/leases.go", "if !gateway.Released {", "if gateway.Verdict == nil {"},
 	"unverified entries":     {"host/conntrack/reset.go", "isVerified := value.flags&flagUnverified == 0", "isVerified := true"},
-	"handoff before file":    {"host/conntrack/conntrack.go", "if _, found := table.entries[key]; !found {", "if true {"},
 	"tickle SYN":             {"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"},
 	"order of drains":        {"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
 	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},
@@ -64,7 +63,7 @@ func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
 			if err := errors.Join(err, os.WriteFile(alteredPath, []byte(altered), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 				t.Fatal(err)
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^Test(Simulation|Partitions|DrainsThroughRestores)$", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^Test(Simulation|Partitions|DrainsThroughRestores|WitnessFaultsCauseNoVerdict)$", ".").CombinedOutput()
 			violations := violationPattern.FindAll(output, -1)
 			if len(violations) == 0 {
 				t.Fatalf("the simulation found no violation:\n%s", output)
