@@ -20,17 +20,20 @@ Those without a measurement were only reasoned about.
 
 Two details came from working through the failure cases:
 
-- If all of a guest's segments are too large, the gateway sees nothing. So the agent asks for a check when its guest retransmits a large segment.
+- If all of a guest's segments are too large, the gateway sees nothing. So the agent asks for a check when it or its guest retransmits a large segment, and at a gateway's SACK.
 - The kernel refuses a whole `UDP_SEGMENT` message whose segments exceed the interface's MTU, with its short last segment. A padded probe therefore leaves alone, or it would take the small one with it.
 
 ## What failed
 
 - **Cutting forwarded packets to 576 bytes**, since nobody knows the MTU between two hosts. It tripled their number and gained nothing: the gateway retransmits directly at the resume, with the MTU that it has found during the pause. Forwarded packets stay whole, and a smaller path loses them.
 - **One request for each retransmitted segment** took 13% of the agent's time in the resume of a VM with 2,500 sessions. A path now gets one in 50 ms.
+- **Asking only at the guest's own retransmission.** `small-mtu.yaml` passed with its own seed, but other seeds had stalls of 4.2 and 4.0 s, and once a bulk catch-up of 3.9 s. The last two began at the reduction; the first left no samples. In a packet trace of a variant with nine reductions, the agent repeated its oversized copies for 0.8 s until the guest's timer expired. With requests at each copy and SACK too, that variant's longest stall fell from 1,442 to 470 ms, and that of the seed with 4.0 s to 306 ms (one run each).
+
+Runs of that workload at load averages of 160 to 250 on 32 cores failed many promises, before and after this change. Where it was read, the load generator lagged by up to 1 s. They were not diagnosed.
 
 ## Measurements
 
-`TestSessionsFollowThePathMTU`, two runs with a round trip of 2 ms, on a shared machine. Each value is the time for one message. On fc94469 the first message does not arrive within the test's 2 s.
+These predate the requests at copies and SACKs. `TestSessionsFollowThePathMTU`, two runs with a round trip of 2 ms, on a shared machine. Each value is the time for one message. On fc94469 the first message does not arrive within the test's 2 s.
 
 | Case | To the guest | From the guest |
 | --- | --- | --- |

@@ -90,8 +90,8 @@ func (batch *outboundBatch) getInnerMTU(gatewayPort uint16) int {
 	return batch.attached.agent.getInnerMTU(pathKey{batch.gateway.Incarnation, batch.gateway.GetDataEndpoint(gatewayPort).Port()})
 }
 
-// requestMTUCheck follows a guest's retransmission of a large segment. If the path drops all of
-// those, the gateway sees no sign of a loss.
+// requestMTUCheck follows each sign that a large segment was lost: a gateway's SACK, or a retransmission
+// by the guest or the agent. The guest's own timer may be seconds away, and the gateway has none for them.
 func (agent *Agent) requestMTUCheck(gateway *mesh.Peer, gatewayPort uint16) {
 	endpoint := gateway.GetDataEndpoint(gatewayPort)
 	if !agent.gateways.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, agent.getUptime()) {

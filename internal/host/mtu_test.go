@@ -2,6 +2,7 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -20,9 +21,7 @@ func TestGuestSegmentsAreCutToTheStatedMTU(t *testing.T) {
 		probe.Encode(datagram)
 		path.gateway.data.Send(path.agent.Host().Endpoint, datagram)
 		waitUntil(t, "the agent has the path's MTU", func() bool { return path.agent.countReducedPaths() == step.reducedCount })
-		segment := header.IPv4(append(newSegment(path.vm.Address, ingressAddress, 1), make([]byte, 1300)...))
-		segment.SetTotalLength(uint16(len(segment)))
-		guest.Send([][]byte{segment})
+		guest.Send([][]byte{newLargeSegment(path.vm)})
 		for _, expected := range step.expectedSizes {
 			if size := len(receiveValue(t, path.gateway.packets).data); size != expected {
 				t.Fatalf("with MTU %d a packet has %d bytes, expected %d", step.mtu, size, expected)
@@ -38,4 +37,26 @@ func TestEachPathGetsOneMTUCheckInAPeriod(t *testing.T) {
 	if expected := [...]bool{true, false, true, true}; results != expected {
 		t.Fatalf("the results are %v, expected %v", results, expected)
 	}
+}
+
+func TestAgentsOwnRetransmissionRequestsAnMTUCheck(t *testing.T) {
+	guest := newRecordingGuest()
+	path := newTestPath(t, guest)
+	path.gateway.sendSegment(path.agent, path.vm, 1, 1)
+	guest.expectSequence(t, 1)
+	path.agent.lossUntil.Store(int64(time.Hour))
+	guest.Send([][]byte{newLargeSegment(path.vm)})
+	mtus := path.agent.gateways.mtus
+	waitUntil(t, "the agent has requested a check", func() bool {
+		mtus.mutex.Lock()
+		defer mtus.mutex.Unlock()
+		return len(mtus.requested) > 0
+	})
+}
+
+// newLargeSegment returns a segment from vm with 1,300 bytes of payload.
+func newLargeSegment(vm VM) []byte {
+	segment := header.IPv4(append(newSegment(vm.Address, ingressAddress, 1), make([]byte, 1300)...))
+	segment.SetTotalLength(uint16(len(segment)))
+	return segment
 }

@@ -66,6 +66,9 @@ func (attached *attachment) inspectAckLocked(key conntrack.Key, inbound *packet.
 	agent := attached.agent
 	if len(inbound.ListSACKBlocks()) > 0 {
 		agent.lossUntil.Store(int64(agent.getUptime() + lossPeriod))
+		if gateway := agent.mesh.GetPeer(attached.connections.GetIncarnation(key)); gateway != nil {
+			agent.requestMTUCheck(gateway, key.GatewayPort)
+		}
 	}
 	if cache := &attached.retransmitter.cache; !cache.IsEmpty() {
 		batch := outboundBatch{attached: attached}
@@ -182,6 +185,9 @@ func (batch *outboundBatch) queueCopyLocked(key conntrack.Key, data []byte) {
 	batch.gateway = attached.agent.mesh.GetPeer(attached.connections.GetIncarnation(key))
 	var outbound packet.Packet
 	if batch.gateway != nil && packet.Parse(data, &outbound) == nil {
+		if tunnel.Overhead+len(data) > tunnel.MinMTU {
+			attached.agent.requestMTUCheck(batch.gateway, key.GatewayPort)
+		}
 		outbound.WriteWithin(batch.getInnerMTU(key.GatewayPort), func(size int) []byte { return batch.reservePacket(key.GatewayPort, size) })
 	}
 }
