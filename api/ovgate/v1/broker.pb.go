@@ -27,7 +27,11 @@ type IssueTicketsRequest struct {
 	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Port   uint32 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	// Resolves an ambiguous name for an operator's token.
-	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Requests IssueTicketsResponse.fallback.
+	NeedsFallback bool `protobuf:"varint,20,opt,name=needs_fallback,json=needsFallback,proto3" json:"needs_fallback,omitempty"`
+	// Requests IssueTicketsResponse.standby.
+	NeedsStandby  bool `protobuf:"varint,21,opt,name=needs_standby,json=needsStandby,proto3" json:"needs_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +87,20 @@ func (x *IssueTicketsRequest) GetTenant() string {
 	return ""
 }
 
+func (x *IssueTicketsRequest) GetNeedsFallback() bool {
+	if x != nil {
+		return x.NeedsFallback
+	}
+	return false
+}
+
+func (x *IssueTicketsRequest) GetNeedsStandby() bool {
+	if x != nil {
+		return x.NeedsStandby
+	}
+	return false
+}
+
 type IssueTicketsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offers []*Offer               `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"`
@@ -91,7 +109,13 @@ type IssueTicketsResponse struct {
 	// Identifies the tenant to the gateway's admission control before the TLS handshake.
 	AdmissionHint string `protobuf:"bytes,3,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
 	// The removed gateways and control nodes.
-	Revocations   []*Revocation `protobuf:"bytes,15,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*Revocation `protobuf:"bytes,15,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// The second offer with a conditional ticket, for use after the loss of the session's gateway.
+	// It is absent if that gateway accepts none.
+	Fallback *Offer `protobuf:"bytes,20,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	// The first offer with a conditional ticket, for a connection that is established ahead of its
+	// session. It is absent if that gateway accepts none.
+	Standby       *Offer `protobuf:"bytes,21,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +178,83 @@ func (x *IssueTicketsResponse) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *IssueTicketsResponse) GetFallback() *Offer {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *IssueTicketsResponse) GetStandby() *Offer {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// StoredFallback is what a client keeps between the loss of a session's gateway and its reconnect.
+type StoredFallback struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fallback is its only offer.
+	Tickets *IssueTicketsResponse `protobuf:"bytes,1,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	// The lost gateway's TLS session ticket and the client's state for it. Both may be empty.
+	TlsTicket     []byte `protobuf:"bytes,2,opt,name=tls_ticket,json=tlsTicket,proto3" json:"tls_ticket,omitempty"`
+	TlsState      []byte `protobuf:"bytes,3,opt,name=tls_state,json=tlsState,proto3" json:"tls_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredFallback) Reset() {
+	*x = StoredFallback{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredFallback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredFallback) ProtoMessage() {}
+
+func (x *StoredFallback) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredFallback.ProtoReflect.Descriptor instead.
+func (*StoredFallback) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredFallback) GetTickets() *IssueTicketsResponse {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *StoredFallback) GetTlsTicket() []byte {
+	if x != nil {
+		return x.TlsTicket
+	}
+	return nil
+}
+
+func (x *StoredFallback) GetTlsState() []byte {
+	if x != nil {
+		return x.TlsState
+	}
+	return nil
+}
+
 // Offer is one gateway incarnation with a ticket for it.
 type Offer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +269,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +281,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +294,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Offer) GetGateway() string {
@@ -233,7 +334,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +346,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +359,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetVerdictRequest) GetIncarnation() uint64 {
@@ -278,7 +379,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +391,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +404,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Signed {
@@ -323,7 +424,7 @@ type GetAuthorityRequest struct {
 
 func (x *GetAuthorityRequest) Reset() {
 	*x = GetAuthorityRequest{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +436,7 @@ func (x *GetAuthorityRequest) String() string {
 func (*GetAuthorityRequest) ProtoMessage() {}
 
 func (x *GetAuthorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +449,7 @@ func (x *GetAuthorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorityRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorityRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetAuthorityRequest) GetTokenHint() string {
@@ -371,7 +472,7 @@ type GetAuthorityResponse struct {
 
 func (x *GetAuthorityResponse) Reset() {
 	*x = GetAuthorityResponse{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +484,7 @@ func (x *GetAuthorityResponse) String() string {
 func (*GetAuthorityResponse) ProtoMessage() {}
 
 func (x *GetAuthorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +497,7 @@ func (x *GetAuthorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorityResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorityResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAuthorityResponse) GetCaPem() []byte {
@@ -430,7 +531,7 @@ type Authorities struct {
 
 func (x *Authorities) Reset() {
 	*x = Authorities{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +543,7 @@ func (x *Authorities) String() string {
 func (*Authorities) ProtoMessage() {}
 
 func (x *Authorities) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +556,7 @@ func (x *Authorities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authorities.ProtoReflect.Descriptor instead.
 func (*Authorities) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Authorities) GetCaPem() []byte {
@@ -469,16 +570,25 @@ var File_ovgate_v1_broker_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/broker.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"Y\n" +
+	"\x16ovgate/v1/broker.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xa5\x01\n" +
 	"\x13IssueTicketsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\xbe\x01\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12%\n" +
+	"\x0eneeds_fallback\x18\x14 \x01(\bR\rneedsFallback\x12#\n" +
+	"\rneeds_standby\x18\x15 \x01(\bR\fneedsStandby\"\x98\x02\n" +
 	"\x14IssueTicketsResponse\x12(\n" +
 	"\x06offers\x18\x01 \x03(\v2\x10.ovgate.v1.OfferR\x06offers\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12%\n" +
 	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\x127\n" +
-	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\x8a\x01\n" +
+	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\x12,\n" +
+	"\bfallback\x18\x14 \x01(\v2\x10.ovgate.v1.OfferR\bfallback\x12*\n" +
+	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\x87\x01\n" +
+	"\x0eStoredFallback\x129\n" +
+	"\atickets\x18\x01 \x01(\v2\x1f.ovgate.v1.IssueTicketsResponseR\atickets\x12\x1d\n" +
+	"\n" +
+	"tls_ticket\x18\x02 \x01(\fR\ttlsTicket\x12\x1b\n" +
+	"\ttls_state\x18\x03 \x01(\fR\btlsState\"\x8a\x01\n" +
 	"\x05Offer\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -515,36 +625,40 @@ func file_ovgate_v1_broker_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_broker_proto_rawDescData
 }
 
-var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ovgate_v1_broker_proto_goTypes = []any{
 	(*IssueTicketsRequest)(nil),  // 0: ovgate.v1.IssueTicketsRequest
 	(*IssueTicketsResponse)(nil), // 1: ovgate.v1.IssueTicketsResponse
-	(*Offer)(nil),                // 2: ovgate.v1.Offer
-	(*GetVerdictRequest)(nil),    // 3: ovgate.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 4: ovgate.v1.GetVerdictResponse
-	(*GetAuthorityRequest)(nil),  // 5: ovgate.v1.GetAuthorityRequest
-	(*GetAuthorityResponse)(nil), // 6: ovgate.v1.GetAuthorityResponse
-	(*Authorities)(nil),          // 7: ovgate.v1.Authorities
-	(*Revocation)(nil),           // 8: ovgate.v1.Revocation
-	(*Signed)(nil),               // 9: ovgate.v1.Signed
+	(*StoredFallback)(nil),       // 2: ovgate.v1.StoredFallback
+	(*Offer)(nil),                // 3: ovgate.v1.Offer
+	(*GetVerdictRequest)(nil),    // 4: ovgate.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 5: ovgate.v1.GetVerdictResponse
+	(*GetAuthorityRequest)(nil),  // 6: ovgate.v1.GetAuthorityRequest
+	(*GetAuthorityResponse)(nil), // 7: ovgate.v1.GetAuthorityResponse
+	(*Authorities)(nil),          // 8: ovgate.v1.Authorities
+	(*Revocation)(nil),           // 9: ovgate.v1.Revocation
+	(*Signed)(nil),               // 10: ovgate.v1.Signed
 }
 var file_ovgate_v1_broker_proto_depIdxs = []int32{
-	2, // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
-	8, // 1: ovgate.v1.IssueTicketsResponse.revocations:type_name -> ovgate.v1.Revocation
-	9, // 2: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
-	9, // 3: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
-	9, // 4: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
-	0, // 5: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
-	3, // 6: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
-	5, // 7: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
-	1, // 8: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
-	4, // 9: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
-	6, // 10: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
+	9,  // 1: ovgate.v1.IssueTicketsResponse.revocations:type_name -> ovgate.v1.Revocation
+	3,  // 2: ovgate.v1.IssueTicketsResponse.fallback:type_name -> ovgate.v1.Offer
+	3,  // 3: ovgate.v1.IssueTicketsResponse.standby:type_name -> ovgate.v1.Offer
+	1,  // 4: ovgate.v1.StoredFallback.tickets:type_name -> ovgate.v1.IssueTicketsResponse
+	10, // 5: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
+	10, // 6: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
+	10, // 7: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
+	0,  // 8: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
+	4,  // 9: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
+	6,  // 10: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
+	1,  // 11: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
+	5,  // 12: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
+	7,  // 13: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_broker_proto_init() }
@@ -559,7 +673,7 @@ func file_ovgate_v1_broker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_broker_proto_rawDesc), len(file_ovgate_v1_broker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -274,6 +274,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Drain
 	//	*FeedRecord_Revocation
 	//	*FeedRecord_Publication
+	//	*FeedRecord_Access
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,6 +389,15 @@ func (x *FeedRecord) GetPublication() *PublicationRecord {
 	return nil
 }
 
+func (x *FeedRecord) GetAccess() *AccessRecord {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_Access); ok {
+			return x.Access
+		}
+	}
+	return nil
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -426,6 +436,10 @@ type FeedRecord_Publication struct {
 	Publication *PublicationRecord `protobuf:"bytes,7,opt,name=publication,proto3,oneof"`
 }
 
+type FeedRecord_Access struct {
+	Access *AccessRecord `protobuf:"bytes,20,opt,name=access,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -442,6 +456,62 @@ func (*FeedRecord_Revocation) isFeedRecord_Body() {}
 
 func (*FeedRecord_Publication) isFeedRecord_Body() {}
 
+func (*FeedRecord_Access) isFeedRecord_Body() {}
+
+// AccessRecord states that a token, a VM's name and address, or a service with its backends exists.
+type AccessRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes of a hash of the content, so a change deletes one record and adds another.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Deleted       bool   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessRecord) Reset() {
+	*x = AccessRecord{}
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessRecord) ProtoMessage() {}
+
+func (x *AccessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
+func (*AccessRecord) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AccessRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *AccessRecord) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 // NodeRecord is the current registration of a host, a control node or a live gateway incarnation.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +524,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +536,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +549,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRecord) GetRole() Role {
@@ -520,7 +590,7 @@ type OverlayRecord struct {
 
 func (x *OverlayRecord) Reset() {
 	*x = OverlayRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +602,7 @@ func (x *OverlayRecord) String() string {
 func (*OverlayRecord) ProtoMessage() {}
 
 func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +615,7 @@ func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayRecord.ProtoReflect.Descriptor instead.
 func (*OverlayRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OverlayRecord) GetVni() uint32 {
@@ -611,7 +681,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xa3\x03\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xd6\x03\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -623,8 +693,12 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
 	"revocation\x12@\n" +
-	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublicationB\x06\n" +
-	"\x04body\"|\n" +
+	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublication\x121\n" +
+	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06accessB\x06\n" +
+	"\x04body\"@\n" +
+	"\fAccessRecord\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\"|\n" +
 	"\n" +
 	"NodeRecord\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
@@ -652,42 +726,44 @@ func file_ovgate_v1_feed_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_feed_proto_rawDescData
 }
 
-var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),       // 0: ovgate.v1.FeedRequest
 	(*FeedResponse)(nil),      // 1: ovgate.v1.FeedResponse
 	(*NumberedRecord)(nil),    // 2: ovgate.v1.NumberedRecord
 	(*FeedHeartbeat)(nil),     // 3: ovgate.v1.FeedHeartbeat
 	(*FeedRecord)(nil),        // 4: ovgate.v1.FeedRecord
-	(*NodeRecord)(nil),        // 5: ovgate.v1.NodeRecord
-	(*OverlayRecord)(nil),     // 6: ovgate.v1.OverlayRecord
-	(*Signed)(nil),            // 7: ovgate.v1.Signed
-	(*Location)(nil),          // 8: ovgate.v1.Location
-	(*Drain)(nil),             // 9: ovgate.v1.Drain
-	(*Revocation)(nil),        // 10: ovgate.v1.Revocation
-	(*PublicationRecord)(nil), // 11: ovgate.v1.PublicationRecord
-	(Role)(0),                 // 12: ovgate.v1.Role
+	(*AccessRecord)(nil),      // 5: ovgate.v1.AccessRecord
+	(*NodeRecord)(nil),        // 6: ovgate.v1.NodeRecord
+	(*OverlayRecord)(nil),     // 7: ovgate.v1.OverlayRecord
+	(*Signed)(nil),            // 8: ovgate.v1.Signed
+	(*Location)(nil),          // 9: ovgate.v1.Location
+	(*Drain)(nil),             // 10: ovgate.v1.Drain
+	(*Revocation)(nil),        // 11: ovgate.v1.Revocation
+	(*PublicationRecord)(nil), // 12: ovgate.v1.PublicationRecord
+	(Role)(0),                 // 13: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
 	3,  // 1: ovgate.v1.FeedResponse.heartbeat:type_name -> ovgate.v1.FeedHeartbeat
 	4,  // 2: ovgate.v1.NumberedRecord.record:type_name -> ovgate.v1.FeedRecord
-	5,  // 3: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
-	7,  // 4: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
-	8,  // 5: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
-	6,  // 6: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
-	9,  // 7: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
-	10, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
-	11, // 9: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
-	12, // 10: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	7,  // 11: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 12: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 13: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 3: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
+	8,  // 4: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
+	9,  // 5: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
+	7,  // 6: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
+	10, // 7: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
+	11, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
+	12, // 9: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
+	5,  // 10: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
+	13, // 11: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	8,  // 12: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 13: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	1,  // 14: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -707,6 +783,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Drain)(nil),
 		(*FeedRecord_Revocation)(nil),
 		(*FeedRecord_Publication)(nil),
+		(*FeedRecord_Access)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -714,7 +791,7 @@ func file_ovgate_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_feed_proto_rawDesc), len(file_ovgate_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -305,9 +305,11 @@ type ReportGatewayRequest struct {
 	// The operator's newest decision that the gateway knows.
 	Drain *Drain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// The public ports whose publication a recent snapshot lacked.
-	LostPorts     []*ReleasedPort `protobuf:"bytes,31,rep,name=lost_ports,json=lostPorts,proto3" json:"lost_ports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostPorts []*ReleasedPort `protobuf:"bytes,31,rep,name=lost_ports,json=lostPorts,proto3" json:"lost_ports,omitempty"`
+	// The gateway checks Ticket.conditions.
+	AcceptsConditionalTickets bool `protobuf:"varint,50,opt,name=accepts_conditional_tickets,json=acceptsConditionalTickets,proto3" json:"accepts_conditional_tickets,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
@@ -464,6 +466,13 @@ func (x *ReportGatewayRequest) GetLostPorts() []*ReleasedPort {
 		return x.LostPorts
 	}
 	return nil
+}
+
+func (x *ReportGatewayRequest) GetAcceptsConditionalTickets() bool {
+	if x != nil {
+		return x.AcceptsConditionalTickets
+	}
+	return false
 }
 
 // ReleasedPort is a public port in quarantine.
@@ -1008,7 +1017,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xd8\x05\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\x98\x06\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1032,7 +1041,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x0frefused_tenants\x18( \x03(\tR\x0erefusedTenants\x12&\n" +
 	"\x05drain\x18\x1e \x01(\v2\x10.ovgate.v1.DrainR\x05drain\x126\n" +
 	"\n" +
-	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\"h\n" +
+	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +
+	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\"h\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +

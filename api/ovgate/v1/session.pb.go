@@ -37,7 +37,9 @@ type Ticket struct {
 	Service string    `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
 	// If set, the incarnation of the control node that issued the ticket. Signed.signature is then an
 	// HMAC under a key of that incarnation and the gateway's, and Signed.certificate is empty.
-	Issuer        uint64 `protobuf:"fixed64,9,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Issuer uint64 `protobuf:"fixed64,9,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Set in a conditional ticket, which is long-lived.
+	Conditions    *TicketConditions `protobuf:"bytes,20,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,68 @@ func (x *Ticket) GetIssuer() uint64 {
 	return 0
 }
 
+func (x *Ticket) GetConditions() *TicketConditions {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+// TicketConditions lets a gateway check that a broker would still issue a ticket.
+type TicketConditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The AccessRecord digests of the token, the targets and the service, all of which must be current.
+	AccessDigests [][]byte `protobuf:"bytes,1,rep,name=access_digests,json=accessDigests,proto3" json:"access_digests,omitempty"`
+	// The time of issue on the gateway's monotonic clock.
+	IssuedUptimeMs uint64 `protobuf:"varint,2,opt,name=issued_uptime_ms,json=issuedUptimeMs,proto3" json:"issued_uptime_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TicketConditions) Reset() {
+	*x = TicketConditions{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketConditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketConditions) ProtoMessage() {}
+
+func (x *TicketConditions) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketConditions.ProtoReflect.Descriptor instead.
+func (*TicketConditions) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TicketConditions) GetAccessDigests() [][]byte {
+	if x != nil {
+		return x.AccessDigests
+	}
+	return nil
+}
+
+func (x *TicketConditions) GetIssuedUptimeMs() uint64 {
+	if x != nil {
+		return x.IssuedUptimeMs
+	}
+	return 0
+}
+
 // Target is a VM that a ticket admits, with the broker's latest location.
 type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +212,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[1]
+	mi := &file_ovgate_v1_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +224,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[1]
+	mi := &file_ovgate_v1_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +237,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Target) GetName() string {
@@ -206,15 +270,17 @@ func (x *Target) GetLocation() *Location {
 
 // Open is the payload of the client's first frame.
 type Open struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        *Signed                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket *Signed                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The first bytes of the client's stream. A gateway discards them if it sends Paused or refuses the session.
+	EarlyData     []byte `protobuf:"bytes,20,opt,name=early_data,json=earlyData,proto3" json:"early_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[2]
+	mi := &file_ovgate_v1_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +292,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[2]
+	mi := &file_ovgate_v1_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,12 +305,19 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Open) GetTicket() *Signed {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Open) GetEarlyData() []byte {
+	if x != nil {
+		return x.EarlyData
 	}
 	return nil
 }
@@ -261,13 +334,15 @@ type Opened struct {
 	ClientAddress string `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// The shortest outage of the client after which the gateway may reset the session. Zero means unknown.
 	ClientTimeoutMs uint32 `protobuf:"varint,6,opt,name=client_timeout_ms,json=clientTimeoutMs,proto3" json:"client_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if Open.early_data counts as a Data frame. Otherwise the client must send those bytes again.
+	EarlyDataAccepted bool `protobuf:"varint,20,opt,name=early_data_accepted,json=earlyDataAccepted,proto3" json:"early_data_accepted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[3]
+	mi := &file_ovgate_v1_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +354,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[3]
+	mi := &file_ovgate_v1_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +367,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Opened) GetSessionId() uint64 {
@@ -337,6 +412,13 @@ func (x *Opened) GetClientTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Opened) GetEarlyDataAccepted() bool {
+	if x != nil {
+		return x.EarlyDataAccepted
+	}
+	return false
+}
+
 // Witnesses is the payload of the frame that replaces the client's list of whom to ask for a verdict.
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,14 +426,17 @@ type Witnesses struct {
 	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// While the CA is being replaced, the authorities under which a verdict may be signed, in PEM form.
 	// The client uses them for nothing else.
-	VerdictCaPem  []byte `protobuf:"bytes,2,opt,name=verdict_ca_pem,json=verdictCaPem,proto3" json:"verdict_ca_pem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerdictCaPem []byte `protobuf:"bytes,2,opt,name=verdict_ca_pem,json=verdictCaPem,proto3" json:"verdict_ca_pem,omitempty"`
+	// The highest Revocation.issued_before_unix of a gateway or control node. A client that lacks that
+	// revocation asks a broker before its next session.
+	LatestRevocationUnix int64 `protobuf:"varint,20,opt,name=latest_revocation_unix,json=latestRevocationUnix,proto3" json:"latest_revocation_unix,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +448,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +461,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witnesses) GetEndpoints() []string {
@@ -391,6 +476,13 @@ func (x *Witnesses) GetVerdictCaPem() []byte {
 		return x.VerdictCaPem
 	}
 	return nil
+}
+
+func (x *Witnesses) GetLatestRevocationUnix() int64 {
+	if x != nil {
+		return x.LatestRevocationUnix
+	}
+	return 0
 }
 
 // VerdictAnswer is the payload of the reply to a verdict query.
@@ -410,7 +502,7 @@ type VerdictAnswer struct {
 
 func (x *VerdictAnswer) Reset() {
 	*x = VerdictAnswer{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +514,7 @@ func (x *VerdictAnswer) String() string {
 func (*VerdictAnswer) ProtoMessage() {}
 
 func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +527,7 @@ func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictAnswer.ProtoReflect.Descriptor instead.
 func (*VerdictAnswer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VerdictAnswer) GetIncarnation() uint64 {
@@ -470,7 +562,7 @@ var File_ovgate_v1_session_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\x85\x02\n" +
+	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc2\x02\n" +
 	"\x06Ticket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12*\n" +
@@ -480,14 +572,22 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x04port\x18\x06 \x01(\rR\x04port\x12+\n" +
 	"\atargets\x18\a \x03(\v2\x11.ovgate.v1.TargetR\atargets\x12\x18\n" +
 	"\aservice\x18\b \x01(\tR\aservice\x12\x16\n" +
-	"\x06issuer\x18\t \x01(\x06R\x06issuer\"y\n" +
+	"\x06issuer\x18\t \x01(\x06R\x06issuer\x12;\n" +
+	"\n" +
+	"conditions\x18\x14 \x01(\v2\x1b.ovgate.v1.TicketConditionsR\n" +
+	"conditions\"c\n" +
+	"\x10TicketConditions\x12%\n" +
+	"\x0eaccess_digests\x18\x01 \x03(\fR\raccessDigests\x12(\n" +
+	"\x10issued_uptime_ms\x18\x02 \x01(\x04R\x0eissuedUptimeMs\"y\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12/\n" +
-	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"1\n" +
+	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"P\n" +
 	"\x04Open\x12)\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\"\xca\x01\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1d\n" +
+	"\n" +
+	"early_data\x18\x14 \x01(\fR\tearlyData\"\xfa\x01\n" +
 	"\x06Opened\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x0e\n" +
@@ -495,10 +595,12 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x05vm_id\x18\x03 \x01(\fR\x04vmId\x12)\n" +
 	"\x10ingress_endpoint\x18\x04 \x01(\tR\x0fingressEndpoint\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12*\n" +
-	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\"O\n" +
+	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\x12.\n" +
+	"\x13early_data_accepted\x18\x14 \x01(\bR\x11earlyDataAccepted\"\x85\x01\n" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
-	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\"\x9f\x01\n" +
+	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
+	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\"\x9f\x01\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +
@@ -517,27 +619,29 @@ func file_ovgate_v1_session_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_session_proto_rawDescData
 }
 
-var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ovgate_v1_session_proto_goTypes = []any{
-	(*Ticket)(nil),        // 0: ovgate.v1.Ticket
-	(*Target)(nil),        // 1: ovgate.v1.Target
-	(*Open)(nil),          // 2: ovgate.v1.Open
-	(*Opened)(nil),        // 3: ovgate.v1.Opened
-	(*Witnesses)(nil),     // 4: ovgate.v1.Witnesses
-	(*VerdictAnswer)(nil), // 5: ovgate.v1.VerdictAnswer
-	(*Location)(nil),      // 6: ovgate.v1.Location
-	(*Signed)(nil),        // 7: ovgate.v1.Signed
+	(*Ticket)(nil),           // 0: ovgate.v1.Ticket
+	(*TicketConditions)(nil), // 1: ovgate.v1.TicketConditions
+	(*Target)(nil),           // 2: ovgate.v1.Target
+	(*Open)(nil),             // 3: ovgate.v1.Open
+	(*Opened)(nil),           // 4: ovgate.v1.Opened
+	(*Witnesses)(nil),        // 5: ovgate.v1.Witnesses
+	(*VerdictAnswer)(nil),    // 6: ovgate.v1.VerdictAnswer
+	(*Location)(nil),         // 7: ovgate.v1.Location
+	(*Signed)(nil),           // 8: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
-	1, // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
-	6, // 1: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	7, // 2: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
-	7, // 3: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
+	1, // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
+	7, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	8, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	8, // 4: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_session_proto_init() }
@@ -552,7 +656,7 @@ func file_ovgate_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_session_proto_rawDesc), len(file_ovgate_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
