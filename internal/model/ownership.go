@@ -174,7 +174,8 @@ func (ownership Ownership) findSource(claim Claim, registry HostRegistry) (sourc
 	if claim.Location.State == StatePaused {
 		runEpoch--
 	}
-	isOwner = claim.Sender == ownership.getProvenLocation().GetOwner()
+	owner := ownership.getProvenLocation().GetOwner()
+	isOwner = claim.Sender == owner
 	for _, allowed := range ownership.listTransitions() {
 		switch {
 		case allowed.to != claim.Sender:
@@ -184,7 +185,7 @@ func (ownership Ownership) findSource(claim Claim, registry HostRegistry) (sourc
 			isOwner = true
 		}
 	}
-	if exempt, found := ownership.findHostWithoutGrants(registry); found && !isOwner && runEpoch > exempt.epoch {
+	if exempt, found := ownership.findHostWithoutGrants(registry); found && exempt.to != claim.Sender && runEpoch > exempt.epoch && claim.Sender != owner {
 		return exempt.to, true
 	}
 	return "", isOwner

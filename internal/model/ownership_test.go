@@ -94,6 +94,7 @@ func TestWhoMayStateALocation(t *testing.T) {
 			{setGeneration(newRun("c", 2, newGrant("", "b", 1), newGrant("b", "c", 2)), 1), nil}, {newRun("a", math.MaxUint64), ErrOutdated}, {newDeletion("a", 5), ErrNotOwner},
 		},
 		"through an old agent":    {{newPause("a", "old", 6), nil}, {newRun("old", 6), nil}, {newDeletion("c", 0), ErrNotOwner}, {newRun("c", 7), nil}, {newRun("x", 8), ErrNotOwner}},
+		"return to an old agent":  {{newPause("a", "old", 6), nil}, {newPause("old", "c", 7), nil}, {newRun("c", 1006), nil}, {newRun("old", 1007), nil}},
 		"missed an old agent":     {{newPause("a", "old", 6), nil}, {newRun("c", 7), nil}},
 		"old agent without grant": {{newRun("old", 6), ErrNotOwner}},
 		"placed on an old agent":  {{setGeneration(newPause("b", "old", 2, newGrant("", "b", 1)), 1), nil}, {newRun("old", 2), nil}},
