@@ -44,7 +44,7 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 	}
 	method := path.Base(request.URL.Path)
 	isRead := strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Get")
-	for remainingCount := len(pool.brokers) - 1; ; remainingCount-- {
+	for attemptCount := 1; ; attemptCount++ {
 		broker, err := transport.selectBroker(ctx)
 		if err != nil {
 			return nil, err
@@ -61,7 +61,7 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 		if _, isUnsent := errors.AsType[dialError](err); err != nil && !isUnsent && !isRead && ctx.Err() == nil {
 			return nil, connect.NewError(connect.CodeUnknown, fmt.Errorf("%s may or may not have been applied: broker %s: %w", method, broker.address, err))
 		}
-		if remainingCount == 0 || ctx.Err() != nil {
+		if attemptCount >= len(pool.listBrokers()) || ctx.Err() != nil {
 			return response, err
 		}
 		if err == nil {
@@ -74,7 +74,7 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 // must not be sent to several brokers at once.
 func (transport *adminTransport) selectBroker(ctx context.Context) (*broker, error) {
 	pool := transport.client.brokers
-	for _, broker := range pool.brokers {
+	for _, broker := range pool.listBrokers() {
 		if broker.trustedUntil.Load() > int64(readClock()) {
 			return broker, nil
 		}
@@ -82,6 +82,9 @@ func (transport *adminTransport) selectBroker(ctx context.Context) (*broker, err
 	identity, broker, failure := callBrokers(ctx, pool, transport.client.credential, func(ctx context.Context) (*ovgatev1.GetIdentityResponse, error) {
 		return transport.probe.GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
 	})
+	if failure != nil && IsProxyRefusal(failure) {
+		return nil, connect.NewError(connect.CodeUnavailable, failure)
+	}
 	if failure != nil && failure.isTransient() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(failure.Message))
 	}

@@ -38,6 +38,9 @@ func readClock() time.Duration { return time.Since(clockOrigin) }
 
 type broker struct {
 	address string
+	// name is set if the client resolves address. isResolved marks an address that came from a name.
+	name       *brokerName
+	isResolved bool
 	// Both are values of readClock.
 	penalizedUntil atomic.Int64
 	trustedUntil   atomic.Int64
@@ -53,7 +56,7 @@ type brokerPool struct {
 	options   Options
 	tlsConfig *tls.Config
 	brokers   []*broker
-	transport *http.Transport
+	transport *pooledTransport
 	service   ovgatev1connect.BrokerServiceClient
 	latency   latencyEstimate
 	// checkRevocation is nil while no CA is known.
@@ -89,7 +92,7 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		if err != nil {
 			return nil, err
 		}
-		pool.brokers = append(pool.brokers, &broker{address: address})
+		pool.brokers = append(pool.brokers, &broker{address: address, name: newBrokerName(address, options)})
 	}
 	// Session data has the post-quantum key exchange. A token will have expired long before a
 	// recording of this leg can be decrypted, and ML-KEM would be a third of its cost.
@@ -97,12 +100,12 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 	if !options.FreshBrokerConnection {
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
-	pool.transport = &http.Transport{
+	pool.transport = newPooledTransport(&http.Transport{
 		DialTLSContext: pool.dialBroker, DisableCompression: true, ForceAttemptHTTP2: true, IdleConnTimeout: 30 * time.Second,
 		// Without a limit, every request that finds no connection would run its own handshake.
 		MaxConnsPerHost: 16,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout},
-	}
+	})
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
 	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
 	return pool, nil
@@ -123,7 +126,11 @@ func (pool *brokerPool) dialBroker(ctx context.Context, _, _ string) (net.Conn, 
 func (pool *brokerPool) connectBroker(ctx context.Context, route route, wrapSocket func(net.Conn) net.Conn) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	socket, err := pool.options.dialServer(ctx, route.broker.address, route.waitForHandshakeTurn)
+	options := pool.options
+	if route.broker.isResolved {
+		options.Proxy = http.ProxyURL(nil) // No proxy applies to its name.
+	}
+	socket, err := options.dialServer(ctx, route.broker.address, route.waitForHandshakeTurn)
 	if err != nil {
 		return nil, dialError{err}
 	}
@@ -165,8 +172,9 @@ func (pool *brokerPool) Do(request *http.Request) (*http.Response, error) {
 func (pool *brokerPool) listByPreference() []*broker {
 	now := int64(readClock())
 	var healthy, penalized []*broker
-	for _, index := range rand.Perm(len(pool.brokers)) {
-		if broker := pool.brokers[index]; broker.penalizedUntil.Load() > now {
+	brokers := pool.listBrokers()
+	for _, index := range rand.Perm(len(brokers)) {
+		if broker := brokers[index]; broker.penalizedUntil.Load() > now {
 			penalized = append(penalized, broker)
 		} else {
 			healthy = append(healthy, broker)
@@ -179,6 +187,21 @@ func (pool *brokerPool) listByPreference() []*broker {
 // ingress_unavailable, and returns that broker. A refusal with a retry delay is final too,
 // because trying the others at once would multiply the load of a stampede.
 func callBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
+	pool.resolveNames(ctx)
+	if !pool.options.FreshBrokerConnection {
+		// The timeout leaves a second broker time to show that only the first has failed.
+		watchedCtx, cancel := pool.transport.watchStaleness(ctx, pool.latency.getHedgeDelay()*3/2)
+		defer cancel()
+		response, broker, failure := hedgeBrokers(watchedCtx, pool, credential, call)
+		if failure == nil || !errors.Is(context.Cause(watchedCtx), errStaleConnections) {
+			return response, broker, failure
+		}
+	}
+	return hedgeBrokers(ctx, pool, credential, call)
+}
+
+// hedgeBrokers tries each broker at most once.
+func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credential credential, call func(context.Context) (Response, error)) (Response, *broker, *Error) {
 	brokers := pool.listByPreference()
 	refusals := make([]*Error, len(brokers))
 	response, index, err := (&hedge[Response]{
@@ -219,7 +242,7 @@ func decodeBrokerError(err error, address string) *Error {
 	}
 	connectError, ok := errors.AsType[*connect.Error](err)
 	if !ok || !connect.IsWireError(err) {
-		return &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: fmt.Sprintf("no broker answered: %s: %v", address, cmp.Or(errors.Unwrap(err), err))}
+		return &Error{Code: CodeIngressUnavailable, Cause: getDialCause(err), Step: StepBroker, Message: fmt.Sprintf("no broker answered: %s: %v", address, cmp.Or(errors.Unwrap(err), err))}
 	}
 	for _, detail := range connectError.Details() {
 		// A detail of an unknown type yields no value.

@@ -55,11 +55,13 @@ type Options struct {
 	Logger *slog.Logger
 
 	idleClientTimeout time.Duration
+	hasDefaultDialer  bool
 }
 
 func (options Options) withDefaults() Options {
 	if options.DialContext == nil {
 		options.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
+		options.hasDefaultDialer = true
 	}
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment

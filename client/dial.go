@@ -67,7 +67,7 @@ func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 		if failure == nil {
 			return conn, nil
 		}
-		if !failure.isTransient() {
+		if !failure.isTransient() || IsProxyRefusal(failure) {
 			return nil, explainFailure(ctx, failure)
 		}
 		remaining := state.deadline - readClock()
@@ -137,6 +137,9 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 		conn, index, isExpired, err := client.connectAnyGateway(setupCtx, offers, tlsConfig, offerTimeout, hasFailure)
 		if cancel(); isExpired {
 			state.offerTimeoutFactor *= 2
+		}
+		if hasFailure && IsProxyRefusal(err) {
+			break
 		}
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, cmp.Or(unanswered, failure)
@@ -211,7 +214,7 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 			return conn, nil
 		}
 	}
-	failure := &Error{Code: CodeIngressUnavailable, Step: StepGateway, Gateway: offer.Gateway, Incarnation: offer.Incarnation}
+	failure := &Error{Code: CodeIngressUnavailable, Cause: getDialCause(err), Step: StepGateway, Gateway: offer.Gateway, Incarnation: offer.Incarnation}
 	if delay, ok := admission.ParseRefusal(err); ok {
 		failure.RetryAfter, err = delay, errors.New("overloaded")
 	} else if errors.Is(context.Cause(ctx), errOfferTimeout) {

@@ -48,6 +48,9 @@ const (
 	CauseHostUnreachable Cause = "host_unreachable"
 	// CauseSYNUnanswered refines CodeConnectionRefused: the guest neither accepted nor refused.
 	CauseSYNUnanswered Cause = "syn_unanswered"
+	// CauseProxyRefused refines CodeIngressUnavailable: the proxy refuses every broker or every
+	// offered gateway, or its URL is not supported. Dial does not retry it.
+	CauseProxyRefused Cause = "proxy_refused"
 )
 
 var causes = map[ovgatev1.FailureCause]Cause{

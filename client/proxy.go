@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,24 @@ import (
 )
 
 const maxProxyResponseSize = 64 << 10
+
+// proxyRefusal is a failure that lasts until the proxy's rules or the client's settings change.
+type proxyRefusal struct{ error }
+
+// getDialCause returns the Cause for an error of dialServer.
+func getDialCause(err error) Cause {
+	if _, ok := errors.AsType[proxyRefusal](err); ok {
+		return CauseProxyRefused
+	}
+	return ""
+}
+
+// IsProxyRefusal reports whether err's chain has an *Error with CauseProxyRefused. A retry cannot
+// succeed, and one with a wrong password can lock the user's account.
+func IsProxyRefusal(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Cause == CauseProxyRefused
+}
 
 // getProxy returns the proxy for address, or nil for a direct connection.
 func (options Options) getProxy(address string) (*url.URL, error) {
@@ -42,7 +61,7 @@ func (options Options) dialTCP(ctx context.Context, address string) (net.Conn, e
 		return options.DialContext(ctx, "tcp", address)
 	}
 	if proxy.Scheme != "http" {
-		return nil, fmt.Errorf("proxy %s has scheme %q, expected http", proxy.Host, proxy.Scheme)
+		return nil, proxyRefusal{fmt.Errorf("proxy %s has scheme %q, expected http", proxy.Host, proxy.Scheme)}
 	}
 	conn, err := options.DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	if err != nil {
@@ -74,8 +93,13 @@ func requestTunnel(conn net.Conn, proxy *url.URL, address string) error {
 	if err != nil {
 		return err
 	}
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("status %q", response.Status)
+	if response.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("status %q", response.Status)
+	switch response.StatusCode {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired:
+		return proxyRefusal{err}
+	}
+	return err
 }

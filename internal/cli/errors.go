@@ -39,6 +39,7 @@ var nextSteps = map[client.Code]string{
 var nextStepsByCause = map[client.Cause]string{
 	client.CauseHostUnreachable: "try again, or ask an operator to check the VM's host with 'ovgate host list'",
 	client.CauseSYNUnanswered:   "check the guest's firewall and its route to that address",
+	client.CauseProxyRefused:    "check the URL and password in HTTPS_PROXY, and that the proxy allows CONNECT to that port",
 }
 
 // failure is an error with a stable code and the user's next step.

@@ -223,7 +223,7 @@ func (app *application) runAdmin(run func(ctx context.Context, arguments []strin
 func callAdmin[Request, Response any](ctx context.Context, app *application, method func(adminClient, context.Context, Request) (Response, error), request Request) (Response, error) {
 	for deadline := time.Now().Add(app.connectTimeout); ; {
 		response, err := method(app.admin, ctx, request)
-		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || time.Until(deadline) <= 0 {
+		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || client.IsProxyRefusal(err) || time.Until(deadline) <= 0 {
 			return response, err
 		}
 		if err := wait.SleepOrFail(ctx, min(adminRetryDelay/2+rand.N(adminRetryDelay), time.Until(deadline))); err != nil {
