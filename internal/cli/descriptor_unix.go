@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const errAddressInUse = unix.EADDRINUSE
+
 // controlDescriptor calls operation with the descriptor of raw.
 func controlDescriptor(raw syscall.RawConn, operation func(descriptor int) error) error {
 	var operationErr error
@@ -22,6 +24,24 @@ func inlineUrgentData(raw syscall.RawConn) error {
 	return controlDescriptor(raw, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
 	})
+}
+
+// takeSocketError returns and clears the socket's pending error.
+func takeSocketError(raw syscall.RawConn) (pending syscall.Errno, err error) {
+	err = controlDescriptor(raw, func(descriptor int) error {
+		value, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ERROR)
+		pending = syscall.Errno(value)
+		return err
+	})
+	return pending, err
+}
+
+func isConnected(raw syscall.RawConn) bool {
+	err := controlDescriptor(raw, func(descriptor int) error {
+		_, err := unix.Getpeername(descriptor)
+		return err
+	})
+	return err == nil
 }
 
 // sharedFile is a standard stream, which another process can make non-blocking at any time.

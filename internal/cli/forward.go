@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,111 +21,164 @@ import (
 // acceptRetryDelay follows a failed accept, which usually means that no descriptor is free.
 const acceptRetryDelay = 250 * time.Millisecond
 
+// portMapping is one [LOCAL_PORT:]PORT argument.
+type portMapping struct {
+	localPort uint16
+	target    client.Target
+}
+
 func (app *application) newForwardCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "forward TARGET [LOCAL_PORT:]PORT",
-		Short: "Forward a local port to a VM or service",
-		Long: `Listen on 127.0.0.1 and carry each accepted connection as its own session. TARGET is a VM's name
-or service/NAME. LOCAL_PORT defaults to PORT, and 0 picks a free one. The first line on stdout
-is "listening on 127.0.0.1:N".
+		Use:   "forward TARGET [LOCAL_PORT:]PORT...",
+		Short: "Forward local ports to a VM or service",
+		Long: `Listen on 127.0.0.1 and ::1, and carry each accepted connection as its own session. TARGET is a
+VM's name or service/NAME. LOCAL_PORT defaults to PORT, and 0 picks a free one. Stdout gets one
+line "listening on 127.0.0.1:N" for each port, in the order of the arguments.
 
 A session that is refused or reset resets its local connection. Each new session uses the token
 and the CA that are in the configuration file at that time.`,
 		Example: `  ovgate forward db-1 5432
-  ovgate forward service/web 8080:80`,
-		Args:              expectArguments("TARGET", "[LOCAL_PORT:]PORT"),
+  ovgate forward service/web 8080:80 8443:443`,
+		Args:              expectArguments("TARGET", "[LOCAL_PORT:]PORT..."),
 		ValidArgsFunction: completeFirstName(app, listVMs),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			localText, remoteText, hasLocal := strings.Cut(arguments[1], ":")
-			if !hasLocal {
-				remoteText = localText
-			}
-			target, err := app.parseTarget(arguments[0], remoteText)
-			if err != nil {
-				return err
-			}
-			localPort, err := parsePort("LOCAL_PORT", localText, 0)
-			if err != nil {
-				return err
+			var mappings []portMapping
+			for _, text := range arguments[1:] {
+				mapping, err := app.parsePortMapping(arguments[0], text)
+				if err != nil {
+					return err
+				}
+				mappings = append(mappings, mapping)
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
-			return app.runWithQueuedMessages(func() error { return app.runForward(ctx, target, localPort) })
+			return app.runWithQueuedMessages(func() error { return app.runForward(ctx, mappings) })
 		},
 	}
 }
 
-// runForward serves until ctx ends, and then resets the open sessions.
-func (app *application) runForward(ctx context.Context, target client.Target, localPort uint16) error {
+func (app *application) parsePortMapping(targetName, text string) (portMapping, error) {
+	localText, remoteText, hasLocal := strings.Cut(text, ":")
+	if !hasLocal {
+		remoteText = localText
+	}
+	target, err := app.parseTarget(targetName, remoteText)
+	if err != nil {
+		return portMapping{}, err
+	}
+	localPort, err := parsePort("LOCAL_PORT", localText, 0)
+	return portMapping{localPort, target}, err
+}
+
+// forwarder holds what the listeners of one forward command share.
+type forwarder struct {
+	app     *application
+	running sync.WaitGroup
+
+	mutex  sync.Mutex
+	dialer *client.Client
+}
+
+// runForward serves until ctx ends, and then resets the open sessions. It prints nothing unless
+// it can listen on every port.
+func (app *application) runForward(ctx context.Context, mappings []portMapping) error {
 	dialer, err := app.newClient()
 	if err != nil {
 		return err
 	}
-	defer func() { dialer.Close() }()
-	// Accepted sockets inherit the option before their first byte arrives.
-	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return inlineUrgentData(raw) }}
-	listener, err := listenConfig.Listen(ctx, "tcp4", fmt.Sprint("127.0.0.1:", localPort))
-	if err != nil {
-		return newFailure(codeLocal, fmt.Sprintf("choose another local port, or 0:%d for a free one", target.Port), "%v", err)
+	shared := &forwarder{app: app, dialer: dialer}
+	defer func() { shared.dialer.Close() }()
+	targets := map[*net.TCPListener]client.Target{}
+	defer func() {
+		for listener := range targets {
+			listener.Close()
+		}
+	}()
+	var lines strings.Builder
+	for _, mapping := range mappings {
+		listeners, err := listenLoopback(ctx, mapping.localPort)
+		if err != nil {
+			return newFailure(codeLocal, fmt.Sprintf("choose another local port, or 0:%d for a free one", mapping.target.Port), "%v", err)
+		}
+		for _, listener := range listeners {
+			targets[listener] = mapping.target
+		}
+		fmt.Fprintln(&lines, "listening on", listeners[0].Addr())
 	}
-	defer listener.Close()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	if _, err := fmt.Fprintln(app.Out, "listening on", listener.Addr()); err != nil {
+	if _, err := fmt.Fprint(app.Out, &lines); err != nil {
 		return err
 	}
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
+	for listener, target := range targets {
+		shared.running.Go(func() { shared.acceptConnections(ctx, listener, target) })
+	}
+	shared.running.Wait()
+	return nil
+}
+
+// acceptConnections returns when ctx ends.
+func (shared *forwarder) acceptConnections(ctx context.Context, listener *net.TCPListener, target client.Target) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
-		local, err := listener.(*net.TCPListener).AcceptTCP()
+		socket, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
-			return nil
+			return
 		}
 		if err != nil {
-			app.printError(err)
+			shared.app.printError(err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		// While the file is being replaced or is invalid, the last valid token stays in use.
-		if config, err := app.loadConfig(); err == nil {
-			dialer = app.refreshClient(dialer, config)
-		}
-		sessionDialer := dialer
-		sessions.Go(func() {
+		dialer := shared.refreshClient()
+		shared.running.Go(func() {
 			// A local program that resets its own connection needs no message.
-			if err := forwardConnection(ctx, sessionDialer, target, local); client.GetCode(err) != "" && ctx.Err() == nil {
-				app.printError(err)
+			if err := forwardConnection(ctx, dialer, target, socket); client.GetCode(err) != "" {
+				shared.app.printError(err)
 			}
 		})
 	}
 }
 
-// refreshClient returns a client with the token and the CA of config.
-func (app *application) refreshClient(dialer *client.Client, config client.Config) *client.Client {
-	if config.CA != dialer.CA() {
-		if replacement, err := client.New(config, app.getClientOptions()); err == nil {
-			dialer.Close()
-			return replacement
+// refreshClient returns a client with the token and the CA of the configuration file.
+func (shared *forwarder) refreshClient() *client.Client {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	config, err := shared.app.loadConfig()
+	if err != nil {
+		return shared.dialer // While the file is being replaced or is invalid, the last valid token stays in use.
+	}
+	if config.CA != shared.dialer.CA() {
+		if replacement, err := client.New(config, shared.app.getClientOptions()); err == nil {
+			shared.dialer.Close()
+			shared.dialer = replacement
 		}
 	}
-	return dialer.WithToken(config.Token)
+	shared.dialer = shared.dialer.WithToken(config.Token)
+	return shared.dialer
 }
 
-func forwardConnection(ctx context.Context, dialer *client.Client, target client.Target, local *net.TCPConn) error {
-	defer local.Close()
+// forwardConnection returns context.Canceled if ctx or a reset of socket ended the session.
+func forwardConnection(ctx context.Context, dialer *client.Client, target client.Target, socket *net.TCPConn) error {
+	defer socket.Close()
 	// Until the orderly end, every way of closing the socket sends a reset, even this process's death.
-	if err := local.SetLinger(0); err != nil {
+	if err := socket.SetLinger(0); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	local, err := newLocalConn(socket, cancel)
+	if err != nil {
 		return err
 	}
 	conn, err := dialer.Dial(ctx, target)
 	if err != nil {
-		return err
+		return cmp.Or(ctx.Err(), err)
 	}
 	defer context.AfterFunc(ctx, func() {
 		conn.Abort()
-		local.Close()
+		socket.Close()
 	})()
-	if err := relayStreams(conn, localEnd{reader: local, writer: local, closeWrite: local.CloseWrite}); err != nil {
-		return err
+	if err := relayStreams(conn, localEnd{reader: local, writer: socket, closeWrite: local.CloseWrite}); err != nil {
+		return cmp.Or(ctx.Err(), err)
 	}
-	return local.SetLinger(-1)
+	return socket.SetLinger(-1)
 }

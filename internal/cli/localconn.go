@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// resetPollInterval separates the checks of a local connection that is not being read.
+const resetPollInterval = 250 * time.Millisecond
+
+// localConn is a connection that forward has accepted. It notices the peer's reset also while
+// nothing reads, as when the session waits for a paused VM.
+//
+// A socket reports a reset only once, and then EOF. So the poll, Read and a concurrent write must
+// share what they learn, or the guest would see the orderly end of a truncated stream.
+type localConn struct {
+	socket      *net.TCPConn
+	raw         syscall.RawConn
+	handleReset func()
+
+	mutex     sync.Mutex
+	timer     *time.Timer
+	isPolling bool
+	isReading bool
+	isReset   bool
+	// isComplete means that the peer has ended its stream in order, so its bytes must be delivered.
+	isComplete    bool
+	isWriteClosed bool
+}
+
+// newLocalConn calls handleReset if it finds a reset between reads. It stops when socket is closed.
+func newLocalConn(socket *net.TCPConn, handleReset func()) (*localConn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	local := &localConn{socket: socket, raw: raw, handleReset: handleReset, isPolling: true}
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	local.timer = time.AfterFunc(resetPollInterval, func() {
+		if local.pollReset() {
+			local.handleReset()
+		}
+	})
+	return local, nil
+}
+
+func (local *localConn) pollReset() bool {
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	local.isPolling = false
+	if local.isReading || local.isComplete {
+		return false
+	}
+	if err := local.collectError(); err == nil && !local.isReset {
+		local.startPolling()
+	}
+	return local.isReset
+}
+
+// startPolling requires the mutex.
+func (local *localConn) startPolling() {
+	if !local.isPolling {
+		local.isPolling = true
+		local.timer.Reset(resetPollInterval)
+	}
+}
+
+// collectError records the socket's pending error. It fails if the socket is closed, and requires the mutex.
+func (local *localConn) collectError() error {
+	pending, err := takeSocketError(local.raw)
+	if pending == syscall.EPIPE {
+		local.isComplete = true // The reset followed the peer's FIN.
+	} else if pending != 0 {
+		local.isReset = true
+	}
+	return err
+}
+
+func (local *localConn) Read(buffer []byte) (int, error) {
+	local.mutex.Lock()
+	local.isReading = true
+	local.mutex.Unlock()
+	count, err := local.socket.Read(buffer)
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	local.isReading = false
+	if err == nil {
+		local.startPolling()
+	} else if errors.Is(err, io.EOF) && !local.checkOrderlyEnd() {
+		err = syscall.ECONNRESET
+	}
+	return count, err
+}
+
+// checkOrderlyEnd reports whether an EOF came from the peer's FIN. It requires the mutex.
+func (local *localConn) checkOrderlyEnd() bool {
+	if local.isReset {
+		return false
+	}
+	// After CloseWrite, no write can have taken the error, and a FIN disconnects the socket too.
+	if local.isWriteClosed || isConnected(local.raw) {
+		local.isComplete = true
+		return true
+	}
+	return local.collectError() == nil && local.isComplete
+}
+
+func (local *localConn) CloseWrite() error {
+	local.mutex.Lock()
+	local.isWriteClosed = true
+	local.mutex.Unlock()
+	return local.socket.CloseWrite()
+}
