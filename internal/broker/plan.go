@@ -60,9 +60,10 @@ type destination struct {
 
 // plannedOffer is an offer whose ticket is not yet signed.
 type plannedOffer struct {
-	registration    *ovgatev1.Registration
-	ticket          *ovgatev1.Ticket
-	acceptedIssuers []uint64
+	registration      *ovgatev1.Registration
+	ticket            *ovgatev1.Ticket
+	acceptedIssuers   []uint64
+	acceptsConditions bool
 }
 
 func resolveDestination(state *directory.State, caller directory.Caller, request *ovgatev1.IssueTicketsRequest, random *rand.Rand) (destination, *refusal) {
@@ -127,7 +128,10 @@ func planOffers(target destination, user string, gateways []Gateway, now time.Ti
 				ticket.Targets = append(ticket.Targets, &ovgatev1.Target{Name: vm.Name, Vni: vm.Vni, Address: vm.Address, Location: vm.Location})
 			}
 		}
-		offers = append(offers, plannedOffer{registration: gateway.Record.Registration, ticket: ticket, acceptedIssuers: gateway.Report.TicketIssuers})
+		offers = append(offers, plannedOffer{
+			registration: gateway.Record.Registration, ticket: ticket,
+			acceptedIssuers: gateway.Report.TicketIssuers, acceptsConditions: gateway.Report.AcceptsConditionalTickets,
+		})
 	}
 	return offers, nil
 }

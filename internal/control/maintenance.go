@@ -82,6 +82,7 @@ func (n *node) publishChanges(changes []directory.Change) {
 		if described, ok := change.DescribeForFeed(); ok {
 			published = append(published, described)
 		}
+		published = append(published, change.DescribeAccess()...)
 		if revocation := change.Current.Record.GetRevocation(); revocation != nil {
 			n.mesh.Revoke(revocation)
 		}

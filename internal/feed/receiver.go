@@ -84,7 +84,12 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 	case *ovgatev1.FeedRecord_Verdict:
 		callHandler(receiver.handler.Verdict, body.Verdict)
 	case *ovgatev1.FeedRecord_Revocation:
+		if !body.Revocation.HostOnly {
+			receiver.latestRevocation.Store(max(receiver.latestRevocation.Load(), body.Revocation.IssuedBeforeUnix))
+		}
 		callHandler(receiver.handler.Revocation, body.Revocation)
+	case *ovgatev1.FeedRecord_Access:
+		receiver.access.applyRecord(body.Access, receiver.number)
 	case *ovgatev1.FeedRecord_HostRemoval:
 		delete(receiver.hosts, body.HostRemoval)
 		callHandler(receiver.handler.HostRemoval, body.HostRemoval)
@@ -109,6 +114,7 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 
 // removeAbsentRecords reports the hosts, publications and overlays that were deleted between two streams.
 func (receiver *streamReceiver) removeAbsentRecords() {
+	receiver.access.removeAbsentRecords(receiver.number)
 	for name, number := range receiver.hosts {
 		if number != receiver.number {
 			receiver.applyRecord(NewHostRemoval(name))

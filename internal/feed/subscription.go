@@ -80,7 +80,9 @@ type Subscription struct {
 	overlays    map[uint32]uint64
 	publicPorts map[uint32]listedPublication
 
-	lostPorts lostPorts
+	lostPorts        lostPorts
+	access           accessSet
+	latestRevocation atomic.Int64
 
 	// mutex serializes the handler and guards each stream's gapTracker.
 	mutex   sync.Mutex

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ import (
 // openTimeout bounds the wait for the Open frame, and for a refused client to close.
 const openTimeout = 5 * time.Second
 
+var errStandbyEnded = errors.New("the standby connection ended without a session")
+
 // transportListener returns connections that an event loop can take over.
 type transportListener struct{ *net.TCPListener }
 
@@ -47,7 +50,7 @@ func (inc *incarnation) acceptClients(listener *net.TCPListener) {
 		GetRateLimit:        inc.GetAdmissionRate,
 		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
 		OnRefusal:           func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
-	}, inc.credentials.NewServerTLS(frame.ALPN)).Serve(transportListener{listener}, inc.serveClient)
+	}, inc.newClientTLS()).Serve(transportListener{listener}, inc.serveClient)
 }
 
 // serveClient hands conn to an event loop, or closes it.
@@ -72,6 +75,9 @@ func (inc *incarnation) serveClient(conn *tls.Conn) {
 // readRequest reports whether the gate has admitted a session. Otherwise it has refused the client.
 func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (loop.Request, bool) {
 	open, err := readOpen(conn)
+	if errors.Is(err, errStandbyEnded) {
+		return loop.Request{}, false
+	}
 	if err != nil {
 		inc.metrics.refusals.WithLabelValues("invalid_open").Inc()
 		slog.Debug("no Open frame", "client", client, "error", err)
@@ -79,6 +85,7 @@ func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (loop
 	}
 	ticket := &ovgatev1.Ticket{}
 	request, failure := inc.admitSession(open, ticket)
+	request.EarlyData = string(open.EarlyData)
 	auditAttempt(ticket, client, failure)
 	if failure != nil {
 		inc.metrics.refusals.WithLabelValues(wire.FormatErrorCode(failure.Code)).Inc()
@@ -87,16 +94,36 @@ func (inc *incarnation) readRequest(conn *tls.Conn, client netip.AddrPort) (loop
 	return request, failure == nil
 }
 
-func readOpen(conn *tls.Conn) (*ovgatev1.Open, error) {
-	if err := conn.SetDeadline(time.Now().Add(openTimeout)); err != nil {
+// readOpen returns errStandbyEnded if the connection sends Heartbeat frames and no Open frame.
+func readOpen(conn net.Conn) (*ovgatev1.Open, error) {
+	heartbeat := frame.AppendHeader(nil, frame.TypeHeartbeat, 0)
+	header := make([]byte, frame.HeaderSize)
+	err := readWithTimeout(conn, header, openTimeout)
+	for count := 0; err == nil && bytes.Equal(header, heartbeat); count++ {
+		if count > 0 {
+			_, err = conn.Write(heartbeat)
+		}
+		if err != nil || count == frame.MaxStandbyHeartbeatCount || readWithTimeout(conn, header, 2*frame.StandbyInterval) != nil {
+			return nil, errStandbyEnded
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	open := &ovgatev1.Open{}
-	payload, err := frame.ReadControl(conn, frame.TypeOpen)
+	payload, err := frame.ReadControl(io.MultiReader(bytes.NewReader(header), conn), frame.TypeOpen)
 	if err != nil {
 		return nil, err
 	}
 	return open, proto.Unmarshal(payload, open)
+}
+
+func readWithTimeout(conn net.Conn, buffer []byte, timeout time.Duration) error {
+	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(conn, buffer)
+	return err
 }
 
 // sendRefusal waits for the client to close, since the gateway's own close would discard unsent bytes.
@@ -110,7 +137,7 @@ func sendRefusal(conn *tls.Conn, failure *ovgatev1.Failure) {
 
 func newFailure(code ovgatev1.ErrorCode, err error) *ovgatev1.Failure {
 	failure := &ovgatev1.Failure{Code: code, Message: err.Error()}
-	if errors.Is(err, errOverloaded) {
+	if errors.Is(err, errOverloaded) || errors.Is(err, feed.ErrAccessUnconfirmed) {
 		failure.RetryAfterMs = uint32(admission.OverloadRetryDelay.Milliseconds())
 	}
 	return failure
@@ -127,6 +154,12 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 	if lag := inc.subscription.Lag(); lag > feed.MaxLag {
 		return loop.Request{}, newFailure(unavailable, fmt.Errorf("the gateway's directory feed is %s behind", lag.Round(time.Second)))
 	}
+	// This check precedes the use of the ticket's location, which may be older than any tombstone.
+	if conditions := ticket.Conditions; conditions != nil {
+		if err := inc.subscription.CheckAccess(conditions.AccessDigests); err != nil {
+			return loop.Request{}, newFailure(unavailable, err)
+		}
+	}
 	targets, failure := inc.selectTargets(ticket)
 	if failure != nil {
 		return loop.Request{}, failure
@@ -140,6 +173,7 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 }
 
 // selectTargets returns the ticket's VMs that exist, and are paused or on a host that answers the gateway.
+// No broker has checked the host for a conditional ticket, so that of a paused VM must then answer too.
 func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.Target, failure *ovgatev1.Failure) {
 	failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, errors.New("the ticket has no valid target"))
 	for _, target := range ticket.Targets {
@@ -151,7 +185,7 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 		switch location = inc.locations.applyLocation(location); {
 		case location.State == model.StateDeleted:
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was deleted or lost", target.Name))
-		case location.State == model.StateRunning && !inc.isHostAnswering(location.Host.Name):
+		case (location.State == model.StateRunning || ticket.Conditions != nil) && !inc.isHostAnswering(location.Host.Name):
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("host %s does not answer on the gateway's data ports", location.Host.Name))
 			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		default:

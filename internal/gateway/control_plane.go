@@ -71,6 +71,8 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		PublicPorts:         inc.getPublicPorts(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
 		StalledSessionCount: inc.stalledCount.Load(),
+
+		AcceptsConditionalTickets: true,
 	}
 }
 

@@ -45,10 +45,15 @@ type gate struct {
 	usedTickets map[uint64]time.Duration
 	overlays    map[model.VNI]*ovgatev1.OverlayRecord
 	hintTenants map[string]string
+	// usedConditional replaces usedTickets for conditional tickets.
+	usedConditional *replayFilter
 }
 
 func newGate(capacity int) *gate {
-	return &gate{capacity: capacity, usedTickets: map[uint64]time.Duration{}, overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{}}
+	return &gate{
+		capacity: capacity, usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
+		overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{},
+	}
 }
 
 func (g *gate) getStatus() gateStatus {
@@ -125,14 +130,18 @@ func (g *gate) admitTicket(ticket *ovgatev1.Ticket, uptime time.Duration) error 
 	switch {
 	case uptime >= expiry:
 		return errTicketExpired
-	case isUsed:
+	case isUsed, ticket.Conditions != nil && g.usedConditional.mayContainTicket(ticket):
 		return errTicketUsed
 	}
-	err := g.admitLocked(ticket)
-	if err == nil {
+	if err := g.admitLocked(ticket); err != nil {
+		return err
+	}
+	if ticket.Conditions != nil {
+		g.usedConditional.addTicket(ticket)
+	} else {
 		g.usedTickets[ticket.Id] = expiry
 	}
-	return err
+	return nil
 }
 
 // admitPublic is admitTicket for the session of a published service, which description gives as an unsigned ticket.

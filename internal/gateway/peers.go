@@ -110,7 +110,7 @@ func (inc *incarnation) refreshHeardHosts() {
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is
 // stable, so that the load spreads and the list changes only when a listed node does.
 func (inc *incarnation) refreshWitnesses() {
-	witnesses := &ovgatev1.Witnesses{VerdictCaPem: inc.credentials.GetRotationCAPEM()}
+	witnesses := &ovgatev1.Witnesses{VerdictCaPem: inc.credentials.GetRotationCAPEM(), LatestRevocationUnix: inc.subscription.GetLatestRevocation()}
 	for _, role := range []ovgatev1.Role{ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_CONTROL} {
 		peers := inc.mesh.ListPeers(role)
 		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })

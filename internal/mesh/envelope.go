@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
@@ -64,6 +65,7 @@ type channel struct {
 	sum             [sha256.Size]byte
 	// ticketKey is immutable. Tickets go in one direction, so both ends use the same key.
 	ticketKey []byte
+	getSealer func() (cipher.AEAD, error)
 }
 
 // newChannel derives the keys. firstCounter must exceed every counter that an earlier channel
@@ -86,7 +88,10 @@ func newChannel(self *Identity, peer model.IncarnationID, peerKey []byte, firstC
 	if err := errors.Join(sendErr, receiveErr, ticketErr); err != nil {
 		return nil, fmt.Errorf("derive keys: %w", err)
 	}
-	return &channel{send: hmac.New(sha256.New, sendKey), receive: hmac.New(sha256.New, receiveKey), sendCounter: firstCounter, ticketKey: ticketKey}, nil
+	return &channel{
+		send: hmac.New(sha256.New, sendKey), receive: hmac.New(sha256.New, receiveKey), sendCounter: firstCounter, ticketKey: ticketKey,
+		getSealer: sync.OnceValues(func() (cipher.AEAD, error) { return newSealer(secret) }),
+	}, nil
 }
 
 // sealMessage returns the whole datagram for an encoded MeshMessage.

@@ -19,6 +19,8 @@ type peerTable struct {
 	byName        map[pki.Identity]*Peer
 	byEndpoint    map[netip.AddrPort]*Peer
 	byIngress     map[netip.Addr]*Peer
+	// former holds removed gateways and control nodes, the latest first.
+	former []*Peer
 }
 
 func newPeerTable() peerTable {
@@ -134,6 +136,7 @@ func (mesh *Mesh) insertPeer(peer *Peer, isFromPeer bool) (current *Peer, isNew 
 
 func (mesh *Mesh) removeLocked(peer *Peer) {
 	mesh.peers.remove(peer)
+	mesh.recordFormerPeerLocked(peer)
 	mesh.monitor.Remove(peer.Incarnation)
 	mesh.removeCandidateLocked(peer.getNodeIdentity())
 }

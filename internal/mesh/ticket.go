@@ -72,6 +72,9 @@ func (mesh *Mesh) VerifyTicket(signed *ovgatev1.Signed, ticket *ovgatev1.Ticket)
 	}
 	issuerID := model.IncarnationID(unverified.Issuer)
 	issuer := mesh.GetPeer(issuerID)
+	if unverified.Conditions != nil {
+		issuer = mesh.getCurrentOrFormerPeer(issuerID)
+	}
 	if !mesh.isTicketIssuer(issuer) {
 		return fmt.Errorf("the ticket's issuer %s is no known control node: %w", issuerID, ErrStaleTicket)
 	}

@@ -94,6 +94,10 @@ func (s *relay) handleGuestConnected() {
 	}
 	s.sendWitnesses()
 	s.client.Open(s.describeOpening)
+	if data := s.request.EarlyData; data != "" {
+		s.request.EarlyData = ""
+		s.OnClientData([]byte(data))
+	}
 }
 
 func (s *relay) describeOpening() *ovgatev1.Opened {
@@ -105,6 +109,8 @@ func (s *relay) describeOpening() *ovgatev1.Opened {
 		IngressEndpoint: s.guest.getIngressEndpoint().String(),
 		ClientAddress:   s.request.Client.Addr().String(),
 		ClientTimeoutMs: uint32(s.loop.config.Limits.ClientTimeout.Milliseconds()),
+
+		EarlyDataAccepted: s.request.EarlyData != "",
 	}
 }
 

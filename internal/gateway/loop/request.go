@@ -30,6 +30,8 @@ type Request struct {
 	Targets []Target
 	// Plain is set unless the client leg is TLS.
 	Plain *Plain
+	// EarlyData is Open.early_data, until it is relayed or discarded.
+	EarlyData string
 }
 
 // Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.
