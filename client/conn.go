@@ -62,9 +62,13 @@ type Conn struct {
 	finReceived bool
 	isClosed    bool // by Close or Abort
 	hasEnded    bool
-	isActive    bool          // from stream data or a FIN in either direction until the next heartbeat
-	failure     *Error        // nil after an orderly end
-	endedAt     time.Duration // a value of readClock
+	// activityCount is the number of heartbeat datagrams until the session is idle. Stream data or a
+	// FIN in either direction sets it, and a Heartbeat frame clears it.
+	activityCount   uint8
+	heartbeatSource heartbeatSource
+	heardAt         time.Duration // a value of readClock
+	failure         *Error        // nil after an orderly end
+	endedAt         time.Duration // a value of readClock
 
 	// pausedFor is the time for which the gateway reported a paused VM before Opened, up to pausedAt.
 	pausedFor, pausedAt time.Duration
@@ -188,7 +192,7 @@ func (conn *Conn) isIdle() bool {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	isEnding := conn.isClosed || conn.finReceived
-	return conn.isOpened && !conn.isActive && !isEnding && conn.credit > 0
+	return conn.isOpened && conn.activityCount == 0 && !isEnding && conn.credit > 0
 }
 
 func (conn *Conn) failSession(code Code, format string, arguments ...any) {

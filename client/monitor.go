@@ -5,11 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,8 +16,6 @@ import (
 	"unique"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 )
 
@@ -28,10 +24,6 @@ const (
 	silenceThreshold = 2500 * time.Millisecond
 	queryInterval    = 250 * time.Millisecond
 	queryTimeout     = time.Second
-	// witnessesPerRound bounds the datagrams of one round. The rounds rotate through all witnesses.
-	witnessesPerRound = 6
-	// fallbackDelay is the time without any UDP answer after which brokers are asked over TLS too.
-	fallbackDelay = 2 * queryInterval
 	// warningDelay is the time without an answer from anybody after which the user is told.
 	warningDelay = 5 * time.Second
 )
@@ -48,7 +40,8 @@ type monitor struct {
 	verifier *pki.Verifier
 	brokers  *brokerPool
 	// rotation lets a session that is older than the cluster's CA verify a verdict.
-	rotation atomic.Pointer[rotationAuthorities]
+	rotation      atomic.Pointer[rotationAuthorities]
+	subscriptions subscriptions
 
 	mutex   sync.Mutex
 	watches map[uint64]*watch // by incarnation
@@ -123,6 +116,10 @@ func (monitor *monitor) add(conn *Conn) {
 		start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn),
 		readTCPState: func() (tcpState, bool) { return readTCPState(conn.transport.Conn) },
 	}
+	if conn.getHeartbeatSource() != heartbeatsInFrames {
+		// The gateway sends no frame until a probe ends the subscription.
+		current.sessions[conn].probedAt -= probeInterval
+	}
 	for index, list := range [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses} {
 		// A session that has not opened has no list from its gateway.
 		if list.Value() != "" {
@@ -145,91 +142,79 @@ func getLocalAddress(conn net.Conn) string {
 	return address
 }
 
-// answer is the result of a query. VerdictAnswer is nil if no reply came.
-type answer struct {
-	*ovgatev1.VerdictAnswer
-	isFromBroker bool
-	// localAddress is set for a query to the watched gateway itself.
-	localAddress string
+// isProxied ignores the error, since a session's own dial has accepted the proxy.
+func (monitor *monitor) isProxied(endpoint string) bool {
+	proxy, _ := monitor.options.getProxy(endpoint)
+	return proxy != nil
 }
 
 func (monitor *monitor) runWatch(watch *watch) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	answers := make(chan answer)
-	startQuery := func(query func() answer) {
-		go func() {
-			select {
-			case answers <- query():
-			case <-ctx.Done():
-			}
-		}()
+	queries := &querier{
+		monitor: monitor, watch: watch, schedule: querySchedule{isProxied: monitor.isProxied(watch.endpoint)},
+		answers: make(chan answer), offset: int(rand.Int32()) / 2, pendingStreams: map[string]bool{},
 	}
-	ticker := time.NewTicker(queryInterval)
-	defer ticker.Stop()
-	state := evidence{answeredAt: readClock() - silenceThreshold, udpAnsweredAt: readClock()}
-	proxy, _ := monitor.options.getProxy(watch.endpoint) // The session's own dial has accepted the proxy.
-	isAskingBrokers, hasWarned := false, false
-
-	for offset := int(rand.Int32()) / 2; ; offset += witnessesPerRound {
+	start := readClock()
+	state := evidence{answeredAt: start - silenceThreshold}
+	roundTimer := time.NewTimer(0)
+	defer roundTimer.Stop()
+	for hasWarned := false; ; {
+		isRoundDue := false
+		select {
+		case <-roundTimer.C:
+			isRoundDue = true
+		case received := <-queries.answers:
+			wasAnswered := state.answeredAt >= start
+			if received.query == (query{transportDatagram, watch.endpoint}) {
+				state.localAddress = cmp.Or(received.localAddress, state.localAddress)
+			}
+			if !queries.finishQuery(received) || state.isDead {
+				continue
+			}
+			monitor.recordAnswer(&state, received)
+			// Only a verdict and the first answer allow an action before the next round.
+			if wasAnswered && !state.isDead {
+				continue
+			}
+		}
 		witnesses, ok := monitor.applyEvidence(watch, state)
 		if !ok {
 			return
 		}
-		if proxy == nil && !state.isDead {
-			for _, endpoint := range append(selectWitnesses(witnesses, offset), watch.endpoint) {
-				startQuery(func() answer { return monitor.queryWitness(ctx, endpoint, watch) })
-			}
+		if !isRoundDue {
+			continue
 		}
-		if !isAskingBrokers && (proxy != nil || readClock()-state.udpAnsweredAt >= fallbackDelay) {
-			isAskingBrokers = true
-			startQuery(func() answer { return monitor.queryBrokers(ctx, watch.incarnation) })
+		if !state.isDead {
+			queries.startRound(ctx, witnesses, max(start, state.answeredAt))
 		}
+		roundTimer.Reset(queries.schedule.getRoundDelay(readClock()))
 		if !hasWarned && readClock()-state.answeredAt >= warningDelay {
 			hasWarned = true
 			monitor.options.Logger.Warn("no gateway or broker answers; waiting for the network", "gateway", watch.gateway, "client_timeout", monitor.options.ClientTimeout)
 		}
-		for isRoundOver := false; !isRoundOver; {
-			select {
-			case <-ticker.C:
-				isRoundOver = true
-			case received := <-answers:
-				isAskingBrokers = isAskingBrokers && !received.isFromBroker
-				isRoundOver = !state.isDead && monitor.recordAnswer(&state, watch.incarnation, received)
-			}
-		}
 	}
 }
 
-func selectWitnesses(witnesses []string, offset int) []string {
-	selected := make([]string, min(len(witnesses), witnessesPerRound))
-	for index := range selected {
-		selected[index] = witnesses[(offset+index)%len(witnesses)]
-	}
-	return selected
-}
-
-// recordAnswer reports whether received proves that incarnation is dead.
-func (monitor *monitor) recordAnswer(state *evidence, incarnation uint64, received answer) bool {
-	state.localAddress = cmp.Or(received.localAddress, state.localAddress)
-	if received.VerdictAnswer == nil || received.Incarnation != incarnation {
-		return false
-	}
+// recordAnswer takes a reply about the watched incarnation.
+func (monitor *monitor) recordAnswer(state *evidence, received answer) {
 	state.answeredAt = readClock()
-	if !received.isFromBroker {
-		state.udpAnsweredAt = state.answeredAt
-	}
-	if received.Witness == incarnation {
+	if received.Witness == received.Incarnation && received.transport == transportDatagram {
 		state.gatewayAnsweredAt, state.clientAddress = state.answeredAt, received.ClientAddress
 	}
-	if received.Verdict != nil {
-		verdict, err := monitor.verifier.VerifyVerdict(received.Verdict)
-		if rotation := monitor.getRotationAuthorities(); err != nil && rotation != nil {
-			verdict, err = rotation.verifier.VerifyVerdict(received.Verdict)
-		}
-		state.isDead = err == nil && verdict.Incarnation == incarnation
+	state.isDead = monitor.isVerdictValid(received.Verdict, received.Incarnation)
+}
+
+// isVerdictValid reports whether signed, which may be nil, proves that incarnation is dead.
+func (monitor *monitor) isVerdictValid(signed *ovgatev1.Signed, incarnation uint64) bool {
+	if signed == nil {
+		return false
 	}
-	return state.isDead
+	verdict, err := monitor.verifier.VerifyVerdict(signed)
+	if rotation := monitor.getRotationAuthorities(); err != nil && rotation != nil {
+		verdict, err = rotation.verifier.VerifyVerdict(signed)
+	}
+	return err == nil && verdict.Incarnation == incarnation
 }
 
 // applyEvidence probes or resets the silent sessions, and returns whom to ask next. It ends the
@@ -270,7 +255,7 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
 	switch next {
 	case actionProbe:
-		conn.queueFrame(frame.AppendHeader(nil, frame.TypeHeartbeat, 0))
+		conn.sendProbe()
 	case actionResetDead:
 		conn.failSession(CodeGatewayLost, "gateway %s was declared dead", gateway)
 	case actionResetTimeout:
@@ -278,53 +263,4 @@ func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
 	case actionResetMoved:
 		conn.failSession(CodeConnectionReset, "the client's address has changed")
 	}
-}
-
-// queryWitness uses a new socket, so that the query leaves from the machine's current address.
-func (monitor *monitor) queryWitness(ctx context.Context, endpoint string, watch *watch) (result answer) {
-	dialCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	socket, err := monitor.options.DialContext(dialCtx, "udp", endpoint)
-	if err != nil {
-		return result
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	if endpoint == watch.endpoint {
-		result.localAddress = getLocalAddress(socket)
-	}
-	datagram := frame.EncodeVerdictQuery(model.IncarnationID(watch.incarnation))
-	if _, err := socket.Write(datagram); err != nil {
-		return result
-	}
-	count, err := readWithTimeout(socket, datagram, queryTimeout)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		// The deadline also passes while this process is behind, with the answer in the socket.
-		count, err = readWithTimeout(socket, datagram, recheckDuration)
-	}
-	if err != nil {
-		return result
-	}
-	if reply, err := frame.ParseVerdictAnswer(datagram[:count]); err == nil {
-		result.VerdictAnswer = reply
-	}
-	return result
-}
-
-func readWithTimeout(socket net.Conn, buffer []byte, timeout time.Duration) (int, error) {
-	if err := socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return 0, err
-	}
-	return socket.Read(buffer)
-}
-
-func (monitor *monitor) queryBrokers(ctx context.Context, incarnation uint64) answer {
-	anonymous := credential{serverName: pki.GetServerName(ovgatev1.Role_ROLE_CONTROL)}
-	response, _, failure := callBrokers(ctx, monitor.brokers, anonymous, func(ctx context.Context) (*ovgatev1.GetVerdictResponse, error) {
-		return monitor.brokers.service.GetVerdict(ctx, &ovgatev1.GetVerdictRequest{Incarnation: incarnation})
-	})
-	if failure != nil {
-		return answer{isFromBroker: true}
-	}
-	return answer{VerdictAnswer: &ovgatev1.VerdictAnswer{Incarnation: incarnation, Verdict: response.Verdict}, isFromBroker: true}
 }

@@ -36,5 +36,5 @@ func (c *contacts) findOutage(now time.Time, clientTimeout time.Duration) time.D
 func (monitor *monitor) hasVerdict(incarnation uint64) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), causeQueryTimeout)
 	defer cancel()
-	return monitor.recordAnswer(&evidence{}, incarnation, monitor.queryBrokers(ctx, incarnation))
+	return monitor.isVerdictValid(monitor.queryBrokers(ctx, incarnation).GetVerdict(), incarnation)
 }

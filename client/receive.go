@@ -30,6 +30,8 @@ const (
 	bulkRecordSize = 8 << 10
 	// maxChunksPerWrite limits the bytes whose credit waits for one write of WriteTo.
 	maxChunksPerWrite = 8
+	// maxActivityCount heartbeat datagrams enclose a whole interval without stream data.
+	maxActivityCount = 2
 )
 
 // receiveFrames is the Conn's goroutine. It returns when the session has ended.
@@ -43,7 +45,7 @@ func (conn *Conn) receiveFrames() {
 		heard     = newContacts(time.Now())
 		isSilent  bool
 		isOverdue bool // The first of the two read deadlines has passed.
-		armedAt   = conn.armSilenceTimer(silenceThreshold - recheckDuration)
+		armedAt   = conn.armSilenceTimer()
 	)
 	for {
 		buffer := firstByte[:]
@@ -56,7 +58,8 @@ func (conn *Conn) receiveFrames() {
 				conn.monitor.remove(conn)
 			}
 			heard.recordContact(time.Now())
-			isSilent, isOverdue, armedAt = false, false, conn.armSilenceTimer(silenceThreshold-recheckDuration)
+			isSilent, isOverdue = false, false
+			armedAt = conn.armSilenceTimer()
 		}
 		if err := conn.handleFrames(buffer[:count]); err != nil {
 			conn.failSession(CodeConnectionReset, "gateway %s violated the protocol: %v", conn.info.Gateway, err)
@@ -70,10 +73,12 @@ func (conn *Conn) receiveFrames() {
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) && !isOverdue {
 			isOverdue, err = true, nil
-			conn.armSilenceTimer(recheckDuration)
-		} else if errors.Is(err, os.ErrDeadlineExceeded) && !isSilent {
+			conn.setSocketReadDeadline(readClock() + recheckDuration)
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			if !isSilent {
+				conn.monitor.add(conn)
+			}
 			isSilent = true
-			conn.monitor.add(conn)
 			err = conn.transport.SetReadDeadline(time.Time{})
 		}
 		if err != nil {
@@ -84,13 +89,46 @@ func (conn *Conn) receiveFrames() {
 	if isSilent {
 		conn.monitor.remove(conn)
 	}
+	conn.monitor.leaveSubscription(conn)
 }
 
-func (conn *Conn) armSilenceTimer(timeout time.Duration) time.Duration {
+// armSilenceTimer records a frame's arrival, and returns its time.
+func (conn *Conn) armSilenceTimer() time.Duration {
 	now := readClock()
-	// An error means that the socket is closed, which the next read reports.
-	_ = conn.transport.SetReadDeadline(clockOrigin.Add(now + timeout))
+	conn.mutex.Lock()
+	conn.heardAt = now
+	conn.updateSilenceDeadline()
+	mustUnsubscribe := conn.heartbeatSource == heartbeatsLost
+	conn.mutex.Unlock()
+	if mustUnsubscribe {
+		conn.sendProbe()
+	}
 	return now
+}
+
+// updateSilenceDeadline requires the mutex.
+func (conn *Conn) updateSilenceDeadline() {
+	timeout := silenceThreshold - recheckDuration
+	if conn.heartbeatSource == heartbeatsInDatagrams {
+		timeout += conn.getSubscribedInterval() - frame.HeartbeatInterval
+	}
+	conn.setSocketReadDeadline(conn.heardAt + timeout)
+}
+
+// setSocketReadDeadline takes a value of readClock.
+func (conn *Conn) setSocketReadDeadline(deadline time.Duration) {
+	// An error means that the socket is closed, which the next read reports.
+	_ = conn.transport.SetReadDeadline(clockOrigin.Add(deadline))
+}
+
+func (conn *Conn) handleHeartbeat() {
+	conn.mutex.Lock()
+	conn.activityCount = 0
+	maySubscribe := conn.isOpened && conn.heartbeatSource == heartbeatsInFrames && conn.getSubscribedInterval() > frame.HeartbeatInterval
+	conn.mutex.Unlock()
+	if maySubscribe {
+		conn.monitor.requestSubscription(conn)
+	}
 }
 
 func (conn *Conn) handleDisconnect(err error, heard *contacts) {
@@ -123,9 +161,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 		case frame.TypeData, frame.TypeFin, frame.TypeCredit, frame.TypeOpened:
 			err = conn.handleStreamFrame(received)
 		case frame.TypeHeartbeat:
-			conn.mutex.Lock()
-			conn.isActive = false
-			conn.mutex.Unlock()
+			conn.handleHeartbeat()
 		case frame.TypeReclaim:
 			err = conn.releaseCredit(received.Payload)
 		case frame.TypePaused:
@@ -178,7 +214,7 @@ func (conn *Conn) handleStreamFrame(received frame.Frame) error {
 			return err
 		}
 		conn.received.write(received.Payload)
-		conn.isActive = true
+		conn.activityCount = maxActivityCount
 	}
 	conn.readable.Broadcast()
 	return nil

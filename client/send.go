@@ -182,7 +182,7 @@ func (conn *Conn) reserveCredit(size int) (int, error) {
 		case conn.credit > 0 && conn.flusher == flusherNone:
 			size = min(size, conn.credit)
 			conn.credit -= size
-			conn.isActive = true
+			conn.activityCount = maxActivityCount
 			conn.flusher = flusherWriter
 			conn.updateSocketDeadline()
 			return size, nil
@@ -247,7 +247,7 @@ func (conn *Conn) CloseWrite() error {
 func (conn *Conn) sendFin() error {
 	conn.mutex.Lock()
 	failure, wasSent := conn.failure, conn.finSent
-	conn.finSent, conn.isActive = true, true
+	conn.finSent, conn.activityCount = true, maxActivityCount
 	conn.mutex.Unlock()
 	if failure != nil {
 		return failure

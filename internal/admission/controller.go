@@ -64,6 +64,9 @@ type Config struct {
 	// GetRateLimit, if set, returns a further limit on the handshakes per second, which the tenants
 	// with a finite one share. The excess is refused as overloaded.
 	GetRateLimit func(tenant string) rate.Limit
+	// AnswerPlaintext, if set, sees a connection's first bytes. A result other than nil takes the
+	// place of the handshake. It must not block.
+	AnswerPlaintext func(input []byte) []byte
 	// OnRefusal, if set, is called once for each connection that is evicted or does not complete its handshake.
 	OnRefusal func(Reason)
 }
@@ -141,6 +144,9 @@ func (controller *Controller) removeConnection(conn *admittedConn) bool {
 // admitConnection starts the handshake of a connection whose first record has arrived, queues it
 // or refuses it. It does not block.
 func (controller *Controller) admitConnection(conn *admittedConn) {
+	if conn.answerPlaintext() {
+		return
+	}
 	if controller.config.IsFull != nil && controller.config.IsFull() {
 		conn.sendRefusal(ReasonFull)
 		return

@@ -107,8 +107,9 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
-		Classify:  ticketBroker.ClassifyHint,
-		OnRefusal: func(reason admission.Reason) { countRefusal(string(reason)) },
+		Classify:        ticketBroker.ClassifyHint,
+		AnswerPlaintext: n.mesh.AnswerStreamQuery,
+		OnRefusal:       func(reason admission.Reason) { countRefusal(string(reason)) },
 	}, n.credentials.NewServerTLS("h2", "http/1.1"))
 	n.serveHTTP(ctx, &http.Server{
 		Handler: admission.LimitRequests(mux, maxPublicRequestCount), ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout, HTTP2: &http.HTTP2Config{},

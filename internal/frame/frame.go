@@ -1,4 +1,4 @@
-// Package frame defines the client leg: frames inside TLS 1.3, and the UDP verdict query.
+// Package frame defines the client leg: frames inside TLS 1.3, and the verdict query.
 //
 // A frame is a type byte, a 24-bit big-endian payload length and the payload. A receiver skips
 // frames of an unknown type, so later versions can add some under the same ALPN name.
@@ -9,7 +9,7 @@
 // within its credit, and ends its stream with Fin. Since no side can send more than its peer
 // granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
 // A gateway that is short of memory asks for unused credit with Reclaim. A client that has that much
-// credit gives it up, and answers Release with the same size.
+// credit gives it up, and answers Release with the same size. Subscribe moves the heartbeats to UDP.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
@@ -39,7 +39,7 @@ const (
 	MaxControlSize = 8 << 10
 	// InitialCredit is the number of Data payload bytes that each side may send before any Credit frame.
 	InitialCredit = 64 << 10
-	// HeartbeatInterval is the longest time for which a gateway sends nothing.
+	// HeartbeatInterval is the longest time for which a gateway sends a client nothing.
 	HeartbeatInterval = 2 * time.Second
 )
 
@@ -60,6 +60,7 @@ const (
 	TypePaused
 	TypeReclaim
 	TypeRelease
+	TypeSubscribe
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,28 +20,68 @@ const (
 	answerPrefix = "OVGA\x01"
 	// QuerySize is also the largest answer, so that a forged source address gains no amplification.
 	QuerySize = 1200
+	// On a TCP connection, the query has no padding, and a 16-bit big-endian length precedes the answer.
+	streamQuerySize = len(queryPrefix) + 8
 )
 
 // EncodeVerdictQuery returns the datagram that asks for the verdict on incarnation.
 func EncodeVerdictQuery(incarnation model.IncarnationID) []byte {
 	datagram := make([]byte, QuerySize)
-	binary.BigEndian.PutUint64(datagram[copy(datagram, queryPrefix):], uint64(incarnation))
+	copy(datagram, EncodeStreamQuery(incarnation))
 	return datagram
 }
 
 // ParseVerdictQuery returns the incarnation that datagram asks about, if it is a query.
 func ParseVerdictQuery(datagram []byte) (model.IncarnationID, bool) {
-	if len(datagram) != QuerySize || !bytes.HasPrefix(datagram, []byte(queryPrefix)) {
+	if len(datagram) != QuerySize {
 		return 0, false
 	}
-	return model.IncarnationID(binary.BigEndian.Uint64(datagram[len(queryPrefix):])), true
+	return ParseStreamQuery(datagram[:streamQuerySize])
+}
+
+// EncodeStreamQuery returns the query that takes the place of a ClientHello on a TCP connection.
+func EncodeStreamQuery(incarnation model.IncarnationID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(queryPrefix), uint64(incarnation))
+}
+
+// ParseStreamQuery returns the incarnation that input asks about, if it is exactly one query.
+func ParseStreamQuery(input []byte) (model.IncarnationID, bool) {
+	if len(input) != streamQuerySize || !bytes.HasPrefix(input, []byte(queryPrefix)) {
+		return 0, false
+	}
+	return model.IncarnationID(binary.BigEndian.Uint64(input[len(queryPrefix):])), true
+}
+
+// EncodeStreamAnswer frames the result of EncodeVerdictAnswer for a TCP connection.
+func EncodeStreamAnswer(datagram []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(datagram))), datagram...)
+}
+
+// ReadStreamAnswer is ParseVerdictAnswer for a TCP connection.
+func ReadStreamAnswer(reader io.Reader) (*ovgatev1.VerdictAnswer, error) {
+	var size uint16
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > QuerySize {
+		return nil, newAnswerSizeError(int(size))
+	}
+	datagram := make([]byte, size)
+	if _, err := io.ReadFull(reader, datagram); err != nil {
+		return nil, err
+	}
+	return ParseVerdictAnswer(datagram)
+}
+
+func newAnswerSizeError(size int) error {
+	return fmt.Errorf("verdict answer has %d bytes, the limit is %d", size, QuerySize)
 }
 
 // EncodeVerdictAnswer returns the datagram for answer.
 func EncodeVerdictAnswer(answer *ovgatev1.VerdictAnswer) ([]byte, error) {
 	datagram, err := proto.MarshalOptions{}.MarshalAppend([]byte(answerPrefix), answer)
 	if err == nil && len(datagram) > QuerySize {
-		err = fmt.Errorf("verdict answer has %d bytes, the limit is %d", len(datagram), QuerySize)
+		err = newAnswerSizeError(len(datagram))
 	}
 	return datagram, err
 }

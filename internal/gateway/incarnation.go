@@ -15,6 +15,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
@@ -49,6 +50,10 @@ type incarnation struct {
 	end          context.CancelCauseFunc
 	// lastSupervision is the monotonic time at which the process was last seen running.
 	lastSupervision atomic.Int64
+
+	// clientSocket answers verdict queries, and sends the heartbeats for which cookieKey has issued cookies.
+	clientSocket *tunnel.Socket
+	cookieKey    frame.CookieKey
 
 	mesh         *mesh.Mesh
 	subscription *feed.Subscription
@@ -97,7 +102,7 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	clusterListener := admission.LimitConnections(listeners.cluster, reservedDescriptors/2)
 	workers.Go(func() { _ = server.ServeTLS(clusterListener, "", "") })
 	workers.Go(func() { inc.acceptClients(listeners.clients) })
-	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries) })
+	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries, &inc.cookieKey) })
 	workers.Go(inc.mesh.Serve)
 	if inc.public != nil {
 		workers.Go(func() { inc.public.Run(ctx) })
@@ -136,7 +141,7 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err != nil {
 		return nil, err
 	}
-	inc := &incarnation{process: p, id: identity.Incarnation, startTime: time.Now(), end: end}
+	inc := &incarnation{process: p, id: identity.Incarnation, startTime: time.Now(), end: end, clientSocket: listeners.verdictQueries, cookieKey: frame.NewCookieKey()}
 	if inc.registration, err = p.credentials.VerifyRegistration(signed); err != nil {
 		return nil, err
 	}
@@ -171,6 +176,8 @@ func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress
 			Incarnation:    inc.id,
 			IngressAddress: ingressAddress,
 			Socket:         socket,
+			ClientSocket:   inc.clientSocket,
+			CookieKey:      inc.cookieKey,
 			MTU:            inc.config.MTU,
 			HostTimeout:    inc.config.HostTimeout,
 			Limits:         limits,

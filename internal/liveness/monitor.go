@@ -168,6 +168,14 @@ func (monitor *Monitor) IsHeard(id model.IncarnationID, now time.Duration) bool 
 	return found != nil && found.isHeardWithin(HeardThreshold, monitor.clock.Read(now))
 }
 
+// GetSilence returns the running time since the peer's last message, or 0 if it has sent none.
+func (monitor *Monitor) GetSilence(id model.IncarnationID, now time.Duration) time.Duration {
+	if found := monitor.peers[id]; found != nil && found.hasSpoken {
+		return monitor.clock.Read(now) - found.silentSince
+	}
+	return 0
+}
+
 // ListUnheard yields the peers for which IsHeard is false.
 func (monitor *Monitor) ListUnheard(now time.Duration) iter.Seq[model.IncarnationID] {
 	return func(yield func(model.IncarnationID) bool) {

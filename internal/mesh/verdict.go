@@ -1,17 +1,14 @@
 package mesh
 
 import (
-	"log/slog"
 	"net/netip"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 const (
@@ -145,25 +142,4 @@ func (mesh *Mesh) notifyDeadSender(sender model.IncarnationID, source netip.Addr
 		mesh.Send(stored.subject, newVerdictMessage(stored.signed))
 	}
 	return stored != nil
-}
-
-// ServeVerdictQueries answers clients' verdict queries on socket, until it is closed.
-func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket) {
-	socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
-		incarnation, ok := frame.ParseVerdictQuery(datagram)
-		if !ok {
-			return
-		}
-		answer, err := frame.EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{
-			Incarnation:   uint64(incarnation),
-			Verdict:       mesh.GetVerdict(incarnation),
-			ClientAddress: source.Addr().String(),
-			Witness:       uint64(mesh.identity.Incarnation),
-		})
-		if err != nil {
-			slog.Error("verdict query not answered", "error", err)
-			return
-		}
-		socket.Send(source, answer)
-	}, nil)
 }

@@ -422,7 +422,7 @@ func (x *Opened) GetEarlyDataAccepted() bool {
 // Witnesses is the payload of the frame that replaces the client's list of whom to ask for a verdict.
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// UDP endpoints, as HOST:PORT.
+	// Endpoints for verdict queries over UDP and TCP, as HOST:PORT.
 	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// While the CA is being replaced, the authorities under which a verdict may be signed, in PEM form.
 	// The client uses them for nothing else.
@@ -495,9 +495,13 @@ type VerdictAnswer struct {
 	// The source IP address of the query.
 	ClientAddress string `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// The witness's own incarnation.
-	Witness       uint64 `protobuf:"fixed64,4,opt,name=witness,proto3" json:"witness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witness uint64 `protobuf:"fixed64,4,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The time for which the witness has not heard the incarnation. Zero if that is unknown.
+	SilenceMs uint32 `protobuf:"varint,5,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// For a Subscribe frame. Only the incarnation itself sets it, in a datagram.
+	HeartbeatCookie []byte `protobuf:"bytes,6,opt,name=heartbeat_cookie,json=heartbeatCookie,proto3" json:"heartbeat_cookie,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VerdictAnswer) Reset() {
@@ -558,6 +562,20 @@ func (x *VerdictAnswer) GetWitness() uint64 {
 	return 0
 }
 
+func (x *VerdictAnswer) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
+func (x *VerdictAnswer) GetHeartbeatCookie() []byte {
+	if x != nil {
+		return x.HeartbeatCookie
+	}
+	return nil
+}
+
 var File_ovgate_v1_session_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_session_proto_rawDesc = "" +
@@ -600,12 +618,15 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
-	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\"\x9f\x01\n" +
+	"\x16latest_revocation_unix\x18\x14 \x01(\x03R\x14latestRevocationUnix\"\xe9\x01\n" +
 	"\rVerdictAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\averdict\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\averdict\x12%\n" +
 	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\x12\x18\n" +
-	"\awitness\x18\x04 \x01(\x06R\awitnessB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\awitness\x18\x04 \x01(\x06R\awitness\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x05 \x01(\rR\tsilenceMs\x12)\n" +
+	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookieB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_session_proto_rawDescOnce sync.Once

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 )
 
@@ -41,6 +42,7 @@ type Leg interface {
 	// SendControl sends an encoded frame that carries no stream state, if the leg has frames.
 	SendControl(encoded []byte)
 	// SendHeartbeat sends one if the leg has frames and has sent nothing for interval. It returns the time of the next call.
+	// A subscription extends interval, and then needs a call in each frame.HeartbeatInterval instead.
 	SendHeartbeat(interval time.Duration) time.Duration
 }
 
@@ -51,6 +53,9 @@ type Handler interface {
 	OnClientFin()
 	OnClientCredit(increment int)
 	OnClientRelease(size int)
+	// OnClientSubscribe reports whether it accepts the subscription. The leg's heartbeats are then up to interval apart.
+	OnClientSubscribe(cookie frame.Cookie, interval time.Duration) bool
+	OnClientUnsubscribe()
 	// OnClientClose reports that the client takes no more bytes, and waits for the result.
 	OnClientClose()
 	// OnClientError reports a protocol violation.

@@ -23,6 +23,8 @@ type tlsLeg struct {
 	transport *Transport
 	decoder   frame.Decoder
 	lastSend  time.Duration
+	// subscribedInterval is zero unless the client has a subscription.
+	subscribedInterval time.Duration
 }
 
 // NewTLS takes over a connection whose Open frame has been read, or closes it. Any goroutine may call it.
@@ -121,6 +123,17 @@ func (leg *tlsLeg) handleFrame(received frame.Frame) error {
 		default:
 			leg.handler.OnClientRelease(size)
 		}
+	case frame.TypeSubscribe:
+		cookie, interval, err := frame.ParseSubscribe(received.Payload)
+		if err == nil && leg.handler.OnClientSubscribe(cookie, interval) {
+			leg.subscribedInterval = interval
+		}
+		return err
+	case frame.TypeHeartbeat:
+		if leg.subscribedInterval != 0 {
+			leg.subscribedInterval, leg.lastSend = 0, leg.group.getTime()
+			leg.handler.OnClientUnsubscribe()
+		}
 	case frame.TypeReset:
 		leg.handler.OnClientLoss(session.LossAbort)
 	case frame.TypeOpen, frame.TypeOpened:
@@ -149,6 +162,8 @@ func (leg *tlsLeg) ReclaimCredit(size int) bool {
 
 func (leg *tlsLeg) SendHeartbeat(interval time.Duration) time.Duration {
 	now := leg.group.getTime()
+	// The regular interval and the wait for the next call both count toward the subscribed one.
+	interval += max(0, leg.subscribedInterval-2*frame.HeartbeatInterval)
 	if due := leg.lastSend + interval; now < due {
 		return due
 	}
@@ -203,7 +218,7 @@ func (leg *tlsLeg) writeCiphertext() {
 }
 
 func (leg *tlsLeg) GetSilence() (time.Duration, bool) {
-	return leg.measureSilence(frame.HeartbeatInterval)
+	return leg.measureSilence(max(leg.subscribedInterval, frame.HeartbeatInterval))
 }
 
 // CanEnd is always true, because the result follows the data in the same stream.

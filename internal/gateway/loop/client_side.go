@@ -22,6 +22,7 @@ type clientSide struct {
 	timers                  *timerwheel.Wheel
 	bulk                    bulkScheduler
 	clientGroup             *clientleg.Group
+	subscribers             subscribers
 }
 
 func (loop *Loop) initializeClientSide() {

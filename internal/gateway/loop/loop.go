@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/gateway/session"
@@ -89,6 +90,9 @@ type Config struct {
 	IngressAddress   netip.Addr
 	// Socket must have ExternalPoll set. The caller closes it after Run returns.
 	Socket *tunnel.Socket
+	// ClientSocket sends heartbeat datagrams to the clients that present a cookie of CookieKey.
+	ClientSocket *tunnel.Socket
+	CookieKey    frame.CookieKey
 	// MTU is that of the underlay.
 	MTU         int
 	HostTimeout time.Duration
@@ -237,6 +241,7 @@ func (loop *Loop) Run() {
 			break
 		}
 		loop.timers.Advance(loop.now)
+		loop.subscribers.flushDatagrams()
 		loop.runTasks()
 		eventCount, hasDatagrams := loop.handleEvents(events[:count])
 		for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {

@@ -5,14 +5,11 @@ import (
 	"unique"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/path"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/tcp"
 )
-
-var pausedFrame = frame.AppendHeader(nil, frame.TypePaused, 0)
 
 // relay passes the events of a client leg and a guest leg to their session.Session, which makes
 // every decision. It implements session.Owner and clientleg.Handler, and belongs to its loop's goroutine.
@@ -22,6 +19,8 @@ type relay struct {
 	client  clientleg.Leg
 	tenant  path.TenantName
 	machine session.Session
+	// subscriber is nil unless datagrams replace the session's heartbeats.
+	subscriber *subscriber
 
 	isDeferred, isBulkQueued bool
 	// ingressPort is the source port of the latest guest connection. The audit record needs it after that has closed.
@@ -84,6 +83,7 @@ func (s *relay) RecordSummary() { s.summary = s.buildSummary() }
 
 func (s *relay) Release(reason string) {
 	loop := s.loop
+	s.releaseSubscriber()
 	if plain := s.request.Plain; plain != nil {
 		plain.Observer.OnEnd()
 	}
@@ -117,31 +117,5 @@ func (s *relay) HandleTimer() {
 	s.machine.OnTimer(now)
 	if s.guest != nil {
 		s.guest.conn.KeepAlive()
-	}
-}
-
-// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
-const suspectHeartbeatInterval = 8 * time.Second
-
-// sendHeartbeat returns the time of its next call.
-func (s *relay) sendHeartbeat() time.Duration {
-	interval := frame.HeartbeatInterval - timerResolution
-	if s.loop.config.Gateway.MayBeSuspected() {
-		interval = suspectHeartbeatInterval
-	}
-	if s.client.IsBlocked() || s.machine.IsClientUnreachable() {
-		return s.loop.now + interval
-	}
-	if s.machine.State() == session.Connecting && s.GetGuestStatus() == session.GuestPaused {
-		s.client.SendControl(pausedFrame)
-	}
-	s.sendWitnesses()
-	return s.client.SendHeartbeat(interval)
-}
-
-func (s *relay) sendWitnesses() {
-	if encoded, version := s.loop.config.Gateway.GetWitnesses(); version != s.witnessVersion {
-		s.witnessVersion = version
-		s.client.SendControl(encoded)
 	}
 }

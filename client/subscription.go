@@ -1,0 +1,232 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+const (
+	// A subscription that ends before minSubscriptionLifetime has cost more than it saved, so the next
+	// attempt waits for an exponential backoff.
+	minSubscriptionLifetime = 20 * time.Second
+	minSubscriptionBackoff  = 8 * time.Second
+	maxSubscriptionBackoff  = 10 * time.Minute
+)
+
+// heartbeatSource says how a session learns that its gateway runs.
+type heartbeatSource uint8
+
+const (
+	heartbeatsInFrames heartbeatSource = iota
+	heartbeatsInDatagrams
+	// heartbeatsLost means that the datagrams have stopped, and the gateway has not been told.
+	heartbeatsLost
+)
+
+// subscriptions holds one subscription for each incarnation with a session that has been idle. Its
+// mutex precedes the locks of crypto/tls and of every Conn.
+type subscriptions struct {
+	mutex         sync.Mutex
+	byIncarnation map[uint64]*subscription
+}
+
+// subscription receives the heartbeat datagrams that frame/subscription.go describes. When one is
+// missing, for whatever reason, the sessions are silent exactly as after a missing Heartbeat frame.
+// All fields are guarded by the mutex of subscriptions.
+type subscription struct {
+	sessions map[*Conn]struct{}
+	// cancel is nil unless the goroutine runs, and cookie unless it receives datagrams.
+	cancel           context.CancelFunc
+	cookie           *frame.Cookie
+	retryAt, backoff time.Duration
+}
+
+// requestSubscription is called by conn's receiving goroutine for each Heartbeat frame, so short and
+// busy sessions cost nothing.
+func (monitor *monitor) requestSubscription(conn *Conn) {
+	all := &monitor.subscriptions
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	if all.byIncarnation == nil {
+		all.byIncarnation = map[uint64]*subscription{}
+	}
+	current := all.byIncarnation[conn.info.Incarnation]
+	if current == nil {
+		current = &subscription{sessions: map[*Conn]struct{}{}}
+		all.byIncarnation[conn.info.Incarnation] = current
+		if monitor.isProxied(conn.info.GatewayEndpoint) {
+			current.retryAt = math.MaxInt64
+		}
+	}
+	current.sessions[conn] = struct{}{}
+	switch {
+	case current.cookie != nil:
+		conn.subscribe(*current.cookie)
+	case current.cancel == nil && readClock() >= current.retryAt:
+		ctx, cancel := context.WithCancel(context.Background())
+		current.cancel = cancel
+		go monitor.runSubscription(ctx, current, conn.info.GatewayEndpoint, conn.info.Incarnation)
+	}
+}
+
+// leaveSubscription closes the subscription's socket after its last session.
+func (monitor *monitor) leaveSubscription(conn *Conn) {
+	all := &monitor.subscriptions
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	current := all.byIncarnation[conn.info.Incarnation]
+	if current == nil {
+		return
+	}
+	delete(current.sessions, conn)
+	if len(current.sessions) > 0 {
+		return
+	}
+	delete(all.byIncarnation, conn.info.Incarnation)
+	if current.cancel != nil {
+		current.cancel()
+	}
+}
+
+func (monitor *monitor) runSubscription(ctx context.Context, current *subscription, endpoint string, incarnation uint64) {
+	all := &monitor.subscriptions
+	start := readClock()
+	heardAt := start
+	defer func() { all.endSubscription(current, heardAt, heardAt-start) }()
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query{transportDatagram, endpoint})
+	if err != nil {
+		return
+	}
+	defer closeSocket()
+	if cookie := exchangeDatagrams(socket, incarnation).GetHeartbeatCookie(); len(cookie) == len(frame.Cookie{}) {
+		all.startSubscription(current, frame.Cookie(cookie))
+		heardAt = all.receiveHeartbeats(current, socket, frame.Cookie(cookie))
+	}
+}
+
+// receiveHeartbeats returns the time of the last heartbeat, before silenceThreshold has passed since.
+func (all *subscriptions) receiveHeartbeats(current *subscription, socket net.Conn, cookie frame.Cookie) time.Duration {
+	expected := frame.AppendHeartbeatDatagram(nil, cookie)
+	buffer := make([]byte, len(expected)+1)
+	heardAt := readClock()
+	for checkedAt := heardAt; ; {
+		count, err := readDatagram(socket, buffer, heardAt+silenceThreshold-2*recheckDuration)
+		if err != nil {
+			return heardAt
+		}
+		if bytes.Equal(buffer[:count], expected) {
+			heardAt = readClock()
+		}
+		// Each event loop of the gateway sends its own datagrams.
+		if heardAt-checkedAt >= frame.HeartbeatInterval*3/4 {
+			checkedAt = heardAt
+			if !all.checkSessions(current) {
+				return heardAt
+			}
+		}
+	}
+}
+
+func (all *subscriptions) startSubscription(current *subscription, cookie frame.Cookie) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	current.cookie = &cookie
+	for conn := range current.sessions {
+		conn.subscribe(cookie)
+	}
+}
+
+func (all *subscriptions) endSubscription(current *subscription, heardAt, lifetime time.Duration) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	current.cancel()
+	current.cancel, current.cookie = nil, nil
+	current.backoff = min(max(2*current.backoff, minSubscriptionBackoff), maxSubscriptionBackoff)
+	if lifetime >= minSubscriptionLifetime {
+		current.backoff = 0
+	}
+	current.retryAt = readClock() + current.backoff
+	for conn := range current.sessions {
+		conn.markHeartbeatsLost(heardAt)
+	}
+}
+
+// checkSessions follows a heartbeat. It reports false if the gateway does not acknowledge a session's
+// bytes, since datagrams say nothing about that direction.
+func (all *subscriptions) checkSessions(current *subscription) bool {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	for conn := range current.sessions {
+		if !conn.expireActivity() {
+			return false
+		}
+	}
+	return true
+}
+
+func (conn *Conn) subscribe(cookie frame.Cookie) {
+	conn.mutex.Lock()
+	isNew := conn.heartbeatSource == heartbeatsInFrames
+	if isNew {
+		conn.heartbeatSource = heartbeatsInDatagrams
+		conn.updateSilenceDeadline()
+	}
+	conn.mutex.Unlock()
+	if isNew {
+		conn.queueFrame(frame.AppendSubscribe(nil, cookie, conn.getSubscribedInterval()))
+	}
+}
+
+// getSubscribedInterval requires an opened session.
+func (conn *Conn) getSubscribedInterval() time.Duration {
+	return frame.GetSubscribedInterval(min(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, conn.monitor.options.ClientTimeout))
+}
+
+// markHeartbeatsLost sends nothing: during an outage, the kernel would give up on the frame before an idle session's timeout.
+func (conn *Conn) markHeartbeatsLost(heardAt time.Duration) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.heartbeatSource == heartbeatsInDatagrams {
+		conn.heartbeatSource = heartbeatsLost
+		conn.heardAt = max(conn.heardAt, heardAt)
+		conn.updateSilenceDeadline()
+	}
+}
+
+func (conn *Conn) getHeartbeatSource() heartbeatSource {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.heartbeatSource
+}
+
+// sendProbe sends a Heartbeat frame, which also ends the session's subscription.
+func (conn *Conn) sendProbe() {
+	conn.mutex.Lock()
+	if conn.heartbeatSource == heartbeatsInDatagrams {
+		conn.setSocketReadDeadline(readClock() + silenceThreshold - recheckDuration)
+	}
+	conn.heartbeatSource = heartbeatsInFrames
+	conn.mutex.Unlock()
+	conn.queueFrame(frame.AppendHeader(nil, frame.TypeHeartbeat, 0))
+}
+
+// expireActivity counts a heartbeat datagram toward the session's idleness. It reports false instead
+// if the kernel retransmits the session's last bytes in vain.
+func (conn *Conn) expireActivity() bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.activityCount == 0 {
+		return true
+	}
+	if state, _ := readTCPState(conn.transport.Conn); state.timeoutCount >= minTimeoutCount {
+		return false
+	}
+	conn.activityCount--
+	return true
+}

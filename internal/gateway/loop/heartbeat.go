@@ -1,0 +1,135 @@
+package loop
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+const (
+	// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
+	suspectHeartbeatInterval = 8 * time.Second
+	// idleTimerResolution lets the visits of subscribers and of their sessions share few iterations.
+	idleTimerResolution = 4 * timerResolution
+)
+
+var (
+	pausedFrame    = frame.AppendHeader(nil, frame.TypePaused, 0)
+	heartbeatFrame = frame.AppendHeader(nil, frame.TypeHeartbeat, 0)
+)
+
+// subscribers are the client sockets to which a loop sends heartbeat datagrams.
+type subscribers struct {
+	byKey map[uint64]*subscriber
+	// sender is nil until the first subscription.
+	sender    *tunnel.Sender
+	hasQueued bool
+}
+
+// subscriber is one client socket. It is in the timer wheel for as long as it is in subscribers.byKey.
+type subscriber struct {
+	loop         *Loop
+	cookie       frame.Cookie
+	sessionCount int
+}
+
+// getSubscriberKey returns a prefix of a verified cookie, which includes its endpoint.
+func getSubscriberKey(cookie frame.Cookie) uint64 { return binary.BigEndian.Uint64(cookie[:]) }
+
+func (loop *Loop) getNextIdleVisit() time.Duration {
+	return (loop.now + frame.HeartbeatInterval).Truncate(idleTimerResolution)
+}
+
+func (loop *Loop) acquireSubscriber(cookie frame.Cookie) *subscriber {
+	if loop.subscribers.sender == nil {
+		loop.subscribers = subscribers{byKey: map[uint64]*subscriber{}, sender: loop.config.ClientSocket.NewSender()}
+	}
+	found := loop.subscribers.byKey[getSubscriberKey(cookie)]
+	if found == nil {
+		found = &subscriber{loop: loop, cookie: cookie}
+		loop.subscribers.byKey[getSubscriberKey(cookie)] = found
+		loop.timers.Schedule(found, loop.now)
+	}
+	found.sessionCount++
+	return found
+}
+
+// HandleTimer queues a heartbeat datagram. A gateway that may be suspected omits it, so that its clients ask the witnesses.
+func (s *subscriber) HandleTimer() {
+	loop := s.loop
+	if s.sessionCount == 0 {
+		delete(loop.subscribers.byKey, getSubscriberKey(s.cookie))
+		return
+	}
+	loop.timers.Schedule(s, loop.getNextIdleVisit())
+	if !loop.config.Gateway.MayBeSuspected() {
+		datagram := loop.subscribers.sender.Reserve(s.cookie.Endpoint(), frame.HeartbeatDatagramSize)
+		frame.AppendHeartbeatDatagram(datagram[:0], s.cookie)
+		loop.subscribers.hasQueued = true
+	}
+}
+
+func (all *subscribers) flushDatagrams() {
+	if all.hasQueued {
+		all.hasQueued = false
+		all.sender.Flush()
+	}
+}
+
+func (s *relay) OnClientSubscribe(cookie frame.Cookie, interval time.Duration) bool {
+	config := &s.loop.config
+	if interval > frame.GetSubscribedInterval(config.Limits.ClientTimeout) || !config.CookieKey.VerifyCookie(cookie) {
+		return false
+	}
+	s.releaseSubscriber()
+	s.subscriber = s.loop.acquireSubscriber(cookie)
+	return true
+}
+
+func (s *relay) OnClientUnsubscribe() {
+	s.releaseSubscriber()
+	if !s.loop.config.Gateway.MayBeSuspected() {
+		s.client.SendControl(heartbeatFrame)
+	}
+}
+
+func (s *relay) releaseSubscriber() {
+	if s.subscriber != nil {
+		s.subscriber.sessionCount--
+		s.subscriber = nil
+	}
+}
+
+// sendHeartbeat returns the time of its next call.
+func (s *relay) sendHeartbeat() time.Duration {
+	interval := frame.HeartbeatInterval - timerResolution
+	if s.loop.config.Gateway.MayBeSuspected() {
+		interval = suspectHeartbeatInterval
+	}
+	if s.machine.IsClientUnreachable() {
+		s.releaseSubscriber()
+	}
+	if s.client.IsBlocked() || s.machine.IsClientUnreachable() {
+		return s.loop.now + interval
+	}
+	if s.machine.State() == session.Connecting && s.GetGuestStatus() == session.GuestPaused {
+		s.client.SendControl(pausedFrame)
+	}
+	s.sendWitnesses()
+	due := s.client.SendHeartbeat(interval)
+	if s.subscriber != nil {
+		// The heartbeat goes out at the last regular visit before it is due.
+		return s.loop.getNextIdleVisit()
+	}
+	return due
+}
+
+func (s *relay) sendWitnesses() {
+	if encoded, version := s.loop.config.Gateway.GetWitnesses(); version != s.witnessVersion {
+		s.witnessVersion = version
+		s.client.SendControl(encoded)
+	}
+}
