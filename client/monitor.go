@@ -68,9 +68,8 @@ type watch struct {
 
 // evidence is what the queries of a watch have shown. All times are values of readClock.
 type evidence struct {
-	isDead        bool
-	answeredAt    time.Duration // by anybody, including the gateway's last frame
-	udpAnsweredAt time.Duration
+	isDead     bool
+	answeredAt time.Duration // by anybody, including the gateway's last frame
 	// clientAddress is the source address that the gateway itself reported at gatewayAnsweredAt.
 	clientAddress     string
 	gatewayAnsweredAt time.Duration

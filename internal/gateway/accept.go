@@ -46,6 +46,7 @@ func (inc *incarnation) acceptClients(listener *net.TCPListener) {
 	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
 	admission.New(admission.Config{
 		Classify:            inc.gate.classifyHint,
+		AnswerPlaintext:     inc.mesh.AnswerStreamQuery,
 		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
 		GetRateLimit:        inc.GetAdmissionRate,
 		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
