@@ -17,7 +17,8 @@ const (
 	memoryOpeningBytes = 64 << 10
 	memorySettleTime   = time.Second
 
-	idleSessionCount = 18750
+	// gatewaySessionCount is one gateway's share of storm.yaml.
+	gatewaySessionCount = 18750
 	// spareDescriptorCount is what a gateway process needs beside its sessions.
 	spareDescriptorCount = 1000
 	// heartbeatInterval is that of an idle session. A window is a multiple of it.
@@ -62,39 +63,42 @@ func (r *runner) measureMemory(ctx context.Context) error {
 	})
 }
 
-// measureIdleCPU does not alternate, because one system's idle sessions would count for the other too.
-func (r *runner) measureIdleCPU(ctx context.Context) error {
+// getFullSessionCount returns gatewaySessionCount, or what the descriptor limit allows of it.
+func (r *runner) getFullSessionCount(rowName string) (int, error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, err
+	}
+	sessionCount := int(min(gatewaySessionCount, limit.Max-min(limit.Max/2, spareDescriptorCount)))
+	if sessionCount < gatewaySessionCount {
+		r.report.addNote("%s: %d sessions instead of %d, because the descriptor limit is %d", rowName, sessionCount, gatewaySessionCount, limit.Max)
+	}
+	return sessionCount, nil
+}
+
+// measureIdleCPU does not alternate, because one system's idle sessions would count for the other too.
+func (r *runner) measureIdleCPU(ctx context.Context) error {
+	sessionCount, err := r.getFullSessionCount("idle_cpu")
+	if err != nil {
 		return err
 	}
-	sessionCount := int(min(idleSessionCount, limit.Max-min(limit.Max/2, spareDescriptorCount)))
-	if sessionCount < idleSessionCount {
-		r.report.addNote("idle_cpu: %d sessions instead of %d, because the descriptor limit is %d", sessionCount, idleSessionCount, limit.Max)
-	}
 	result := r.report.addRow(row{name: "idle_cpu", unit: "% of a core", isLowerBetter: true, cpuUnit: busyCores})
-	for _, system := range r.listSystems() {
-		err := r.useDeployment(ctx, system, testbed.Config{HostCount: smallHostCount, SessionCount: sessionCount}, func(d *testbed.Deployment) error {
-			worker, err := d.StartWorker(load.Spec{Pattern: load.PatternIdle, SessionCount: sessionCount, OpeningBytes: load.MessageBytes})
-			if err != nil {
-				return err
-			}
-			if err := errors.Join(r.holdLoad(ctx, d, worker), waitFor(ctx, heartbeatInterval)); err != nil {
-				return err
-			}
-			for range r.runCount {
-				w, err := measureWorkers(ctx, d.Layout, max(heartbeatInterval, r.duration.Round(heartbeatInterval)), worker)
-				if err != nil {
-					return err
-				}
-				result.addSample(system, 100*max(w.gatewaySeconds, minIdleCPUSeconds)/w.seconds, w)
-			}
-			return nil
-		})
+	r.report.addNote("idle_cpu: HAProxy sends no heartbeats, so its figure is the noise floor")
+	return r.useEachSystem(ctx, testbed.Config{HostCount: smallHostCount, SessionCount: sessionCount}, func(d *testbed.Deployment) error {
+		worker, err := d.StartWorker(load.Spec{Pattern: load.PatternIdle, SessionCount: sessionCount, OpeningBytes: load.MessageBytes})
 		if err != nil {
 			return err
 		}
-	}
-	r.report.addNote("idle_cpu: HAProxy sends no heartbeats, so its figure is the noise floor")
-	return nil
+		if err := errors.Join(r.holdLoad(ctx, d, worker), waitFor(ctx, heartbeatInterval)); err != nil {
+			return err
+		}
+		for range r.runCount {
+			w, err := measureWorkers(ctx, d.Layout, max(heartbeatInterval, r.duration.Round(heartbeatInterval)), worker)
+			if err != nil {
+				return err
+			}
+			result.addSample(d.System, 100*max(w.gatewaySeconds, minIdleCPUSeconds)/w.seconds, w)
+		}
+		return nil
+	})
 }

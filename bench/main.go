@@ -27,7 +27,7 @@ type options struct {
 	benchmarkNames, scenarioNames                    []string
 	gatewayFlags, haproxySettings, haproxySysctls    []string
 	runCount, hostCount, gatewayCount                int
-	duration                                         time.Duration
+	duration, interruptInterval                      time.Duration
 }
 
 func main() {
@@ -59,12 +59,13 @@ func newRootCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&o.binaryDirectory, "bin", "bin", "`directory` with the ovgate, ovgated and ovgate-sim to measure")
 	flags.StringVar(&o.reportFile, "report", "", "`file` for the rows as JSON")
-	flags.StringSliceVar(&o.benchmarkNames, "rows", nil, "`names` of the benchmarks to run (default: all, unless --scenarios is given): "+strings.Join(listBenchmarkNames(), ", "))
+	flags.StringSliceVar(&o.benchmarkNames, "rows", nil, "`names` of the benchmarks to run (default: all but "+strings.Join(optionalBenchmarkNames, " and ")+", unless --scenarios is given): "+strings.Join(listBenchmarkNames(), ", "))
 	flags.StringSliceVar(&o.scenarioNames, "scenarios", nil, "`names` of the load scenarios to run, or "+allScenarios+": "+strings.Join(scenario.ListNames(), ", "))
 	flags.IntVar(&o.gatewayCount, "gateways", 1, "`count` of gateways in the load scenarios")
 	flags.StringVar(&o.cpuList, "cpus", "", "`list` of the CPUs to use, such as 16-31 (default: all allowed)")
 	flags.IntVar(&o.runCount, "runs", 3, "`count` of runs of each system for each row")
 	flags.DurationVar(&o.duration, "duration", 2*time.Second, "measured time of one run")
+	flags.DurationVar(&o.interruptInterval, "interrupt-interval", 0, "interrupt moderation of the gateway's machine, for both systems (default: none)")
 	flags.IntVar(&o.hostCount, "hosts", 16, "`count` of hosts, each with one guest, in the rows with many sessions")
 	flags.StringArrayVar(&o.gatewayFlags, "gateway-flag", nil, "further `flag` of ovgated gateway (repeatable)")
 	flags.StringArrayVar(&o.haproxySettings, "haproxy-setting", nil, "further `line` of HAProxy's global section, which overrides the row's (repeatable)")
@@ -103,6 +104,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--gateways is %d, expected at least 1", o.gatewayCount)
 	case o.runCount < 1 || o.duration < minDuration:
 		return fmt.Errorf("--runs is %d and --duration %s, expected at least 1 and %s", o.runCount, o.duration, minDuration)
+	case o.interruptInterval < 0:
+		return fmt.Errorf("--interrupt-interval is %s, expected at least 0", o.interruptInterval)
 	case o.hostCount < 1 || o.hostCount > testbed.MaxHostCount:
 		return fmt.Errorf("--hosts is %d, expected 1 to %d", o.hostCount, testbed.MaxHostCount)
 	case o.holdSystem != "" && !slices.Contains(systems, testbed.System(o.holdSystem)):
@@ -114,11 +117,14 @@ func (o *options) validate() error {
 	if o.benchmarkNames != nil {
 		programs = append(programs, "haproxy", "openssl", "bridge")
 	}
+	if o.interruptInterval != 0 {
+		programs = append(programs, "ethtool")
+	}
 	if o.scenarioNames != nil {
 		programs = append(programs, "nsenter", filepath.Join(o.binaryDirectory, "ovgate-sim"))
 	}
 	if err := testbed.RequirePrograms(programs...); err != nil {
-		return fmt.Errorf("%w\ninstall haproxy, iproute2, openssl, procps and util-linux, and build ovgate with `make build`", err)
+		return fmt.Errorf("%w\ninstall ethtool, haproxy, iproute2, openssl, procps and util-linux, and build ovgate with `make build`", err)
 	}
 	return nil
 }
@@ -141,7 +147,7 @@ func runBenchmarks(ctx context.Context, o options) (err error) {
 		return err
 	}
 	if o.benchmarkNames == nil && o.scenarioNames == nil {
-		o.benchmarkNames = listBenchmarkNames()
+		o.benchmarkNames = slices.DeleteFunc(listBenchmarkNames(), func(name string) bool { return slices.Contains(optionalBenchmarkNames, name) })
 	}
 	if err := o.validate(); err != nil {
 		return err

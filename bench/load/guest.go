@@ -21,6 +21,8 @@ const (
 	SinkPort
 	// SourcePort reads a payload offset and sends the stream from there.
 	SourcePort
+	// MixPort serves PatternMix.
+	MixPort
 	// SSHPort is left to sshd.
 	SSHPort
 	// DelayedEchoPort echoes after replyDelay, so that the guest's ACK travels with the reply.
@@ -48,6 +50,7 @@ var services = map[int]func(net.Conn) error{
 	EchoPort:         serveEcho,
 	SinkPort:         serveSink,
 	SourcePort:       serveSource,
+	MixPort:          serveMix,
 	DelayedEchoPort:  serveDelayedEcho,
 	SmallSegmentPort: serveSource,
 	FeedPort:         serveFeed,

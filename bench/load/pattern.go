@@ -28,6 +28,9 @@ const (
 	PatternReconnect Pattern = "reconnect"
 	// PatternIdle sends nothing.
 	PatternIdle Pattern = "idle"
+	// PatternMix follows the open-loop schedules and the lifetimes of Spec.Kinds. It counts the messages
+	// of both directions, and records the time from an interactive one's schedule to its delivery.
+	PatternMix Pattern = "mix"
 )
 
 // MessageBytes is the size of a message.
@@ -44,11 +47,12 @@ var patterns = map[Pattern]func(*worker, *sessionState) error{
 	PatternDownload:  runDownload,
 	PatternReconnect: runReconnect,
 	PatternIdle:      runIdle,
+	PatternMix:       runMix,
 }
 
 // GetPort returns the guest's port that serves pattern.
 func (pattern Pattern) GetPort() int {
-	return cmp.Or(map[Pattern]int{PatternUpload: SinkPort, PatternDownload: SourcePort}[pattern], EchoPort)
+	return cmp.Or(map[Pattern]int{PatternUpload: SinkPort, PatternDownload: SourcePort, PatternMix: MixPort}[pattern], EchoPort)
 }
 
 // exchangeMessage sends len(buffer) bytes and verifies their echo.

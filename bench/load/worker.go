@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/sim/workload"
 )
 
 // concurrentOpenCount bounds the handshakes during a worker's start.
@@ -31,6 +32,8 @@ type Spec struct {
 	FreshBrokerConnection bool
 	// OpeningBytes are echoed by each session before the worker is ready. It needs EchoPort.
 	OpeningBytes int
+	// Kinds is for PatternMix. Their session counts are proportions.
+	Kinds []workload.Kind
 }
 
 // Request asks a worker for a Report.
@@ -57,10 +60,13 @@ type worker struct {
 
 // sessionState belongs to one of the Spec's sessions.
 type sessionState struct {
+	index    int
 	endpoint Endpoint
 	session  session
 	count    atomic.Int64
 	log      messageLog
+	// unansweredSince is the time of the first request of PatternMix since the last arrival, or zero.
+	unansweredSince atomic.Int64
 }
 
 // RunWorker reads a Spec from input, opens the sessions, and writes an empty Report. It then
@@ -89,7 +95,7 @@ func (w *worker) openSessions() error {
 	var group errgroup.Group
 	group.SetLimit(concurrentOpenCount)
 	for index := range w.spec.SessionCount {
-		state := &sessionState{endpoint: w.spec.Endpoints[index%len(w.spec.Endpoints)]}
+		state := &sessionState{index: index, endpoint: w.spec.Endpoints[index%len(w.spec.Endpoints)]}
 		w.clients = append(w.clients, state)
 		if w.spec.Pattern == PatternReconnect {
 			continue
@@ -118,7 +124,7 @@ func (w *worker) serveRequests(decoder *json.Decoder, encoder *json.Encoder) err
 		if err == nil && request.ResumeTime != 0 {
 			err = w.recordStalls(request.ResumeTime)
 		}
-		if err != nil {
+		if err := errors.Join(err, w.checkDeliveries()); err != nil {
 			return err
 		}
 		report = w.takeReport()

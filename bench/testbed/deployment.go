@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/bench/load"
 	"github.com/ovgate/ovgate/internal/sim/usage"
@@ -54,6 +55,10 @@ type Config struct {
 	IsPublished bool
 	// UpdateDelay makes the control plane's location updates late.
 	UpdateDelay time.Duration
+	// Port, unless it is 0, is the only port of the guests that HAProxy or a published service offers.
+	Port int
+	// InterruptInterval, unless it is 0, moderates the receive interrupts of the gateway's machine.
+	InterruptInterval time.Duration
 	// BinaryDirectory holds ovgate and ovgated.
 	BinaryDirectory string
 	// ParentDirectory receives a subdirectory with the credentials and logs.
@@ -131,7 +136,7 @@ func (d *Deployment) createMachines() (err error) {
 		return err
 	}
 	d.hosts = make([]*Machine, d.HostCount)
-	return errors.Join(d.offloadGatewayOutput(), d.forEachHost(func(index int) (err error) {
+	return errors.Join(d.offloadGatewayOutput(), d.moderateGatewayInterrupts(), d.forEachHost(func(index int) (err error) {
 		address := netip.AddrFrom4([4]byte{10, 201, 1, byte(index + 1)})
 		d.hosts[index], err = d.createMachine(getHostName(index), address, d.Layout.Hosts.GetShare(index, d.HostCount))
 		return err
@@ -144,6 +149,26 @@ func (d *Deployment) forEachHost(function func(index int) error) error {
 		group.Go(func() error { return function(index) })
 	}
 	return group.Wait()
+}
+
+// countProcesses returns the number of gateway processes that SessionCount sessions need under the descriptor limit.
+func (d *Deployment) countProcesses(descriptorsPerSession int) (int, error) {
+	// margin covers other descriptors, and the uneven split between several processes.
+	const margin = 1.06
+	var limit unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return 1 + int(margin*float64(d.SessionCount*descriptorsPerSession)/float64(limit.Max)), err
+}
+
+func (d *Deployment) listOfferedPorts() []int {
+	if d.Port != 0 {
+		return []int{d.Port}
+	}
+	ports := []int{load.EchoPort, load.SinkPort, load.SourcePort}
+	if !d.IsPublished {
+		ports = append(ports, load.SSHPort)
+	}
+	return ports
 }
 
 func getHostName(index int) string { return fmt.Sprint("host-", index) }

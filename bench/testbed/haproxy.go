@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/bench/load"
 	"github.com/ovgate/ovgate/internal/pki"
@@ -21,12 +19,11 @@ import (
 )
 
 const (
-	firstListenerPort = 10000
-	portsPerGuest     = load.SSHPort - load.EchoPort + 1
-	// descriptorsPerSession leaves a margin for the uneven split between several processes.
-	descriptorsPerSession = 2.06
-	vxlanDevice           = "ip link add vxlan address %s type vxlan id 42 local %s dstport 4789 dev eth0 nolearning"
-	gatewayMAC            = "02:00:00:00:00:01"
+	firstListenerPort            = 10000
+	portsPerGuest                = load.SSHPort - load.EchoPort + 1
+	haproxyDescriptorsPerSession = 2
+	vxlanDevice                  = "ip link add vxlan address %s type vxlan id 42 local %s dstport 4789 dev eth0 nolearning"
+	gatewayMAC                   = "02:00:00:00:00:01"
 )
 
 var gatewayOverlayAddress = netip.MustParseAddr("10.202.0.1")
@@ -51,14 +48,14 @@ func (h *haproxyDriver) startServers(ctx context.Context) error {
 	if err := h.forEachHost(h.createGuest); err != nil {
 		return err
 	}
-	var limit unix.Rlimit
-	if err := errors.Join(h.writeConfig(), unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
+	processCount, err := h.countProcesses(haproxyDescriptorsPerSession)
+	if err := errors.Join(err, h.writeConfig()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	// Several processes share the listeners by SO_REUSEPORT if one has too few descriptors.
-	for range max(1, int(math.Ceil(float64(h.SessionCount)*descriptorsPerSession/float64(limit.Max)))) {
+	for range processCount {
 		process, err := h.Gateway.Start("haproxy", "haproxy", "-db", "-f", h.getPath("haproxy.cfg"))
 		if err != nil {
 			return err
@@ -66,7 +63,9 @@ func (h *haproxyDriver) startServers(ctx context.Context) error {
 		h.gatewayProcesses = append(h.gatewayProcesses, process)
 	}
 	if err := retryUntilSuccess(ctx, "wait until HAProxy listens", func() error {
-		connection, err := runInNamespace(h.Client, func() (net.Conn, error) { return net.Dial("tcp4", h.getListener(h.HostCount-1, load.SSHPort)) })
+		connection, err := runInNamespace(h.Client, func() (net.Conn, error) {
+			return net.Dial("tcp4", h.getListener(h.HostCount-1, slices.Max(h.listOfferedPorts())))
+		})
 		if err != nil {
 			return err
 		}
@@ -126,7 +125,7 @@ defaults
 		config.WriteString("  option splice-auto\n")
 	}
 	for index := range h.HostCount {
-		for port := load.EchoPort; port <= load.SSHPort; port++ {
+		for _, port := range h.listOfferedPorts() {
 			fmt.Fprintf(&config, "listen vm-%d-%d\n  bind %s %s\n  server guest %s:%d\n", index, port, h.getListener(index, port), bindOptions, getGuestAddress(index), port)
 		}
 	}

@@ -96,6 +96,20 @@ func (d *Deployment) createMachine(name string, address netip.Addr, cpus CPUSet)
 	return m, m.runScript(fmt.Sprintf("ip address add %s/16 dev eth0; ip link set eth0 up; %s", address, steerReception("eth0", cpus)))
 }
 
+// moderateGatewayInterrupts makes the gateway's device collect packets for InterruptInterval, like a
+// network card. veth uses NAPI, which does that, only for a peer without segmentation offload.
+func (d *Deployment) moderateGatewayInterrupts() error {
+	if d.InterruptInterval == 0 {
+		return nil
+	}
+	return errors.Join(
+		d.fabric.runScript("ethtool --offload "+d.Gateway.name+" tso off"),
+		d.Gateway.runScript(fmt.Sprintf(`ethtool --offload eth0 gro on
+			echo %d > /sys/class/net/eth0/gro_flush_timeout
+			echo 2 > /sys/class/net/eth0/napi_defer_hard_irqs`, d.InterruptInterval.Nanoseconds())),
+	)
+}
+
 // pollerDestination is routed in a loop inside the poller's namespace.
 const pollerDestination = "10.200.1.1"
 

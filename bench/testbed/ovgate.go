@@ -89,15 +89,9 @@ func (o *ovgateDriver) startServers(ctx context.Context) error {
 			return err
 		}
 	}
-	flags := []string{"--controls", feedEndpoint, "--listen", o.Gateway.getEndpoint(7443), "--cluster-listen", o.Gateway.getEndpoint(7444)}
-	if o.IsPublished {
-		flags = append(flags, getPublicFlags(0)...)
-	}
-	gateway, err := o.startDaemon(o.Gateway, "gateway", gatewayName, append(flags, o.GatewayFlags...)...)
-	if err != nil {
+	if err := o.startGateways(feedEndpoint); err != nil {
 		return err
 	}
-	o.gatewayProcesses = []*Process{gateway}
 	o.hypervisors, o.vmIDs, o.hostIndexes = make([]hypervisorHandle, o.HostCount), make([]model.VMID, o.HostCount), make([]int, o.HostCount)
 	if err := o.forEachHost(func(index int) error { return o.startHost(ctx, operator, index) }); err != nil {
 		return err
@@ -113,9 +107,35 @@ func (o *ovgateDriver) startServers(ctx context.Context) error {
 			if client.GetCode(err) == client.CodeConnectionRefused {
 				return nil
 			}
-			return gateway.explainError(err)
+			return o.gatewayProcesses[0].explainError(err)
 		})
 	})
+}
+
+// startGateways starts the processes of the gateway node.
+func (o *ovgateDriver) startGateways(feedEndpoint string) error {
+	const portsPerProcess = 100
+	processCount, err := o.countProcesses(1)
+	if err != nil {
+		return err
+	}
+	for index := range processCount {
+		flags := []string{
+			"--controls", feedEndpoint, "--listen", o.Gateway.getEndpoint(7443), "--cluster-listen", o.Gateway.getEndpoint(7444),
+			"--port-offset", strconv.Itoa(index * portsPerProcess),
+		}
+		if o.IsPublished {
+			flags = append(flags, getPublicFlags(0)...)
+			// The descriptors that are reserved for listeners are not available to sessions.
+			flags = append(flags, "--public-listeners", strconv.Itoa(o.HostCount*len(o.listOfferedPorts())))
+		}
+		gateway, err := o.startDaemon(o.Gateway, "gateway", gatewayName, append(flags, o.GatewayFlags...)...)
+		if err != nil {
+			return err
+		}
+		o.gatewayProcesses = append(o.gatewayProcesses, gateway)
+	}
+	return nil
 }
 
 func (o *ovgateDriver) startDaemon(m *Machine, role, nodeName string, flags ...string) (*Process, error) {

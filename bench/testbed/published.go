@@ -53,7 +53,7 @@ func (o *ovgateDriver) publishGuests(ctx context.Context, operator *client.Clien
 		return err
 	}
 	return o.forEachHost(func(index int) error {
-		for port := load.EchoPort; port <= load.SourcePort; port++ {
+		for _, port := range o.listOfferedPorts() {
 			name, endpoint := fmt.Sprint(getVMName(index), "-", port), getPublicEndpoint(index, port)
 			_, createErr := operator.Admin().CreateService(ctx, &ovgatev1.CreateServiceRequest{
 				Service: &ovgatev1.Service{Name: name, Tenant: tenantName, Overlay: overlayName, Port: uint32(port), Backends: []string{getVMName(index)}},
