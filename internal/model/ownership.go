@@ -22,6 +22,8 @@ type Claim struct {
 	// IsUnconfirmed is set while the location rests on a hypervisor's Attach alone. Otherwise the
 	// host asserts that it has made the transition that gave it the VM, which a receiver may have missed.
 	IsUnconfirmed bool
+	// IsStop marks a deletion that ends only the VM ID. The directory keeps the VM's name and address for its next start.
+	IsStop bool
 	// Grants is any part of the VM's chain. A receiver verifies the signatures before ApplyClaim.
 	Grants []Grant
 }

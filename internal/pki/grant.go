@@ -23,7 +23,11 @@ func (verifier *Verifier) VerifyGrant(grant model.Grant) error {
 	if grant.IsPlacement() {
 		role = ovgatev1.Role_ROLE_CONTROL
 	}
-	signer, err := verifier.Verify(wire.EncodeGrants(grant)[0], &ovgatev1.Grant{}, role)
+	signed, err := removeKeySignature(wire.EncodeGrants(grant)[0])
+	if err != nil {
+		return fmt.Errorf("verify grant of VM %s to host %q: %w", grant.VM, grant.To, err)
+	}
+	signer, err := verifier.Verify(signed, &ovgatev1.Grant{}, role)
 	if err == nil && !grant.IsPlacement() && signer.Name != grant.From {
 		return fmt.Errorf("verify grant of VM %s from host %q: host %q signed it", grant.VM, grant.From, signer.Name)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // maxGrantSize bounds what a host can make other nodes keep. A grant between hosts with the longest names is smaller.
-const maxGrantSize = 256
+const maxGrantSize = 320
 
 // EncodeGrants returns the signed form of grants, each of which has a proof.
 func EncodeGrants(grants ...model.Grant) []*ovgatev1.Signed {

@@ -29,6 +29,8 @@ const (
 	State_STATE_PAUSED      State = 1
 	State_STATE_RUNNING     State = 2
 	State_STATE_DELETED     State = 3
+	// Only in a listing of VMs. A stopped VM has no location.
+	State_STATE_STOPPED State = 4
 )
 
 // Enum value maps for State.
@@ -38,12 +40,14 @@ var (
 		1: "STATE_PAUSED",
 		2: "STATE_RUNNING",
 		3: "STATE_DELETED",
+		4: "STATE_STOPPED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_PAUSED":      1,
 		"STATE_RUNNING":     2,
 		"STATE_DELETED":     3,
+		"STATE_STOPPED":     4,
 	}
 )
 
@@ -142,6 +146,7 @@ const (
 	ErrorCode_ERROR_CODE_HOST_TIMEOUT        ErrorCode = 8
 	ErrorCode_ERROR_CODE_CLIENT_TIMEOUT      ErrorCode = 9
 	ErrorCode_ERROR_CODE_CONNECTION_RESET    ErrorCode = 10
+	ErrorCode_ERROR_CODE_VM_STOPPED          ErrorCode = 11
 )
 
 // Enum value maps for ErrorCode.
@@ -158,6 +163,7 @@ var (
 		8:  "ERROR_CODE_HOST_TIMEOUT",
 		9:  "ERROR_CODE_CLIENT_TIMEOUT",
 		10: "ERROR_CODE_CONNECTION_RESET",
+		11: "ERROR_CODE_VM_STOPPED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -171,6 +177,7 @@ var (
 		"ERROR_CODE_HOST_TIMEOUT":        8,
 		"ERROR_CODE_CLIENT_TIMEOUT":      9,
 		"ERROR_CODE_CONNECTION_RESET":    10,
+		"ERROR_CODE_VM_STOPPED":          11,
 	}
 )
 
@@ -379,8 +386,13 @@ type Grant struct {
 	To   string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	// Set by a host that has not learned the VM's generation. The grant then counts in the current one.
 	LacksGeneration bool `protobuf:"varint,6,opt,name=lacks_generation,json=lacksGeneration,proto3" json:"lacks_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An Ed25519 public key, in a grant that the host signs without a destination. The holder of the
+	// private key appends the fields to and key_signature to the signed payload.
+	Key []byte `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	// The signature with key, of the host's payload followed by the value of to.
+	KeySignature  []byte `protobuf:"bytes,8,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -453,6 +465,20 @@ func (x *Grant) GetLacksGeneration() bool {
 		return x.LacksGeneration
 	}
 	return false
+}
+
+func (x *Grant) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Grant) GetKeySignature() []byte {
+	if x != nil {
+		return x.KeySignature
+	}
+	return nil
 }
 
 // Signed is a document with the signature and certificate of the node that issued it.
@@ -890,7 +916,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xa1\x01\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xd8\x01\n" +
 	"\x05Grant\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
 	"\n" +
@@ -899,7 +925,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12)\n" +
-	"\x10lacks_generation\x18\x06 \x01(\bR\x0flacksGeneration\"b\n" +
+	"\x10lacks_generation\x18\x06 \x01(\bR\x0flacksGeneration\x12\x10\n" +
+	"\x03key\x18\a \x01(\fR\x03key\x12#\n" +
+	"\rkey_signature\x18\b \x01(\fR\fkeySignature\"b\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
@@ -935,17 +963,18 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12-\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*V\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*i\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x03*O\n" +
+	"\rSTATE_DELETED\x10\x03\x12\x11\n" +
+	"\rSTATE_STOPPED\x10\x04*O\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_CONTROL\x10\x01\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x02\x12\r\n" +
-	"\tROLE_HOST\x10\x03*\xdd\x02\n" +
+	"\tROLE_HOST\x10\x03*\xf8\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eERROR_CODE_INGRESS_UNAVAILABLE\x10\x01\x12\x1e\n" +
@@ -958,7 +987,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x17ERROR_CODE_HOST_TIMEOUT\x10\b\x12\x1d\n" +
 	"\x19ERROR_CODE_CLIENT_TIMEOUT\x10\t\x12\x1f\n" +
 	"\x1bERROR_CODE_CONNECTION_RESET\x10\n" +
-	"*s\n" +
+	"\x12\x19\n" +
+	"\x15ERROR_CODE_VM_STOPPED\x10\v*s\n" +
 	"\fFailureCause\x12\x1d\n" +
 	"\x19FAILURE_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eFAILURE_CAUSE_HOST_UNREACHABLE\x10\x01\x12 \n" +

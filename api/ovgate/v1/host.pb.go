@@ -975,6 +975,8 @@ type HostStatus struct {
 	RebootSafe      bool                   `protobuf:"varint,2,opt,name=reboot_safe,json=rebootSafe,proto3" json:"reboot_safe,omitempty"`
 	AwaitedGateways []string               `protobuf:"bytes,3,rep,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
 	Vms             []*HostVMStatus        `protobuf:"bytes,4,rep,name=vms,proto3" json:"vms,omitempty"`
+	// Why libvirt or one of its domains is not followed, one sentence for each.
+	LibvirtProblems []string `protobuf:"bytes,5,rep,name=libvirt_problems,json=libvirtProblems,proto3" json:"libvirt_problems,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1033,6 +1035,13 @@ func (x *HostStatus) GetAwaitedGateways() []string {
 func (x *HostStatus) GetVms() []*HostVMStatus {
 	if x != nil {
 		return x.Vms
+	}
+	return nil
+}
+
+func (x *HostStatus) GetLibvirtProblems() []string {
+	if x != nil {
+		return x.LibvirtProblems
 	}
 	return nil
 }
@@ -1564,14 +1573,15 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12%\n" +
 	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\"\x10\n" +
 	"\x0eDeleteResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xb0\x01\n" +
+	"\x10GetStatusRequest\"\xdb\x01\n" +
 	"\n" +
 	"HostStatus\x12+\n" +
 	"\x04host\x18\x01 \x01(\v2\x17.ovgate.v1.HostIdentityR\x04host\x12\x1f\n" +
 	"\vreboot_safe\x18\x02 \x01(\bR\n" +
 	"rebootSafe\x12)\n" +
 	"\x10awaited_gateways\x18\x03 \x03(\tR\x0fawaitedGateways\x12)\n" +
-	"\x03vms\x18\x04 \x03(\v2\x17.ovgate.v1.HostVMStatusR\x03vms\"\x97\x02\n" +
+	"\x03vms\x18\x04 \x03(\v2\x17.ovgate.v1.HostVMStatusR\x03vms\x12)\n" +
+	"\x10libvirt_problems\x18\x05 \x03(\tR\x0flibvirtProblems\"\x97\x02\n" +
 	"\fHostVMStatus\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +

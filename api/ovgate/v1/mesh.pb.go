@@ -104,6 +104,8 @@ type MeshMessage struct {
 	//	*MeshMessage_HeardGateway
 	//	*MeshMessage_InventoryQuery
 	//	*MeshMessage_InventoryReply
+	//	*MeshMessage_IncomingDomain
+	//	*MeshMessage_DomainConnections
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +346,24 @@ func (x *MeshMessage) GetInventoryReply() *InventoryReply {
 	return nil
 }
 
+func (x *MeshMessage) GetIncomingDomain() *IncomingDomain {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_IncomingDomain); ok {
+			return x.IncomingDomain
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetDomainConnections() *DomainConnections {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_DomainConnections); ok {
+			return x.DomainConnections
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -438,6 +458,14 @@ type MeshMessage_InventoryReply struct {
 	InventoryReply *InventoryReply `protobuf:"bytes,41,opt,name=inventory_reply,json=inventoryReply,proto3,oneof"`
 }
 
+type MeshMessage_IncomingDomain struct {
+	IncomingDomain *IncomingDomain `protobuf:"bytes,60,opt,name=incoming_domain,json=incomingDomain,proto3,oneof"`
+}
+
+type MeshMessage_DomainConnections struct {
+	DomainConnections *DomainConnections `protobuf:"bytes,61,opt,name=domain_connections,json=domainConnections,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -481,6 +509,10 @@ func (*MeshMessage_HeardGateway) isMeshMessage_Body() {}
 func (*MeshMessage_InventoryQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_InventoryReply) isMeshMessage_Body() {}
+
+func (*MeshMessage_IncomingDomain) isMeshMessage_Body() {}
+
+func (*MeshMessage_DomainConnections) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1148,6 +1180,114 @@ func (x *InventoryReply) GetUnplacedVmIds() [][]byte {
 	return nil
 }
 
+// IncomingDomain goes from the destination of a libvirt migration to the source, until the guest has moved.
+type IncomingDomain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Grant from the domain's metadata, completed with the destination's name.
+	Grant         *Signed `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncomingDomain) Reset() {
+	*x = IncomingDomain{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncomingDomain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncomingDomain) ProtoMessage() {}
+
+func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
+func (*IncomingDomain) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IncomingDomain) GetGrant() *Signed {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+// DomainConnections is one part of the answer to IncomingDomain.
+type DomainConnections struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// Package conntrack defines the encoding.
+	Connections   []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
+	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainConnections) Reset() {
+	*x = DomainConnections{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainConnections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainConnections) ProtoMessage() {}
+
+func (x *DomainConnections) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
+func (*DomainConnections) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DomainConnections) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *DomainConnections) GetConnections() []byte {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
+func (x *DomainConnections) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 // SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,7 +1300,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1312,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1325,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1213,7 +1353,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1365,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1378,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1268,7 +1408,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1420,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1433,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1327,7 +1467,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1479,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1492,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1372,7 +1512,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1524,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1537,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1422,7 +1562,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1574,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1587,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1475,7 +1615,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa6\v\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xbb\f\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1500,7 +1640,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
 	"\rheard_gateway\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\fheardGateway\x12D\n" +
 	"\x0finventory_query\x18( \x01(\v2\x19.ovgate.v1.InventoryQueryH\x00R\x0einventoryQuery\x12D\n" +
-	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReplyB\x06\n" +
+	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReply\x12D\n" +
+	"\x0fincoming_domain\x18< \x01(\v2\x19.ovgate.v1.IncomingDomainH\x00R\x0eincomingDomain\x12M\n" +
+	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnectionsB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1536,7 +1678,13 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0eInventoryReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12&\n" +
 	"\x0fdisowned_vm_ids\x18\x02 \x03(\fR\rdisownedVmIds\x12&\n" +
-	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\"P\n" +
+	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\"9\n" +
+	"\x0eIncomingDomain\x12'\n" +
+	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"`\n" +
+	"\x11DomainConnections\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
+	"\vconnections\x18\x02 \x01(\fR\vconnections\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"W\n" +
@@ -1575,7 +1723,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1592,16 +1740,18 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*UnknownVM)(nil),           // 12: ovgate.v1.UnknownVM
 	(*InventoryQuery)(nil),      // 13: ovgate.v1.InventoryQuery
 	(*InventoryReply)(nil),      // 14: ovgate.v1.InventoryReply
-	(*SilenceQuery)(nil),        // 15: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 16: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 17: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 18: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 19: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 20: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 21: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 22: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 23: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 24: ovgate.v1.Location
+	(*IncomingDomain)(nil),      // 15: ovgate.v1.IncomingDomain
+	(*DomainConnections)(nil),   // 16: ovgate.v1.DomainConnections
+	(*SilenceQuery)(nil),        // 17: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 18: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 19: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 20: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 21: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 22: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 23: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 24: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 25: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 26: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1609,34 +1759,37 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	15, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	16, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	18, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	21, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	19, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	20, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	17, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	18, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	20, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	23, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	21, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	22, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	22, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	23, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	17, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	24, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	25, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	19, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	21, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	23, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	21, // 22: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	21, // 23: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	24, // 24: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 25: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	24, // 26: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	24, // 27: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	16, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	23, // 24: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	23, // 25: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	26, // 26: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 27: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	26, // 28: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	26, // 29: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	23, // 30: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1669,6 +1822,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_HeardGateway)(nil),
 		(*MeshMessage_InventoryQuery)(nil),
 		(*MeshMessage_InventoryReply)(nil),
+		(*MeshMessage_IncomingDomain)(nil),
+		(*MeshMessage_DomainConnections)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1676,7 +1831,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -743,6 +743,202 @@ func (x *ReportLocationsResponse) GetGrants() []*Signed {
 	return nil
 }
 
+type ReportDomainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The domain's UUID.
+	ProviderId string `protobuf:"bytes,1,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
+	// 16 random bytes that last from the domain's start to its stop, through migrations. Empty if it is shut off.
+	RunId []byte `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The run began in another QEMU process.
+	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDomainRequest) Reset() {
+	*x = ReportDomainRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDomainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDomainRequest) ProtoMessage() {}
+
+func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDomainRequest.ProtoReflect.Descriptor instead.
+func (*ReportDomainRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReportDomainRequest) GetProviderId() string {
+	if x != nil {
+		return x.ProviderId
+	}
+	return ""
+}
+
+func (x *ReportDomainRequest) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *ReportDomainRequest) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+type ReportDomainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the run has ended, as for a domain that is restored from a saved image. The host then begins another run.
+	Vm            *VMIdentity `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDomainResponse) Reset() {
+	*x = ReportDomainResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDomainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDomainResponse) ProtoMessage() {}
+
+func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
+func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportDomainResponse) GetVm() *VMIdentity {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+type ReportStopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deletion      *Location              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportStopRequest) Reset() {
+	*x = ReportStopRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportStopRequest) ProtoMessage() {}
+
+func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
+func (*ReportStopRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportStopRequest) GetDeletion() *Location {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+type ReportStopResponse struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Answer        *ReportLocationsResponse `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportStopResponse) Reset() {
+	*x = ReportStopResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportStopResponse) ProtoMessage() {}
+
+func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
+func (*ReportStopResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type LookupLocationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VmIds         [][]byte               `protobuf:"bytes,1,rep,name=vm_ids,json=vmIds,proto3" json:"vm_ids,omitempty"`
@@ -752,7 +948,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +960,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +973,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -797,7 +993,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1005,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1018,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -841,7 +1037,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1049,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1062,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -884,7 +1080,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1092,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1105,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 type CountHostRoutesRequest struct {
@@ -921,7 +1117,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1129,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1142,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -965,7 +1161,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1173,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1186,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1004,7 +1200,7 @@ var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\"U\n" +
+	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x14ovgate/v1/host.proto\"U\n" +
 	"\x16RegisterGatewayRequest\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\"P\n" +
 	"\x17RegisterGatewayResponse\x125\n" +
@@ -1058,7 +1254,18 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"/\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"k\n" +
+	"\x13ReportDomainRequest\x12\x1f\n" +
+	"\vprovider_id\x18\x01 \x01(\tR\n" +
+	"providerId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"=\n" +
+	"\x14ReportDomainResponse\x12%\n" +
+	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
+	"\x11ReportStopRequest\x12/\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"P\n" +
+	"\x12ReportStopResponse\x12:\n" +
+	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answer\"/\n" +
 	"\x16LookupLocationsRequest\x12\x15\n" +
 	"\x06vm_ids\x18\x01 \x03(\fR\x05vmIds\"L\n" +
 	"\x17LookupLocationsResponse\x121\n" +
@@ -1069,12 +1276,15 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x16CountHostRoutesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
 	"\x17CountHostRoutesResponse\x12\x19\n" +
-	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x94\x04\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount2\xb0\x05\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
 	"\rReportGateway\x12\x1f.ovgate.v1.ReportGatewayRequest\x1a .ovgate.v1.ReportGatewayResponse\x12X\n" +
-	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12X\n" +
+	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12O\n" +
+	"\fReportDomain\x12\x1e.ovgate.v1.ReportDomainRequest\x1a\x1f.ovgate.v1.ReportDomainResponse\x12I\n" +
+	"\n" +
+	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse2\x8f\x02\n" +
 	"\x0eGatewayService\x12O\n" +
@@ -1094,7 +1304,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),  // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
@@ -1107,55 +1317,67 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportGatewayResponse)(nil),   // 8: ovgate.v1.ReportGatewayResponse
 	(*ReportLocationsRequest)(nil),  // 9: ovgate.v1.ReportLocationsRequest
 	(*ReportLocationsResponse)(nil), // 10: ovgate.v1.ReportLocationsResponse
-	(*LookupLocationsRequest)(nil),  // 11: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil), // 12: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),    // 13: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),   // 14: ovgate.v1.ReportVerdictResponse
-	(*CountHostRoutesRequest)(nil),  // 15: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil), // 16: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),            // 17: ovgate.v1.Registration
-	(*Signed)(nil),                  // 18: ovgate.v1.Signed
-	(*Location)(nil),                // 19: ovgate.v1.Location
-	(*ListSessionsRequest)(nil),     // 20: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),    // 21: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),    // 22: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),   // 23: ovgate.v1.DeleteSessionResponse
+	(*ReportDomainRequest)(nil),     // 11: ovgate.v1.ReportDomainRequest
+	(*ReportDomainResponse)(nil),    // 12: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),       // 13: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),      // 14: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),  // 15: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil), // 16: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),    // 17: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),   // 18: ovgate.v1.ReportVerdictResponse
+	(*CountHostRoutesRequest)(nil),  // 19: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil), // 20: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),            // 21: ovgate.v1.Registration
+	(*Signed)(nil),                  // 22: ovgate.v1.Signed
+	(*Location)(nil),                // 23: ovgate.v1.Location
+	(*VMIdentity)(nil),              // 24: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),     // 25: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),    // 26: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),    // 27: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),   // 28: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	17, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	18, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	18, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	21, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	22, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	22, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	7,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	19, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	19, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	18, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	19, // 9: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	18, // 10: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	0,  // 11: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 12: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 13: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 14: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 15: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	13, // 16: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	20, // 17: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	21, // 18: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	15, // 19: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 20: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 21: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 22: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 23: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 24: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	14, // 25: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	22, // 26: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	23, // 27: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	16, // 28: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	23, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	22, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	24, // 9: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	23, // 10: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	10, // 11: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	23, // 12: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	22, // 13: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	0,  // 14: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 15: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 16: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 17: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 18: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	13, // 19: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	15, // 20: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	17, // 21: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	25, // 22: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	26, // 23: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	19, // 24: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 25: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 26: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	8,  // 27: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 28: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 29: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	14, // 30: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	16, // 31: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	18, // 32: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	27, // 33: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	28, // 34: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	20, // 35: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	25, // [25:36] is the sub-list for method output_type
+	14, // [14:25] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1165,13 +1387,14 @@ func file_ovgate_v1_node_proto_init() {
 	}
 	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_admin_proto_init()
+	file_ovgate_v1_host_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

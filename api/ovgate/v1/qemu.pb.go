@@ -460,6 +460,8 @@ type QEMURecord struct {
 	// The destination and the epoch of the outstanding offer, if there is one.
 	Destination   *HostIdentity `protobuf:"bytes,7,opt,name=destination,proto3" json:"destination,omitempty"`
 	ReservedEpoch uint64        `protobuf:"varint,8,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	// Set for a process of libvirt. process then has only the PID, and the file stays after the exit until its cause is known.
+	Domain        *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,11 +552,222 @@ func (x *QEMURecord) GetReservedEpoch() uint64 {
 	return 0
 }
 
+func (x *QEMURecord) GetDomain() *DomainRecord {
+	if x != nil {
+		return x.Domain
+	}
+	return nil
+}
+
+// DomainRecord describes the libvirt domain of a QEMU process.
+type DomainRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uuid  string                 `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// As in ReportDomainRequest.
+	RunId         []byte            `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Inherited     bool              `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Interfaces    []*GuestInterface `protobuf:"bytes,4,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainRecord) Reset() {
+	*x = DomainRecord{}
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainRecord) ProtoMessage() {}
+
+func (x *DomainRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainRecord.ProtoReflect.Descriptor instead.
+func (*DomainRecord) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_qemu_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DomainRecord) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *DomainRecord) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *DomainRecord) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+func (x *DomainRecord) GetInterfaces() []*GuestInterface {
+	if x != nil {
+		return x.Interfaces
+	}
+	return nil
+}
+
+// GuestInterface is a network interface of a guest.
+type GuestInterface struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the TAP device, which unlike its name is not reused.
+	DeviceIndex   int32  `protobuf:"varint,1,opt,name=device_index,json=deviceIndex,proto3" json:"device_index,omitempty"`
+	Mac           []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuestInterface) Reset() {
+	*x = GuestInterface{}
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuestInterface) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuestInterface) ProtoMessage() {}
+
+func (x *GuestInterface) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuestInterface.ProtoReflect.Descriptor instead.
+func (*GuestInterface) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_qemu_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GuestInterface) GetDeviceIndex() int32 {
+	if x != nil {
+		return x.DeviceIndex
+	}
+	return 0
+}
+
+func (x *GuestInterface) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+// DomainOffer is what a VM's owner keeps in the live metadata of its libvirt domain, which a migration carries along.
+type DomainOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A QEMU offer for any destination.
+	Transfer *Transfer `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// A Grant to a key at the reserved epoch, and the seed of that key.
+	Grant   *Signed `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	KeySeed []byte  `protobuf:"bytes,3,opt,name=key_seed,json=keySeed,proto3" json:"key_seed,omitempty"`
+	RunId   []byte  `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The QEMURecord.process_start on the owner.
+	ProcessStart  string `protobuf:"bytes,5,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainOffer) Reset() {
+	*x = DomainOffer{}
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainOffer) ProtoMessage() {}
+
+func (x *DomainOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_qemu_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainOffer.ProtoReflect.Descriptor instead.
+func (*DomainOffer) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_qemu_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DomainOffer) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *DomainOffer) GetGrant() *Signed {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *DomainOffer) GetKeySeed() []byte {
+	if x != nil {
+		return x.KeySeed
+	}
+	return nil
+}
+
+func (x *DomainOffer) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *DomainOffer) GetProcessStart() string {
+	if x != nil {
+		return x.ProcessStart
+	}
+	return ""
+}
+
 var File_ovgate_v1_qemu_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/qemu.proto\x12\tovgate.v1\x1a\x14ovgate/v1/host.proto\"b\n" +
+	"\x14ovgate/v1/qemu.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/host.proto\"b\n" +
 	"\vQEMUProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -576,7 +789,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x13PrepareQEMUResponse\"*\n" +
 	"\x13WithdrawQEMURequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WithdrawQEMUResponse\"\xc3\x02\n" +
+	"\x14WithdrawQEMUResponse\"\xf4\x02\n" +
 	"\n" +
 	"QEMURecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -586,7 +799,24 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
-	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch2\xbf\x02\n" +
+	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\x92\x01\n" +
+	"\fDomainRecord\x12\x12\n" +
+	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\x129\n" +
+	"\n" +
+	"interfaces\x18\x04 \x03(\v2\x19.ovgate.v1.GuestInterfaceR\n" +
+	"interfaces\"E\n" +
+	"\x0eGuestInterface\x12!\n" +
+	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x01\n" +
+	"\vDomainOffer\x12/\n" +
+	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
+	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +
+	"\bkey_seed\x18\x03 \x01(\fR\akeySeed\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\fR\x05runId\x12#\n" +
+	"\rprocess_start\x18\x05 \x01(\tR\fprocessStart2\xbf\x02\n" +
 	"\vQEMUService\x12I\n" +
 	"\n" +
 	"AttachQEMU\x12\x1c.ovgate.v1.AttachQEMURequest\x1a\x1d.ovgate.v1.AttachQEMUResponse\x12F\n" +
@@ -606,7 +836,7 @@ func file_ovgate_v1_qemu_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_qemu_proto_rawDescData
 }
 
-var file_ovgate_v1_qemu_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ovgate_v1_qemu_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ovgate_v1_qemu_proto_goTypes = []any{
 	(*QEMUProcess)(nil),          // 0: ovgate.v1.QEMUProcess
 	(*AttachQEMURequest)(nil),    // 1: ovgate.v1.AttachQEMURequest
@@ -618,30 +848,39 @@ var file_ovgate_v1_qemu_proto_goTypes = []any{
 	(*WithdrawQEMURequest)(nil),  // 7: ovgate.v1.WithdrawQEMURequest
 	(*WithdrawQEMUResponse)(nil), // 8: ovgate.v1.WithdrawQEMUResponse
 	(*QEMURecord)(nil),           // 9: ovgate.v1.QEMURecord
-	(*VMIdentity)(nil),           // 10: ovgate.v1.VMIdentity
-	(*HostIdentity)(nil),         // 11: ovgate.v1.HostIdentity
+	(*DomainRecord)(nil),         // 10: ovgate.v1.DomainRecord
+	(*GuestInterface)(nil),       // 11: ovgate.v1.GuestInterface
+	(*DomainOffer)(nil),          // 12: ovgate.v1.DomainOffer
+	(*VMIdentity)(nil),           // 13: ovgate.v1.VMIdentity
+	(*HostIdentity)(nil),         // 14: ovgate.v1.HostIdentity
+	(*Transfer)(nil),             // 15: ovgate.v1.Transfer
+	(*Signed)(nil),               // 16: ovgate.v1.Signed
 }
 var file_ovgate_v1_qemu_proto_depIdxs = []int32{
-	10, // 0: ovgate.v1.AttachQEMURequest.vm:type_name -> ovgate.v1.VMIdentity
+	13, // 0: ovgate.v1.AttachQEMURequest.vm:type_name -> ovgate.v1.VMIdentity
 	0,  // 1: ovgate.v1.AttachQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
-	11, // 2: ovgate.v1.OfferQEMURequest.destination:type_name -> ovgate.v1.HostIdentity
+	14, // 2: ovgate.v1.OfferQEMURequest.destination:type_name -> ovgate.v1.HostIdentity
 	0,  // 3: ovgate.v1.PrepareQEMURequest.process:type_name -> ovgate.v1.QEMUProcess
-	10, // 4: ovgate.v1.QEMURecord.vm:type_name -> ovgate.v1.VMIdentity
+	13, // 4: ovgate.v1.QEMURecord.vm:type_name -> ovgate.v1.VMIdentity
 	0,  // 5: ovgate.v1.QEMURecord.process:type_name -> ovgate.v1.QEMUProcess
-	11, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
-	1,  // 7: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
-	3,  // 8: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
-	5,  // 9: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
-	7,  // 10: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
-	2,  // 11: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
-	4,  // 12: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
-	6,  // 13: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
-	8,  // 14: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
+	10, // 7: ovgate.v1.QEMURecord.domain:type_name -> ovgate.v1.DomainRecord
+	11, // 8: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
+	15, // 9: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
+	16, // 10: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
+	1,  // 11: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
+	3,  // 12: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
+	5,  // 13: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
+	7,  // 14: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
+	2,  // 15: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
+	4,  // 16: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
+	6,  // 17: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
+	8,  // 18: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_qemu_proto_init() }
@@ -649,6 +888,7 @@ func file_ovgate_v1_qemu_proto_init() {
 	if File_ovgate_v1_qemu_proto != nil {
 		return
 	}
+	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_host_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -656,7 +896,7 @@ func file_ovgate_v1_qemu_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_qemu_proto_rawDesc), len(file_ovgate_v1_qemu_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -355,7 +355,11 @@ type StoredVM struct {
 	// Until a host is known, only vm_id is set.
 	Location *Location `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
 	// The verified Grants for later epochs than that of location.
-	Grants        []*Signed `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Signed `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The last ReportDomainRequest.run_id that was accepted.
+	RunId []byte `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The last owner of a stopped VM, which has no host in location.
+	StoppedOn     string `protobuf:"bytes,9,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +441,20 @@ func (x *StoredVM) GetGrants() []*Signed {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *StoredVM) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *StoredVM) GetStoppedOn() string {
+	if x != nil {
+		return x.StoppedOn
+	}
+	return ""
 }
 
 type StoredNode struct {
@@ -598,7 +616,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xdf\x01\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\x95\x02\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -607,7 +625,10 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\vprovider_id\x18\x05 \x01(\tR\n" +
 	"providerId\x12/\n" +
 	"\blocation\x18\x06 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12)\n" +
-	"\x06grants\x18\a \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"t\n" +
+	"\x06grants\x18\a \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x15\n" +
+	"\x06run_id\x18\b \x01(\fR\x05runId\x12\x1d\n" +
+	"\n" +
+	"stopped_on\x18\t \x01(\tR\tstoppedOn\"t\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -70,7 +71,7 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 	caller, response := getCaller(ctx), &ovgatev1.ListVMsResponse{}
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		for vm := range state.FindVMs(request.Name) {
-			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, vm.Location.Host) || !caller.AllowsVM(vm.Name) {
+			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, cmp.Or(vm.StoppedOn, vm.Location.Host)) || !caller.AllowsVM(vm.Name) {
 				continue
 			}
 			isDisowned, unplacedHost := server.Inventory.checkVM(vm)

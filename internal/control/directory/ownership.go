@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (state *State) getHostRegistration(name string) model.HostRegistration {
 // ApplyClaim stores the location of claim if its sender may state it, and returns the VM's ownership
 // afterwards. The claim's grants must be verified. The errors are those of model.Ownership.ApplyClaim.
 //
-// A claim never creates a record, not even a tombstone.
+// A claim on an unknown ID creates no record, not even a tombstone. A stop makes two writes.
 func (transaction *Transaction) ApplyClaim(claim model.Claim) (model.Ownership, error) {
 	id := claim.Location.VM
 	vm, stored := transaction.VMs[id], transaction.GetOwnership(id)
@@ -39,7 +40,7 @@ func (transaction *Transaction) ApplyClaim(claim model.Claim) (model.Ownership, 
 			return stored, model.ErrUnknownVM
 		}
 		// The first reporter owns a VM that was registered without a host.
-		previous.Location = model.Location{VM: id, State: model.StateRunning, Host: model.Host{Name: claim.Sender}}
+		previous.Location = model.Location{VM: id, State: model.StateRunning, Host: model.Host{Name: cmp.Or(vm.StoppedOn, claim.Sender)}}
 	}
 	current, err := previous.ApplyClaim(claim, transaction.getHostRegistration)
 	if err != nil {
@@ -50,6 +51,8 @@ func (transaction *Transaction) ApplyClaim(claim model.Claim) (model.Ownership, 
 		return grant.IsPlacement() || grant.Epoch <= current.Location.Epoch
 	})
 	switch {
+	case current.Location.State == model.StateDeleted && claim.IsStop && vm != nil:
+		transaction.stopVM(vm, claim.Sender)
 	case current.Location.State == model.StateDeleted:
 		transaction.DeleteVM("", id)
 	case current.Location != stored.Location || !slices.Equal(current.Chain, stored.Chain):
@@ -62,6 +65,7 @@ func (transaction *Transaction) setOwnership(vm *ovgatev1.StoredVM, ownership mo
 	vm = proto.CloneOf(vm)
 	vm.Location = wire.EncodeLocation(ownership.Location)
 	vm.Grants = wire.EncodeGrants(ownership.Chain...)
+	vm.StoppedOn = ""
 	transaction.setVM(vm)
 	return vm
 }

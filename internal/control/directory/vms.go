@@ -33,11 +33,16 @@ func (state *State) FindVMs(name string) iter.Seq[*ovgatev1.StoredVM] {
 // DescribeVM returns the API's form of vm.
 func (state *State) DescribeVM(vm *ovgatev1.StoredVM) *ovgatev1.VM {
 	overlay := state.Overlays[vm.Vni]
-	return &ovgatev1.VM{
+	described := &ovgatev1.VM{
 		Name: vm.Name, Id: GetVMID(vm.Location).String(), Tenant: vm.Tenant, ProviderId: vm.ProviderId,
 		Overlay: overlay.Name, Vni: vm.Vni, Cidr: overlay.Cidr, Address: vm.Address,
 		Host: vm.Location.Host, Epoch: vm.Location.Epoch, State: vm.Location.State,
 	}
+	if vm.StoppedOn != "" {
+		described.Host = vm.StoppedOn
+		described.State = ovgatev1.State_STATE_STOPPED
+	}
+	return described
 }
 
 // CreateVM registers a VM, or returns the one that has the request's provider ID or VM ID.

@@ -47,6 +47,11 @@ const (
 	// NodeServiceReportLocationsProcedure is the fully-qualified name of the NodeService's
 	// ReportLocations RPC.
 	NodeServiceReportLocationsProcedure = "/ovgate.v1.NodeService/ReportLocations"
+	// NodeServiceReportDomainProcedure is the fully-qualified name of the NodeService's ReportDomain
+	// RPC.
+	NodeServiceReportDomainProcedure = "/ovgate.v1.NodeService/ReportDomain"
+	// NodeServiceReportStopProcedure is the fully-qualified name of the NodeService's ReportStop RPC.
+	NodeServiceReportStopProcedure = "/ovgate.v1.NodeService/ReportStop"
 	// NodeServiceLookupLocationsProcedure is the fully-qualified name of the NodeService's
 	// LookupLocations RPC.
 	NodeServiceLookupLocationsProcedure = "/ovgate.v1.NodeService/LookupLocations"
@@ -74,6 +79,10 @@ type NodeServiceClient interface {
 	ReportGateway(context.Context, *v1.ReportGatewayRequest) (*v1.ReportGatewayResponse, error)
 	// ReportLocations stores the locations that supersede the directory's, if the host may state them.
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
+	// ReportDomain returns the VM of a libvirt domain. A new run on the VM's last owner gets a new VM ID. It is idempotent.
+	ReportDomain(context.Context, *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error)
+	// ReportStop stores the deletion of a VM ID, and keeps the VM's record as a stopped one.
+	ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
@@ -115,6 +124,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ReportLocations")),
 			connect.WithClientOptions(opts...),
 		),
+		reportDomain: connect.NewClient[v1.ReportDomainRequest, v1.ReportDomainResponse](
+			httpClient,
+			baseURL+NodeServiceReportDomainProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportDomain")),
+			connect.WithClientOptions(opts...),
+		),
+		reportStop: connect.NewClient[v1.ReportStopRequest, v1.ReportStopResponse](
+			httpClient,
+			baseURL+NodeServiceReportStopProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportStop")),
+			connect.WithClientOptions(opts...),
+		),
 		lookupLocations: connect.NewClient[v1.LookupLocationsRequest, v1.LookupLocationsResponse](
 			httpClient,
 			baseURL+NodeServiceLookupLocationsProcedure,
@@ -136,6 +157,8 @@ type nodeServiceClient struct {
 	registerHost    *connect.Client[v1.RegisterHostRequest, v1.RegisterHostResponse]
 	reportGateway   *connect.Client[v1.ReportGatewayRequest, v1.ReportGatewayResponse]
 	reportLocations *connect.Client[v1.ReportLocationsRequest, v1.ReportLocationsResponse]
+	reportDomain    *connect.Client[v1.ReportDomainRequest, v1.ReportDomainResponse]
+	reportStop      *connect.Client[v1.ReportStopRequest, v1.ReportStopResponse]
 	lookupLocations *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
 	reportVerdict   *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
 }
@@ -176,6 +199,24 @@ func (c *nodeServiceClient) ReportLocations(ctx context.Context, req *v1.ReportL
 	return nil, err
 }
 
+// ReportDomain calls ovgate.v1.NodeService.ReportDomain.
+func (c *nodeServiceClient) ReportDomain(ctx context.Context, req *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error) {
+	response, err := c.reportDomain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReportStop calls ovgate.v1.NodeService.ReportStop.
+func (c *nodeServiceClient) ReportStop(ctx context.Context, req *v1.ReportStopRequest) (*v1.ReportStopResponse, error) {
+	response, err := c.reportStop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LookupLocations calls ovgate.v1.NodeService.LookupLocations.
 func (c *nodeServiceClient) LookupLocations(ctx context.Context, req *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error) {
 	response, err := c.lookupLocations.CallUnary(ctx, connect.NewRequest(req))
@@ -204,6 +245,10 @@ type NodeServiceHandler interface {
 	ReportGateway(context.Context, *v1.ReportGatewayRequest) (*v1.ReportGatewayResponse, error)
 	// ReportLocations stores the locations that supersede the directory's, if the host may state them.
 	ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error)
+	// ReportDomain returns the VM of a libvirt domain. A new run on the VM's last owner gets a new VM ID. It is idempotent.
+	ReportDomain(context.Context, *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error)
+	// ReportStop stores the deletion of a VM ID, and keeps the VM's record as a stopped one.
+	ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
@@ -241,6 +286,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ReportLocations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReportDomainHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReportDomainProcedure,
+		svc.ReportDomain,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportDomain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceReportStopHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReportStopProcedure,
+		svc.ReportStop,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportStop")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceLookupLocationsHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceLookupLocationsProcedure,
 		svc.LookupLocations,
@@ -263,6 +320,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceReportGatewayHandler.ServeHTTP(w, r)
 		case NodeServiceReportLocationsProcedure:
 			nodeServiceReportLocationsHandler.ServeHTTP(w, r)
+		case NodeServiceReportDomainProcedure:
+			nodeServiceReportDomainHandler.ServeHTTP(w, r)
+		case NodeServiceReportStopProcedure:
+			nodeServiceReportStopHandler.ServeHTTP(w, r)
 		case NodeServiceLookupLocationsProcedure:
 			nodeServiceLookupLocationsHandler.ServeHTTP(w, r)
 		case NodeServiceReportVerdictProcedure:
@@ -290,6 +351,14 @@ func (UnimplementedNodeServiceHandler) ReportGateway(context.Context, *v1.Report
 
 func (UnimplementedNodeServiceHandler) ReportLocations(context.Context, *v1.ReportLocationsRequest) (*v1.ReportLocationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportLocations is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportDomain(context.Context, *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportDomain is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportStop is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error) {

@@ -1,0 +1,122 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const testUUID = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11"
+
+// domainTest has the VM "db", which was registered on the host "a".
+type domainTest struct {
+	*testing.T
+	transaction *Transaction
+}
+
+func newDomainTest(t *testing.T) domainTest {
+	transaction, _ := newVMTransaction(t)
+	_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "db", Overlay: "net", Address: "10.0.0.9", ProviderId: testUUID, Host: "a"})
+	requireCode(t, "creation", err, success)
+	return domainTest{t, transaction}
+}
+
+func newRunReport(runNumber byte) *ovgatev1.ReportDomainRequest {
+	return &ovgatev1.ReportDomainRequest{ProviderId: testUUID, RunId: bytes.Repeat([]byte{runNumber}, runIDSize)}
+}
+
+func (test domainTest) reportDomain(host string, report *ovgatev1.ReportDomainRequest) *ovgatev1.StoredVM {
+	test.Helper()
+	vm, err := test.transaction.ReportDomain(host, report)
+	requireCode(test.T, "report", err, success)
+	return vm
+}
+
+// requireVM returns the VM's current ID.
+func (test domainTest) requireVM(state ovgatev1.State, host string) model.VMID {
+	test.Helper()
+	vm := test.transaction.vmsByProviderID[testUUID]
+	if listed := test.transaction.DescribeVM(vm); listed.State != state || listed.Host != host || listed.Name != "db" || listed.Address != "10.0.0.9" {
+		test.Fatalf("the VM is %v, expected db at 10.0.0.9 with %s on host %s", listed, state, host)
+	}
+	return GetVMID(vm.Location)
+}
+
+func (test domainTest) reportStop(host string, id model.VMID) error {
+	claim := newClaim(host, id, 1, model.StateDeleted)
+	claim.IsStop = true
+	_, err := test.transaction.ApplyClaim(claim)
+	return err
+}
+
+func TestEachRunOfADomainHasItsOwnID(t *testing.T) {
+	test := newDomainTest(t)
+	first := test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
+	for _, host := range []string{"a", "a", "b"} {
+		if id := GetVMID(test.reportDomain(host, newRunReport(1)).Location); id != first {
+			t.Fatalf("the first run has the ID %s on host %s, expected the registered %s", id, host, first)
+		}
+	}
+	_, err := test.transaction.ReportDomain("b", newRunReport(2))
+	requireCode(t, "another host's run", err, connect.CodeFailedPrecondition)
+	test.reportDomain("a", newRunReport(2))
+	second := test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
+	if second == first || test.transaction.Tombstones[first] == nil {
+		t.Fatalf("the second run has the ID %s, expected a new one and a tombstone for %s", second, first)
+	}
+	test.reportDomain("a", newRunReport(3))
+	if vm := test.reportDomain("a", newRunReport(2)); vm != nil {
+		t.Fatalf("a late report of the second run returned %v, expected none", vm)
+	}
+
+	restored := newDomainTest(t)
+	restored.reportDomain("a", newRunReport(1))
+	if id := GetVMID(restored.reportDomain("a", newRunReport(2)).Location); id != second {
+		t.Errorf("a restored store gave the second run the ID %s, expected %s again", id, second)
+	}
+}
+
+func TestOnlyTheOwnerStopsAndStartsAVM(t *testing.T) {
+	test := newDomainTest(t)
+	first := GetVMID(test.reportDomain("a", newRunReport(1)).Location)
+	if err := test.reportStop("b", first); !errors.Is(err, model.ErrNotOwner) {
+		t.Fatalf("another host's stop returned %v, expected a refusal", err)
+	}
+	if err := errors.Join(test.reportStop("a", first), test.reportStop("a", first)); err != nil || test.transaction.Tombstones[first] == nil {
+		t.Fatalf("the owner's repeated stop returned %v, expected success and a tombstone", err)
+	}
+	stopped := test.requireVM(ovgatev1.State_STATE_STOPPED, "a")
+	if _, err := test.transaction.ApplyClaim(newClaim("b", stopped, 1, model.StateRunning)); !errors.Is(err, model.ErrNotOwner) {
+		t.Fatalf("another host's attachment returned %v, expected a refusal", err)
+	}
+	snapshot := newRunReport(9)
+	snapshot.Inherited = true
+	for _, report := range []*ovgatev1.ReportDomainRequest{newRunReport(1), snapshot} {
+		if vm := test.reportDomain("a", report); vm != nil {
+			t.Fatalf("the saved run %v returned %v, expected none", report, vm)
+		}
+	}
+	_, err := test.transaction.ReportDomain("b", newRunReport(2))
+	requireCode(t, "a start on another host", err, connect.CodeFailedPrecondition)
+	_, err = test.transaction.PlaceVM(test.transaction.VMs[stopped], "b", time.Now())
+	requireCode(t, "placement", err, success)
+	test.reportDomain("b", newRunReport(2))
+	test.requireVM(ovgatev1.State_STATE_RUNNING, "b")
+}
+
+func TestShutOffDomainStopsOnlyAVMThatHasNeverRun(t *testing.T) {
+	test, shutOff := newDomainTest(t), &ovgatev1.ReportDomainRequest{ProviderId: testUUID}
+	test.reportDomain("b", shutOff)
+	test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
+	test.reportDomain("a", shutOff)
+	test.requireVM(ovgatev1.State_STATE_STOPPED, "a")
+	test.reportDomain("a", newRunReport(1))
+	test.reportDomain("a", shutOff)
+	test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
+}
