@@ -12,13 +12,14 @@ import (
 // Code is the stable cause of a refused or reset session.
 type Code string
 
-// The codes. The first five refuse a session, and the others end one.
+// The codes. The first six refuse a session, and the others end one.
 const (
 	CodeIngressUnavailable Code = "ingress_unavailable"
 	CodeUnauthenticated    Code = "unauthenticated"
 	CodeNotFound           Code = "not_found"
 	CodeConnectionRefused  Code = "connection_refused"
 	CodeResourceExhausted  Code = "resource_exhausted"
+	CodeVMStopped          Code = "vm_stopped"
 	CodeGatewayLost        Code = "gateway_lost"
 	CodeVMGone             Code = "vm_gone"
 	CodeHostTimeout        Code = "host_timeout"

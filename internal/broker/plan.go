@@ -100,7 +100,7 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		resolved.vms = append(resolved.vms, vm)
 	}
 	resolved.overlayRevision = state.Overlays[resolved.vms[0].Vni].Revision
-	return resolved, nil
+	return removeStoppedVMs(resolved)
 }
 
 // planOffers selects the covering gateways. A paused VM is as eligible as a running one.

@@ -25,6 +25,7 @@ var nextSteps = map[client.Code]string{
 	client.CodeNotFound:           "check the name with the matching list command, such as 'ovgate vm list'",
 	client.CodeConnectionRefused:  "check that a program in the guest listens on that port",
 	client.CodeResourceExhausted:  "try again later",
+	client.CodeVMStopped:          "start the VM and try again",
 	client.CodeGatewayLost:        "connect again",
 	client.CodeVMGone:             "check the VM with 'ovgate vm list'",
 	client.CodeHostTimeout:        "connect again, and ask an operator to check the VM's host if that fails",
