@@ -129,7 +129,7 @@ func (s *site) openSession(user string) *session {
 	for _, listed := range listSessions() {
 		earlier[listed.ID] = true
 	}
-	command := s.newCommand(s.t.Context(), "admin", "exec ovgate --config $USER.yaml connect web-1 7", "USER="+user)
+	command := s.newCommand(s.t.Context(), s.clientMachine, "exec ovgate --config "+user+".yaml connect web-1 7", s.clientVariables...)
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	input, inputErr := command.StdinPipe()

@@ -20,7 +20,7 @@ import (
 
 // addresses are those of docs/deploy.md. They exist only inside a site's namespaces.
 var addresses = map[string]string{
-	"admin": "192.0.2.100", "etcd": "192.0.2.50",
+	"admin": "192.0.2.100", "etcd": "192.0.2.50", "proxy": "192.0.2.60", "laptop": "192.0.2.200",
 	"control-0": "192.0.2.11", "control-1": "192.0.2.12", "control-2": "192.0.2.13",
 	"gateway-0": "192.0.2.21", "gateway-1": "192.0.2.22",
 	"host-0": "192.0.2.31", "host-1": "192.0.2.32", "host-2": "192.0.2.33", "host-3": "192.0.2.34",
@@ -62,6 +62,9 @@ type site struct {
 	blocks map[string]string
 	pids   map[string]string
 	guest  *guest
+	// openSession runs on clientMachine, with clientVariables in its environment.
+	clientMachine   string
+	clientVariables []string
 }
 
 func createSite(t *testing.T) *site {
@@ -69,7 +72,7 @@ func createSite(t *testing.T) *site {
 	for _, program := range []string{"curl", "dpkg", "ip", "nsenter", "setpriv", "unshare"} {
 		testenv.RequireProgram(t, program)
 	}
-	s := &site{t: t, directory: t.TempDir(), blocks: map[string]string{}, pids: map[string]string{}}
+	s := &site{t: t, directory: t.TempDir(), blocks: map[string]string{}, pids: map[string]string{}, clientMachine: "admin"}
 	t.Cleanup(s.checkLogs)
 	for _, match := range blockPattern.FindAllStringSubmatch(readFile(t, harness.GetRepositoryRoot(t), "docs", "deploy.md"), -1) {
 		s.blocks[match[1]] = match[2]

@@ -1,0 +1,99 @@
+package commands_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+func TestForwardServesSeveralPortsOnBothLoopbackAddresses(t *testing.T) {
+	occupant, err := net.Listen("tcp", "[::1]:0")
+	hosts := []string{"127.0.0.1", "::1"}
+	if err != nil {
+		// The command must also work on a machine without IPv6.
+		hosts = hosts[:1]
+		occupant, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	check(t, err)
+	defer occupant.Close()
+	cluster := startCluster(t)
+	command := cluster.NewOvgateCommand("forward", "web", "0:7", "0:79")
+	stdout, err := command.StdoutPipe()
+	check(t, errors.Join(err, command.Start()))
+	t.Cleanup(func() { _ = command.Wait() })
+	lines := bufio.NewReader(stdout)
+	readPort := func() string {
+		return strings.TrimPrefix(strings.TrimSpace(readLine(t, lines)), "listening on 127.0.0.1:")
+	}
+	echoPort := readPort()
+	greetingPort := readPort()
+	for _, host := range hosts {
+		harness.RequireEcho(t, dialLocal(t, net.JoinHostPort(host, echoPort)))
+		expectText(t, readLine(t, dialLocal(t, net.JoinHostPort(host, greetingPort))), "web demo ")
+	}
+
+	output, err := harness.Run(cluster.NewOvgateCommand("forward", "web", "0:7", fmt.Sprint(occupant.Addr().(*net.TCPAddr).Port, ":7")))
+	expectFailure(t, err, "local_error: listen tcp "+occupant.Addr().String())
+	if output != "" {
+		t.Errorf("forward printed %q although a port is in use, expected nothing", output)
+	}
+}
+
+func TestForwardDropsAbortedSessionsOfAPausedVM(t *testing.T) {
+	const blackout = 12 * time.Second
+	cluster := startCluster(t)
+	address := cluster.StartForward("web", harness.EchoPort)
+	waitForSessionCount := func(expected int) {
+		t.Helper()
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
+			if count := len(cluster.ListSessions()); count != expected {
+				return fmt.Errorf("the gateway has %d sessions, expected %d", count, expected)
+			}
+			return nil
+		})
+	}
+	blocked := dialLocal(t, address).(*net.TCPConn)
+	harness.RequireEcho(t, blocked)
+	var migration harness.Migration
+	migrated := make(chan error, 1)
+	go func() {
+		var err error
+		migration, err = cluster.Migrate("web", blackout)
+		migrated <- err
+	}()
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if !strings.Contains(cluster.RunOvgate("session", "list", "--stalled"), "paused") {
+			return errors.New("the VM has not paused")
+		}
+		return nil
+	})
+	check(t, blocked.SetWriteDeadline(time.Now().Add(time.Second)))
+	if _, err := blocked.Write(make([]byte, 64<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the upload to a paused VM ended with %v, expected it to block", err)
+	}
+	opening, halfClosed := dialLocal(t, address).(*net.TCPConn), dialLocal(t, address).(*net.TCPConn)
+	request := generateBytes(1000)
+	for _, conn := range []net.Conn{opening, halfClosed} {
+		_, err := conn.Write(request)
+		check(t, err)
+	}
+	check(t, halfClosed.CloseWrite())
+	waitForSessionCount(3)
+	for _, conn := range []*net.TCPConn{blocked, opening} {
+		check(t, errors.Join(conn.SetLinger(0), conn.Close()))
+	}
+	waitForSessionCount(1)
+	droppedAt := time.Now()
+	check(t, <-migrated)
+	if droppedAt.After(migration.ResumeTime) {
+		t.Error("the aborted sessions stayed until the VM resumed")
+	}
+	expectStream(t, halfClosed, request)
+}
