@@ -65,14 +65,7 @@ func TestClientOutageKeepsSessions(t *testing.T) {
 	warnings := startIdleConnect(t, bed)
 	start := bed.disconnectClient()
 	sendIfActive(sessions)
-	select {
-	case line := <-warnings:
-		if delay := time.Since(start); !strings.Contains(line, "waiting for the network") || delay < 5*time.Second-heartbeatInterval {
-			t.Errorf("connect printed %q after %s, expected a warning after 5s of silence", line, delay)
-		}
-	case <-time.After(7 * time.Second):
-		t.Error("connect printed nothing within 7s, expected a warning after 5s of silence")
-	}
+	requireWarning(t, warnings, start)
 	time.Sleep(time.Until(start.Add(outageDuration)))
 	duplex.RequireOpen(t, sessions...)
 	start = bed.reconnectClient()
@@ -84,6 +77,18 @@ func TestClientOutageKeepsSessions(t *testing.T) {
 		t.Errorf("the sessions continued after %s, expected at most 5s", delay)
 	}
 	duplex.RequireClose(t, sessions...)
+}
+
+func requireWarning(t *testing.T, warnings <-chan string, start time.Time) {
+	t.Helper()
+	select {
+	case line := <-warnings:
+		if delay := time.Since(start); !strings.Contains(line, "waiting for the network") || delay < 5*time.Second-heartbeatInterval {
+			t.Errorf("connect printed %q after %s, expected a warning after 5s of silence", line, delay)
+		}
+	case <-time.After(7 * time.Second):
+		t.Error("connect printed nothing within 7s, expected a warning after 5s of silence")
+	}
 }
 
 // startIdleConnect runs `ovgate connect`, and returns its first line on stderr.

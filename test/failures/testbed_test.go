@@ -66,7 +66,7 @@ func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
 	bed.startDaemon("control-0", "control", "--data-dir", bed.getPath("control"), "--cluster-listen", controls)
 	bed.startHost("host-0", machineAddresses["host-0"])
 	for _, name := range []string{"gateway-0", "gateway-1"} {
-		bed.startDaemon(name, "gateway", append([]string{"--controls", controls, "--loops", "2", "--cluster-listen", machineAddresses[name] + ":7500"}, gatewayFlags...)...)
+		bed.startGateway(name, gatewayFlags...)
 	}
 	bed.config = client.Config{Brokers: []string{machineAddresses["control-0"] + ":7443"}, CA: bed.readFile("cluster/ca.pem"), Token: strings.TrimSpace(bed.readFile("cluster/operator-token"))}
 	if err := bed.config.Save(bed.getPath("admin.yaml")); err != nil {
@@ -81,6 +81,11 @@ func (bed *testbed) connectMachine(machine, address string) {
 	bed.createNamespace(machine)
 	bed.run("switch", "ip link add "+machine+" up master bridge0 type veth peer name eth0 netns "+bed.prefix+machine)
 	bed.run(machine, "ip address add "+address+"/24 dev eth0", "ip link set eth0 up")
+}
+
+func (bed *testbed) startGateway(name string, flags ...string) {
+	common := []string{"--controls", machineAddresses["control-0"] + ":7444", "--loops", "2", "--cluster-listen", machineAddresses[name] + ":7500"}
+	bed.startDaemon(name, "gateway", append(common, flags...)...)
 }
 
 func (bed *testbed) startHost(name, address string) {
@@ -187,16 +192,18 @@ func (bed *testbed) createGuest() {
 	bed.guest = duplex.ListenInNamespace(bed.t, "web", bed.prefix+"web")
 }
 
+func (bed *testbed) dialFromClient(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	err = duplex.RunInNamespace(bed.prefix+"client", func() (err error) {
+		conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+		return err
+	})
+	return conn, err
+}
+
 // newClient returns a client whose sockets are in the namespace "client".
 func (bed *testbed) newClient(options client.Options) *client.Client {
 	options.Proxy = func(*http.Request) (*url.URL, error) { return nil, nil }
-	options.DialContext = func(ctx context.Context, network, address string) (conn net.Conn, err error) {
-		err = duplex.RunInNamespace(bed.prefix+"client", func() (err error) {
-			conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
-			return err
-		})
-		return conn, err
-	}
+	options.DialContext = bed.dialFromClient
 	dialer, err := client.New(bed.config, options)
 	if err != nil {
 		bed.t.Fatal(err)
@@ -207,12 +214,10 @@ func (bed *testbed) newClient(options client.Options) *client.Client {
 
 // dropPackets makes nftables drop the machine's incoming and outgoing packets that satisfy match, or all.
 func (bed *testbed) dropPackets(machine, match string) {
-	command := bed.newCommand(machine, "nft", "--file", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf(`table ip test {
+	bed.applyRules(machine, fmt.Sprintf(`table ip test {
 		chain input { type filter hook input priority 0; %[1]s drop; }
 		chain output { type filter hook output priority 0; %[1]s drop; }
-	}`+"\n", match))
-	bed.requireSuccess(command)
+	}`, match))
 }
 
 // loseMachine kills the machine's daemon, and drops the FIN and RST packets that its kernel then sends.

@@ -1,0 +1,227 @@
+package failures
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+func blockClientUDP(bed *testbed) { bed.dropPackets("client", "meta l4proto udp") }
+
+func TestIdleProcessLearnsTheVerdict(t *testing.T) {
+	t.Parallel()
+	loseControlPlane := func(bed *testbed) { bed.loseMachine("control-0") }
+	for name, test := range map[string]struct {
+		// prepare precedes the session, and prevents a lasting subscription. disturb precedes the gateway's failure.
+		prepare, disturb func(*testbed)
+		usesProxy        bool
+		lostMachine      string
+	}{
+		"direct":                         {},
+		"control_plane_down":             {disturb: loseControlPlane},
+		"proxy":                          {prepare: blockClientUDP, usesProxy: true},
+		"proxy_and_control_plane_down":   {prepare: blockClientUDP, usesProxy: true, disturb: loseControlPlane},
+		"no_udp":                         {prepare: blockClientUDP},
+		"no_udp_and_control_plane_down":  {prepare: blockClientUDP, disturb: loseControlPlane},
+		"no_udp_later":                   {disturb: blockClientUDP},
+		"short_mappings":                 {prepare: (*testbed).shortenUDPMappings},
+		"short_mappings_later":           {disturb: expireUDPMapping},
+		"witness_restarts":               {disturb: restartWitness, lostMachine: "control-0"},
+		"other_gateway_dies_at_the_time": {lostMachine: "gateway-1"},
+		"control_node_dies_at_the_time":  {lostMachine: "control-0"},
+		"first_verdicts_lost":            {disturb: dropFirstVerdicts},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := startTestbed(t)
+			bed.startCounters()
+			bed.startUDPFilter()
+			command := bed.newConnectCommand()
+			if test.usesProxy {
+				command.Env = []string{"HTTPS_PROXY=" + bed.startProxy()}
+			}
+			if test.prepare != nil {
+				test.prepare(bed)
+			}
+			process := bed.startIdleProcess(command)
+			if test.prepare != nil {
+				time.Sleep(2*heartbeatInterval + 100*time.Millisecond)
+			} else {
+				bed.waitForHeartbeats(2)
+			}
+			if test.disturb != nil {
+				test.disturb(bed)
+			}
+			bed.requireVerdictAfterFreeze(process, test.lostMachine)
+		})
+	}
+}
+
+func expireUDPMapping(bed *testbed) {
+	bed.shortenUDPMappings()
+	bed.waitForHeartbeats(1) // It gives the mapping the new timeout.
+}
+
+func restartWitness(bed *testbed) {
+	if err := bed.daemons["gateway-1"].Process.Kill(); err != nil {
+		bed.t.Fatal(err)
+	}
+	time.Sleep(faultDuration) // The verdict on the old incarnation.
+	bed.startGateway("gateway-1")
+	bed.waitForHosts(1)
+	bed.waitForHeartbeats(2)
+}
+
+// dropFirstVerdicts drops as many as one round of queries returns. Only an answer with a verdict is that long.
+func dropFirstVerdicts(bed *testbed) {
+	bed.dropPackets("client", "iifname eth0 udp length > 300 numgen inc mod 1000 < 2")
+}
+
+func TestReleasedClientGetsHeartbeatFramesAndTheVerdict(t *testing.T) {
+	t.Parallel()
+	release := harness.BuildRelease(t)
+	bed := startTestbed(t)
+	bed.startCounters()
+	command := bed.newConnectCommand()
+	command.Args[slices.Index(command.Args, harness.GetBinary(t, "ovgate"))] = filepath.Join(release, "ovgate")
+	process := bed.startIdleProcess(command)
+	segmentCount := bed.readCounter("segments")
+	time.Sleep(3*heartbeatInterval + time.Second)
+	if count := bed.readCounter("segments") - segmentCount; count < 3 {
+		t.Errorf("the client received %d segments, expected 3 heartbeats", count)
+	}
+	bed.requireVerdictAfterFreeze(process, "")
+}
+
+// openSubscribedSessions returns sessions in each state that get their heartbeats as datagrams.
+func (bed *testbed) openSubscribedSessions(options client.Options) []*duplex.Session {
+	bed.startCounters()
+	sessions := bed.guest.OpenEachState(bed.newClient(options), victim)
+	time.Sleep(heartbeatInterval)
+	bed.waitForHeartbeats(3)
+	return sessions
+}
+
+func TestHeartbeatsMoveToDatagramsAndBack(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	sessions := bed.openSubscribedSessions(client.Options{})
+	countSegments := func() int {
+		previous := bed.readCounter("segments")
+		time.Sleep(2 * heartbeatInterval)
+		return bed.readCounter("segments") - previous
+	}
+	if count := countSegments(); count != 0 {
+		t.Errorf("subscribed sessions received %d segments, expected none", count)
+	}
+	blockClientUDP(bed)
+	time.Sleep(resetLimit)
+	if count := countSegments(); count < len(sessions) {
+		t.Errorf("%d sessions without UDP received %d segments, expected their heartbeats", len(sessions), count)
+	}
+	bed.run("client", "nft delete table ip test")
+	bed.waitForHeartbeats(3)
+	duplex.RequireExchange(t, sessions...)
+	duplex.RequireClose(t, sessions...)
+	time.Sleep(time.Second)
+	previous := bed.readCounter("heartbeats")
+	time.Sleep(heartbeatInterval + time.Second)
+	sockets := bed.requireSuccess(bed.newCommand("client", "ss", "--udp", "--all", "--no-header"))
+	if count := bed.readCounter("heartbeats") - previous; count != 0 || sockets != "" {
+		t.Errorf("after its last session the client has %d heartbeats and the sockets %q, expected none", count, sockets)
+	}
+}
+
+func TestOutageKeepsSubscribedSessions(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	warnings := startIdleConnect(t, bed)
+	sessions := bed.openSubscribedSessions(client.Options{})
+	start := bed.disconnectClient()
+	requireWarning(t, warnings, start)
+	// The kernel would end a session with unacknowledged bytes long before the 12 hours of an idle one.
+	sockets := bed.requireSuccess(bed.newCommand("client", "ss", "--tcp", "--info", "state", "established", "dst", machineAddresses[victim]))
+	if strings.Contains(sockets, "unacked") {
+		t.Errorf("the client's sockets are %s, expected that idle sessions send nothing during an outage", sockets)
+	}
+	bed.reconnectClient()
+	duplex.RequireExchange(t, sessions...)
+	duplex.RequireClose(t, sessions...)
+}
+
+func TestChangedAddressResetsSubscribedSessions(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	sessions := bed.openSubscribedSessions(client.Options{})
+	start := time.Now()
+	bed.run("client", "ip address flush dev eth0", "ip address add 192.0.2.101/24 dev eth0")
+	duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, start, addressChangeLimit)
+}
+
+func TestClientTimeoutResetsSubscribedSessions(t *testing.T) {
+	t.Parallel()
+	// No shorter timeout allows a subscription.
+	const timeout = time.Minute
+	bed := startTestbed(t, "--client-timeout", timeout.String())
+	sessions := bed.openSubscribedSessions(client.Options{ClientTimeout: timeout})
+	start := bed.disconnectClient()
+	if delay := duplex.RequireClientResets(t, sessions, client.CodeClientTimeout, start, timeout+time.Second); delay < timeout-heartbeatInterval-time.Second {
+		t.Errorf("first client was reset after %s, expected %s of silence", delay, timeout)
+	}
+	if delay := duplex.RequireGuestResets(t, sessions, start, timeout+frame.GetSubscribedInterval(timeout)+time.Second); delay < timeout {
+		t.Errorf("first guest socket was reset after %s, expected at least %s", delay, timeout)
+	}
+}
+
+// observedSocket reports its first heartbeat datagram.
+type observedSocket struct {
+	net.Conn
+	onHeartbeat func()
+}
+
+func (socket observedSocket) Read(buffer []byte) (int, error) {
+	count, err := socket.Conn.Read(buffer)
+	if count == frame.HeartbeatDatagramSize {
+		socket.onHeartbeat()
+	}
+	return count, err
+}
+
+// The clients' heartbeats have different phases, and most of their witnesses cannot learn the verdict.
+func TestLosingSideResetsSubscribedSessions(t *testing.T) {
+	t.Parallel()
+	const clientCount = 8
+	fleet := duplex.StartFleet(t, "--gateways", "4")
+	var sessions []*duplex.Session
+	subscribed := make(chan struct{}, clientCount)
+	for range clientCount {
+		onHeartbeat := sync.OnceFunc(func() { subscribed <- struct{}{} })
+		sessions = append(sessions, fleet.Guest.OpenThrough(fleet.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil && network == "udp" {
+				return observedSocket{socket, onHeartbeat}, nil
+			}
+			return socket, err
+		}}), victim))
+		time.Sleep(heartbeatInterval / clientCount)
+	}
+	for count := range clientCount {
+		select {
+		case <-subscribed:
+		case <-time.After(duplex.Timeout):
+			t.Fatalf("%d clients have subscribed, expected %d", count, clientCount)
+		}
+	}
+	side := "gateways,control-0"
+	requireGatewayLoss(t, sessions, injectFault(fleet, sessions, "fault", "partition", side, "controls,hosts"))
+}
