@@ -21,8 +21,10 @@ const (
 	gatewaySessionCount = 18750
 	// spareDescriptorCount is what a gateway process needs beside its sessions.
 	spareDescriptorCount = 1000
-	// heartbeatInterval is that of an idle session. A window is a multiple of it.
-	heartbeatInterval = 2 * time.Second
+	// idleSettleTime lets the last client subscribe to heartbeat datagrams.
+	idleSettleTime = 3 * time.Second
+	// idlePeriod includes each periodic cost of an idle session. The rarest is the guest's keepalive.
+	idlePeriod = time.Minute
 	// minIdleCPUSeconds is the resolution of /proc/stat.
 	minIdleCPUSeconds = 0.01
 )
@@ -76,7 +78,7 @@ func (r *runner) getFullSessionCount(rowName string) (int, error) {
 	return sessionCount, nil
 }
 
-// measureIdleCPU does not alternate, because one system's idle sessions would count for the other too.
+// measureIdleCPU takes one sample of each system. It does not alternate, because one system's idle sessions would count for the other too.
 func (r *runner) measureIdleCPU(ctx context.Context) error {
 	sessionCount, err := r.getFullSessionCount("idle_cpu")
 	if err != nil {
@@ -85,20 +87,21 @@ func (r *runner) measureIdleCPU(ctx context.Context) error {
 	result := r.report.addRow(row{name: "idle_cpu", unit: "% of a core", isLowerBetter: true, cpuUnit: busyCores})
 	r.report.addNote("idle_cpu: HAProxy sends no heartbeats, so its figure is the noise floor")
 	return r.useEachSystem(ctx, testbed.Config{HostCount: smallHostCount, SessionCount: sessionCount}, func(d *testbed.Deployment) error {
-		worker, err := d.StartWorker(load.Spec{Pattern: load.PatternIdle, SessionCount: sessionCount, OpeningBytes: load.MessageBytes})
+		workers, err := d.StartSeparateClients(load.Spec{Pattern: load.PatternIdle, SessionCount: sessionCount, OpeningBytes: load.MessageBytes})
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(r.holdLoad(ctx, d, worker), waitFor(ctx, heartbeatInterval)); err != nil {
+		if err := errors.Join(r.holdLoad(ctx, d, workers...), waitFor(ctx, idleSettleTime)); err != nil {
 			return err
 		}
-		for range r.runCount {
-			w, err := measureWorkers(ctx, d.Layout, max(heartbeatInterval, r.duration.Round(heartbeatInterval)), worker)
-			if err != nil {
-				return err
-			}
+		duration := idlePeriod
+		if d.System == testbed.HAProxy {
+			duration = r.duration
+		}
+		w, err := measureWorkers(ctx, d.Layout, duration, workers...)
+		if err == nil {
 			result.addSample(d.System, 100*max(w.gatewaySeconds, minIdleCPUSeconds)/w.seconds, w)
 		}
-		return nil
+		return err
 	})
 }

@@ -30,6 +30,8 @@ type Spec struct {
 	ConfigFile string
 	// FreshBrokerConnection is the option of package client.
 	FreshBrokerConnection bool
+	// SeparateClients gives each session a client of its own, as separate users have.
+	SeparateClients bool
 	// OpeningBytes are echoed by each session before the worker is ready. It needs EchoPort.
 	OpeningBytes int
 	// Kinds is for PatternMix. Their session counts are proportions.
@@ -77,7 +79,7 @@ func RunWorker(input io.Reader, output io.Writer) (err error) {
 	if err := decoder.Decode(&w.spec); err != nil {
 		return fmt.Errorf("read the load specification: %w", err)
 	}
-	if w.dialer, err = newDialer(w.spec.ConfigFile, client.Options{FreshBrokerConnection: w.spec.FreshBrokerConnection}); err != nil {
+	if w.dialer, err = w.spec.newDialer(); err != nil {
 		return err
 	}
 	if err := w.openSessions(); err != nil {
@@ -91,6 +93,10 @@ func RunWorker(input io.Reader, output io.Writer) (err error) {
 	return <-results
 }
 
+func (spec *Spec) newDialer() (*dialer, error) {
+	return newDialer(spec.ConfigFile, client.Options{FreshBrokerConnection: spec.FreshBrokerConnection || spec.SeparateClients})
+}
+
 func (w *worker) openSessions() error {
 	var group errgroup.Group
 	group.SetLimit(concurrentOpenCount)
@@ -101,7 +107,13 @@ func (w *worker) openSessions() error {
 			continue
 		}
 		group.Go(func() (err error) {
-			if state.session, err = w.dialer.openSession(state.endpoint); err != nil || w.spec.OpeningBytes == 0 {
+			sessionDialer := w.dialer
+			if w.spec.SeparateClients {
+				if sessionDialer, err = w.spec.newDialer(); err != nil {
+					return err
+				}
+			}
+			if state.session, err = sessionDialer.openSession(state.endpoint); err != nil || w.spec.OpeningBytes == 0 {
 				return err
 			}
 			offset := newPayload()

@@ -30,6 +30,23 @@ func (d *Deployment) StartWorker(spec load.Spec) (Worker, error) {
 	return worker, err
 }
 
+// maxSeparateClientCount leaves a worker descriptors for each client's session, heartbeats and queries.
+const maxSeparateClientCount = 4000
+
+// StartSeparateClients is StartWorker with spec.SeparateClients, in as many workers as that needs.
+func (d *Deployment) StartSeparateClients(spec load.Spec) (workers []Worker, err error) {
+	spec.SeparateClients = true
+	for remaining := spec.SessionCount; remaining > 0; remaining -= spec.SessionCount {
+		spec.SessionCount = min(remaining, maxSeparateClientCount)
+		worker, err := d.StartWorker(spec)
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, worker)
+	}
+	return workers, nil
+}
+
 // OpenClientEndpoint returns an endpoint that reaches the first guest through ConnectCommand or
 // ForwardCommand. A forwarder runs until the Deployment closes.
 func (d *Deployment) OpenClientEndpoint(subcommand string, port int) (load.Endpoint, error) {
