@@ -115,6 +115,11 @@ func (firewall *Firewall) scanSockets() error {
 		if firewall.current[cookie] {
 			continue
 		}
+		// The peer of a connecting socket may turn out to be exempt.
+		if isConnecting(descriptor) {
+			delete(current, cookie)
+			continue
+		}
 		wasFiltered, updateErr := firewall.updateSocket(descriptor)
 		hasStaleFilter = hasStaleFilter || wasFiltered
 		// The socket's owner may close the descriptor at any time.
@@ -142,6 +147,11 @@ func (firewall *Firewall) scheduleRescan(delay time.Duration) {
 	})
 }
 
+func isConnecting(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && (info.State == unix.BPF_TCP_CLOSE || info.State == unix.BPF_TCP_SYN_SENT)
+}
+
 // updateSocket attaches or removes the prefix of one socket's filter, and reports whether it removed one.
 func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err error) {
 	name, _ := unix.Getsockname(descriptor)
@@ -150,11 +160,10 @@ func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err er
 		return false, nil
 	}
 	var peer netip.Addr
+	var isPeerExempt bool
 	if address, _ := unix.Getpeername(descriptor); address != nil {
 		if address, ok := address.(*unix.SockaddrInet4); ok {
-			if slices.Contains(firewall.exemptPorts, uint16(address.Port)) {
-				return false, nil
-			}
+			isPeerExempt = slices.Contains(firewall.exemptPorts, uint16(address.Port))
 			peer = netip.AddrFrom4(address.Addr)
 		}
 	}
@@ -172,7 +181,7 @@ func (firewall *Firewall) updateSocket(descriptor int) (wasFiltered bool, err er
 	case err != nil:
 		return false, err
 	// The kernel compiles a filter for each socket, so connections to other peers get no prefix.
-	case firewall.prefix != nil && isReachable && (!peer.IsValid() || firewall.blocked.Contains(peer)):
+	case firewall.prefix != nil && isReachable && !isPeerExempt && (!peer.IsValid() || firewall.blocked.Contains(peer)):
 		return false, attachFilter(descriptor, slices.Concat(firewall.prefix, own))
 	case hasPrefix:
 		return true, attachFilter(descriptor, own)

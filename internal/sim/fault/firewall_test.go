@@ -172,3 +172,18 @@ func controlSocket(t *testing.T, connection syscall.Conn, use func(descriptor in
 		t.Fatal(err)
 	}
 }
+
+func TestConnectionToAnExemptPortSurvivesAScanBeforeItsConnect(t *testing.T) {
+	testenv.RequireRoot(t)
+	listener := listen(t)
+	firewall := NewFirewall(uint16(listener.Addr().(*net.TCPAddr).Port))
+	t.Cleanup(func() { _ = firewall.Block(AddressSet{}) })
+	dialer := net.Dialer{Timeout: 5 * time.Second, Control: func(string, string, syscall.RawConn) error {
+		return firewall.Block(NewAddressSet([]netip.Addr{serverAddress}, false))
+	}}
+	connection, err := dialer.Dial("tcp4", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection.Close()
+}
