@@ -1,0 +1,84 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// scheduleScenario is a gateway that fails at time 0, and a client that misses it at silenceTime.
+type scheduleScenario struct {
+	isProxied bool
+	// firstTransport is the cheapest one that gets answers. Streams fail at once unless hasPendingStream is set.
+	firstTransport   queryTransport
+	hasPendingStream bool
+	// losingCount witnesses, which the client asks first, still hear the gateway and never get the verdict.
+	losingCount              int
+	silenceTime, verdictTime time.Duration
+}
+
+// runUntilVerdict returns the time at which the client has the verdict, and its queries of each transport.
+func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [transportCount]int) {
+	const witnessCount = 8
+	schedule := querySchedule{isProxied: scenario.isProxied}
+	answeredAt, askedCount := scenario.silenceTime, 0
+	for now = scenario.silenceTime; now < time.Minute; now += schedule.getRoundDelay(now) {
+		next := schedule.planRound(now, answeredAt, scenario.hasPendingStream)
+		sizes := [transportCount]int{next.witnessCount, next.witnessCount, 1}
+		if next.asksGateway {
+			sizes[transportDatagram]++
+		}
+		for transport, isUsed := range next.transports {
+			if isUsed {
+				counts[transport] += sizes[transport]
+			}
+		}
+		for range next.witnessCount {
+			isLosing := askedCount%witnessCount < scenario.losingCount
+			askedCount++
+			switch {
+			case scenario.firstTransport == transportCount || !next.transports[scenario.firstTransport]:
+				continue
+			case isLosing:
+				schedule.recordAnswer(now, scenario.firstTransport, 0)
+			case now >= scenario.verdictTime:
+				return now, counts
+			default:
+				schedule.recordAnswer(now, scenario.firstTransport, now)
+			}
+			answeredAt = now
+		}
+	}
+	return now, counts
+}
+
+func TestQuerySchedule(t *testing.T) {
+	const millisecond, usualTime = time.Millisecond, 3200 * time.Millisecond
+	for name, test := range map[string]struct {
+		scenario       scheduleScenario
+		expectedTime   time.Duration
+		expectedCounts [transportCount]int
+	}{
+		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
+		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
+		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{30, 0, 0}},
+		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{10, 0, 0}},
+		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 4, 0}},
+		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{7, 4, 0}},
+		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{9, 6, 1}},
+		"proxy that drops plain TCP": {
+			scheduleScenario{isProxied: true, firstTransport: transportBroker, hasPendingStream: true, silenceTime: 4 * time.Second, verdictTime: usualTime},
+			4500 * millisecond, [...]int{0, 8, 1},
+		},
+	} {
+		if actualTime, counts := test.scenario.runUntilVerdict(); actualTime != test.expectedTime || counts != test.expectedCounts {
+			t.Errorf("%s: the verdict came at %v after the queries %v, expected %v and %v", name, actualTime, counts, test.expectedTime, test.expectedCounts)
+		}
+	}
+}
+
+func TestQueriesSlowDownDuringAnOutage(t *testing.T) {
+	duration, counts := scheduleScenario{firstTransport: transportCount, silenceTime: time.Second}.runUntilVerdict()
+	if rate := float64(counts[transportDatagram]) / duration.Seconds(); rate < 5 || rate > 8 {
+		t.Errorf("the client sent %.1f datagrams a second, expected 5 to 8", rate)
+	}
+}
