@@ -26,8 +26,8 @@ type Conn interface {
 type Flow struct {
 	vm   *VM
 	conn Conn
-	// urgentSince is the time at which the flow joined classUrgent.
-	urgentSince time.Duration
+	// urgentSince and bulkSince are the times at which the flow joined classUrgent and classBulk.
+	urgentSince, bulkSince time.Duration
 	// dataCost and updateCost are the flow's parts of VM.unansweredCost: its data in the network, and
 	// its window updates since updatedAt, for which the guest is expected to have data.
 	dataCost, updateCost int32
@@ -81,8 +81,11 @@ func (flow *Flow) Submit() {
 func (flow *Flow) enqueue(selected class) {
 	if !flow.isQueued[selected] {
 		flow.isQueued[selected] = true
-		if selected == classUrgent {
+		switch selected {
+		case classUrgent:
 			flow.urgentSince = flow.getTime()
+		case classBulk:
+			flow.bulkSince = flow.getTime()
 		}
 		flow.vm.queues[selected].push(flow)
 		flow.vm.requestTurn()
@@ -90,12 +93,15 @@ func (flow *Flow) enqueue(selected class) {
 }
 
 // transmit lets the connection spend allowedCost in each direction, and queues the flow if that leaves output.
-func (flow *Flow) transmit(allowedCost int) {
+func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, allowedCost) }
+
+// transmitWithin is transmit with separate limits for data and for a window update.
+func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	path := flow.vm.path
 	start := path.window.sentPosition
 	status := flow.conn.Transmit(tcp.Allowance{
-		DataSize:        convertToSize(allowedCost, int(flow.sendSegmentSize)),
-		WindowIncrement: convertToSize(allowedCost, int(flow.receiveSegmentSize)),
+		DataSize:        convertToSize(dataCost, int(flow.sendSegmentSize)),
+		WindowIncrement: convertToSize(updateCost, int(flow.receiveSegmentSize)),
 	})
 	if path.window.sentPosition != start {
 		path.window.sentPosition += TransmissionCost

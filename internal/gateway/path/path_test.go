@@ -296,6 +296,29 @@ func TestPacedDownloadsAreNotTakenForAQueue(t *testing.T) {
 	}
 }
 
+// Late answers keep the windows at their minimum, in which four full turns fit.
+func TestDownloadsOfASlowGuestWaitForFewRoundTrips(t *testing.T) {
+	const answerDelay, maxWait = 90 * time.Millisecond, time.Second
+	s := newScript(t)
+	conns := s.addConns(s.addVM("a"), 80, testConn{credit: endlessSize})
+	var longestWait time.Duration
+	for step := range 300 {
+		s.advanceTime(answerDelay)
+		answerConns(conns)
+		for range 10 {
+			s.answerProbes(0, 0)
+		}
+		for _, conn := range conns {
+			if step >= 200 {
+				longestWait = max(longestWait, s.now-conn.updatedAt)
+			}
+		}
+	}
+	if longestWait > maxWait {
+		t.Errorf("a download waited %s for a window update, expected at most %s", longestWait, maxWait)
+	}
+}
+
 func TestOneFlowProbesAGuestThatAnswersNothing(t *testing.T) {
 	s := newScript(t)
 	vm := s.addVM("a")

@@ -8,6 +8,9 @@ const (
 	guestTargetDelay = 20 * time.Millisecond
 	// maxPriorityRun is the number of consecutive turns of a class while a lower one waits.
 	maxPriorityRun = 8
+	// A flow that has waited longer than bulkTargetWait in classBulk gets a window update that is
+	// smaller in proportion, so that more downloads share the window and the next round is shorter.
+	bulkTargetWait = 250 * time.Millisecond
 	// urgentDelay is the time for which classUrgent yields to classSparse. Guests allow that much for a delayed ACK.
 	urgentDelay = 40 * time.Millisecond
 )
@@ -166,10 +169,15 @@ func (vm *VM) serveFlow() {
 	selected := vm.selectClass()
 	flow := vm.queues[selected].pop()
 	flow.isQueued[selected] = false
-	if selected == classUrgent {
+	switch selected {
+	case classUrgent:
 		flow.transmit(0)
-	} else {
+	case classSparse:
 		flow.transmit(vm.getTurnCost())
+	default:
+		waitTime := max(flow.getTime()-flow.bulkSince, bulkTargetWait)
+		cost := vm.getTurnCost()
+		flow.transmitWithin(cost, max(cost*int(bulkTargetWait)/int(waitTime), TransmissionCost))
 	}
 }
 
