@@ -15,6 +15,10 @@ import (
 // Write replaces the file at path with what produce writes, and leaves it unchanged on an error.
 // It follows a symbolic link, and creates missing directories with mode 0700.
 func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
+	// The rename would replace a device or a pipe, whose reader would get nothing.
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("write %s: it exists and is not a regular file", path)
+	}
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolved
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/sizelimit"
 )
 
 const (
@@ -80,7 +81,7 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) erro
 			return err
 		}
 	}
-	current, err := os.ReadFile(path)
+	current, err := sizelimit.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
