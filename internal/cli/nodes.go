@@ -45,8 +45,9 @@ func (app *application) newRemoveNodeCommand() *cobra.Command {
 and no longer counts in the majority for a verdict. A gateway must be drained or stopped. A control
 node must be stopped, and not a member of the embedded store. "ovgate node enroll" readmits the node.
 
---force also removes a node that has never registered, a gateway with sessions, which are reset, and a
-host with VMs, which are unreachable until "ovgate vm place" names their host.`,
+--force also removes a node that has never registered, a gateway with sessions, which are reset, a
+host with VMs, which are unreachable until "ovgate vm place" names their host, and a member of the
+embedded store, if a majority runs without it.`,
 		Example:           "  ovgate node remove host-7\n  ovgate node remove host-7 --force",
 		Args:              expectArguments("NAME"),
 		ValidArgsFunction: completeFirstName(app, listHosts),

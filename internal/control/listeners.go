@@ -94,7 +94,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
 	}
 	adminServer := &admin.Server{
-		RequiredNodes: n.listRequiredNodes(), Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
+		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,

@@ -89,12 +89,3 @@ func (n *node) hasValidCertificate(signed *ovgatev1.Signed) bool {
 	_, err := n.credentials.CheckCertificate(signed.Certificate)
 	return err == nil
 }
-
-// listRequiredNodes returns the control nodes whose certificates must not be revoked.
-func (n *node) listRequiredNodes() []string {
-	names := []string{n.credentials.Name}
-	for _, member := range n.storeConfig.Members {
-		names = append(names, member.Name)
-	}
-	return names
-}

@@ -137,6 +137,13 @@ func (c Config) checkCreation() error {
 	return c.CheckCreation()
 }
 
+func (c Config) checkPeer(certificate *x509.Certificate) error {
+	if c.CheckPeer == nil {
+		return nil
+	}
+	return c.CheckPeer(certificate)
+}
+
 func (c Config) validateEmbedded() error {
 	if err := validateMembers(c.Members); err != nil {
 		return err

@@ -25,10 +25,11 @@ const maxPeerConnectionCount = 1024
 // protocol of peer.go from the start, and etcd's peer protocol once etcd runs.
 type node struct {
 	// Immutable after startNode.
-	config     Config
-	terminate  func(error)
-	httpServer *http.Server
-	peerClient *peerClient
+	config       Config
+	terminate    func(error)
+	httpServer   *http.Server
+	peerClient   *peerClient
+	certificates *peerCertificates
 	// authorities is the content of the CA file at startup.
 	authorities []byte
 	// stored is the replica found at startup, or nil if there was no readable
@@ -57,7 +58,7 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{config: config, terminate: terminate, authorities: authorities}
+	n := &node{config: config, terminate: terminate, authorities: authorities, certificates: newPeerCertificates(config.listPeers())}
 	if n.peerClient, err = newPeerClient(config); err != nil {
 		return nil, err
 	}
@@ -137,12 +138,11 @@ func (n *node) newStatus(state replicaState, log raftLog) memberStatus {
 // ServeHTTP never answers 403 or 410, which would make the sender's etcd stop.
 func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// The check is made for each request, because a connection can be older than a revocation.
-	if n.config.CheckPeer != nil {
-		if err := n.config.CheckPeer(request.TLS.PeerCertificates[0]); err != nil {
-			writer.Header().Set("Connection", "close")
-			http.Error(writer, err.Error(), http.StatusUnauthorized)
-			return
-		}
+	certificate := request.TLS.PeerCertificates[0]
+	if err := n.config.checkPeer(certificate); err != nil {
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
 	}
 	// This excludes a replaced machine, which has the same Raft ID as its replacement.
 	senderURL := request.Header.Get(senderURLHeader)
@@ -150,12 +150,15 @@ func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("sender address %q is not in the member list of %s", senderURL, n.config.Name), http.StatusConflict)
 		return
 	}
+	if senderURL != "" {
+		n.certificates.recordCertificate(certificate)
+	}
 	var err error
 	switch etcd := n.etcd.Load(); {
 	case request.URL.Path == statusPath || request.URL.Path == plainReplicaPath || request.URL.Path == barrierReplicaPath:
 		err = n.serveRecovery(writer, request, etcd)
 	case etcd != nil:
-		etcd.peerHandler.ServeHTTP(writer, request)
+		etcd.peerHandler.ServeHTTP(revocableWriter{writer, &n.config, certificate}, request)
 	default:
 		err = errNotRunning
 	}

@@ -64,6 +64,10 @@ func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.config.checkPeer(response.TLS.PeerCertificates[0]); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maximumMessageBytes)) // A partial message suffices.

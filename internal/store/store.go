@@ -87,7 +87,9 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 		s.client, err = connectExternal(config)
 	} else if s.node, err = startNode(config, s.terminate); err == nil {
 		s.node.serving.Go(func() { s.node.watchAuthorities(s.lifetime) })
-		s.client, err = s.node.joinCluster(ctx, waiter)
+		if s.client, err = s.node.joinCluster(ctx, waiter); err == nil {
+			s.node.serving.Go(func() { s.node.excludeRevokedPeers(s.lifetime) })
+		}
 	}
 	if err != nil {
 		return err

@@ -3,10 +3,7 @@ package admin
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
@@ -15,9 +12,8 @@ import (
 
 // RemoveNode implements AdminService.
 func (server *Server) RemoveNode(ctx context.Context, request *ovgatev1.RemoveNodeRequest) (*ovgatev1.RemoveNodeResponse, error) {
-	if slices.Contains(server.RequiredNodes, request.Name) {
-		return nil, directory.NewError(connect.CodeFailedPrecondition,
-			"control node %q is a member of the store, or received this request: stop it and take it out of --members first", request.Name)
+	if err := server.CheckControlRemoval(ctx, request); err != nil {
+		return nil, err
 	}
 	if err := directory.ValidateName("node", request.Name); err != nil {
 		return nil, err

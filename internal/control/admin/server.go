@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/broker"
@@ -68,9 +69,9 @@ type Server struct {
 	Sign          directory.SignFunc
 	// GetAuthorityPin returns the digest of the CA that new tokens name.
 	GetAuthorityPin func() string
-	// RequiredNodes names the control nodes that cannot be removed.
-	RequiredNodes     []string
-	PublicationPolicy directory.PublicationPolicy
+	// CheckControlRemoval refuses a removal that would stop the control plane.
+	CheckControlRemoval func(context.Context, *ovgatev1.RemoveNodeRequest) error
+	PublicationPolicy   directory.PublicationPolicy
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
 	// KnowsAllGateways reports whether the store has every running incarnation.
