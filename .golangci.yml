@@ -29,7 +29,6 @@ linters:
             - "**/internal/tcp/*.go"
             - "**/internal/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
-            - "**/internal/gateway/coverage/*.go"
             - "**/internal/gateway/locator/*.go"
             - "**/internal/gateway/path/*.go"
             - "**/internal/host/conntrack/*.go"

@@ -62,7 +62,6 @@ type incarnation struct {
 	gate         *gate
 	locations    *locations
 	peers        peerViews
-	coverage     *hostCoverage
 	stalledCount atomic.Uint32
 	// public is nil without a public address.
 	public *public.Server
@@ -107,7 +106,7 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	if inc.public != nil {
 		workers.Go(func() { inc.public.Run(ctx) })
 	}
-	for _, run := range []func(context.Context){inc.mesh.Run, inc.subscription.Run, inc.reporter.Run, inc.runLookups, inc.runMaintenance, inc.runCoverageProbes} {
+	for _, run := range []func(context.Context){inc.mesh.Run, inc.subscription.Run, inc.reporter.Run, inc.runLookups, inc.runMaintenance} {
 		workers.Go(func() { run(ctx) })
 	}
 	inc.runSupervision(ctx)
@@ -153,7 +152,6 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	inc.gate = newGate(capacity)
 	inc.locations = newLocations(inc)
 	inc.peers.initialize()
-	inc.coverage = newHostCoverage(listeners.data)
 	inc.reporter = feed.NewReporter(p.controls, inc.buildReport)
 	inc.subscription = feed.NewSubscription(p.controls, inc.newFeedHandler(), p.options.FeedInterceptor)
 	inc.mesh, err = mesh.New(mesh.Config{Identity: identity, Credentials: p.credentials, Registration: signed, Socket: listeners.mesh, DataSockets: listeners.data, Callbacks: inc.newMeshCallbacks()})

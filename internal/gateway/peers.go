@@ -12,7 +12,6 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/gateway/coverage"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -61,8 +60,6 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 		Message: func(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 			if query := message.GetAddressQuery(); query != nil {
 				inc.answerAddressQuery(sender, query)
-			} else if string(message.GetUnknownVm().GetVmId()) == coverageVMID {
-				inc.handleCoverageAnswer(sender, coverage.AllPorts)
 			} else {
 				inc.handlePeerMessage(sender, message)
 			}
@@ -91,13 +88,15 @@ func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.Addr
 
 // refreshHeardHosts tells the locator which hosts are heard, and the brokers which of them also answer.
 func (inc *incarnation) refreshHeardHosts() {
-	heard, names := map[string]bool{}, map[string]bool{}
-	for _, host := range inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
-		if inc.mesh.IsHeard(host) {
-			heard[host.Name] = true
-		}
-		if heard[host.Name] && inc.isHostAnswering(host.Name) {
+	hosts := inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST)
+	heard, names := make(map[string]bool, len(hosts)), make(map[string]bool, len(hosts))
+	for _, host := range hosts {
+		isAnswering := inc.mesh.IsAnswering(host)
+		if isAnswering {
 			names[host.Name] = true
+		}
+		if isAnswering || inc.mesh.IsHeard(host) {
+			heard[host.Name] = true
 		}
 	}
 	if previous := inc.peers.heardHosts.Load(); !maps.Equal(names, previous.names) {
@@ -143,6 +142,16 @@ func (inc *incarnation) MayBeSuspected() bool { return inc.mesh.MayBeSuspected()
 func (inc *incarnation) IsHostHeard(name string) bool {
 	// The summary may not yet have a host that has just started.
 	return inc.peers.heardHosts.Load().names[name] || inc.mesh.IsHeard(inc.mesh.GetHost(name))
+}
+
+// isHostAnswering reports whether the gateway covers the named host's VMs, as far as the network goes.
+func (inc *incarnation) isHostAnswering(name string) bool {
+	return inc.mesh.IsAnswering(inc.mesh.GetHost(name))
+}
+
+// HandleControlMessage implements loop.Gateway.
+func (inc *incarnation) HandleControlMessage(loopIndex int, source netip.AddrPort, payload []byte) {
+	inc.mesh.HandleOnDataPort(loopIndex, source, payload)
 }
 
 // IsHostEndpoint implements loop.Gateway.

@@ -37,6 +37,8 @@ type fleetMessage struct {
 	subject         model.IncarnationID
 	askedAt, sentAt time.Duration
 	lacksMajority   bool
+	port            PortIndex
+	checkIndex      uint32
 	answer          Answer
 }
 
@@ -85,7 +87,7 @@ func newFleet(t *testing.T, testCase fleetCase, seed uint64) *fleet {
 		slices.Repeat([]ovgatev1.Role{ovgatev1.Role_ROLE_HOST}, fleetHostCount),
 	) {
 		node := &fleetNode{id: model.IncarnationID(f.random.Uint64()), role: role}
-		node.monitor = NewMonitor(Node{ID: node.id, Role: role, Name: node.id.String()}, f.random, 0)
+		node.monitor = NewMonitor(Node{ID: node.id, Role: role, Name: node.id.String(), DataPortCount: 2, AnswersDataPorts: true}, f.random, 0)
 		node.monitor.SetKnowsAllHosts()
 		f.nodes, f.nodesByID[node.id] = append(f.nodes, node), node
 	}
@@ -118,17 +120,18 @@ func (f *fleet) performActions(node *fleetNode, actions []Action) {
 			f.issueVerdict(node, f.nodesByID[action.Subject])
 			continue
 		}
-		f.sendMessage(f.nodesByID[action.To], fleetMessage{kind: action.Kind, sender: node, subject: action.Subject, askedAt: f.now, lacksMajority: action.LacksMajority})
+		f.sendMessage(f.nodesByID[action.To], fleetMessage{kind: action.Kind, sender: node, subject: action.Subject, askedAt: f.now, lacksMajority: action.LacksMajority, port: action.Port, checkIndex: action.CheckIndex})
 	}
 }
 
 // handleMessage follows package mesh, but spreads only the verdict on the victim.
 func (f *fleet) handleMessage(node *fleetNode, message fleetMessage) {
 	node.monitor.Hear(message.sender.id, f.now)
-	reply := fleetMessage{sender: node, subject: message.subject, askedAt: message.askedAt}
+	reply := fleetMessage{sender: node, subject: message.subject, askedAt: message.askedAt, port: message.port, checkIndex: message.checkIndex}
 	switch isQuery := message.kind == SendSilenceQuery || message.kind == SendVerdictQuery; {
 	case message.kind == SendHeartbeat:
 		node.monitor.SetLacksMajority(message.sender.id, message.lacksMajority)
+		f.performActions(node, node.monitor.RecordHeartbeatAnswer(message.sender.id, message.port, message.checkIndex, f.now))
 	case message.kind == SendHeartbeatRequest:
 		reply.kind = SendHeartbeat
 	case isQuery && node.hasVerdict && message.subject == f.victim.id:

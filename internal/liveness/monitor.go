@@ -1,4 +1,5 @@
-// Package liveness decides, without I/O, when to send heartbeats and when a gateway incarnation is dead.
+// Package liveness decides, without I/O, when to send heartbeats, which hosts answer a gateway, and
+// when a gateway incarnation is dead.
 //
 // A gateway or control node issues a verdict when it has not heard an incarnation for
 // SilenceThreshold and a quorum of hosts, control nodes and gateway nodes confirms the same silence.
@@ -62,6 +63,10 @@ type Action struct {
 	Subject model.IncarnationID
 	// LacksMajority is for the receiver's SetLacksMajority, if Kind is SendHeartbeat.
 	LacksMajority bool
+	// Port is the one from which the message must leave.
+	Port PortIndex
+	// CheckIndex returns in the answer to a SendHeartbeatRequest, for RecordHeartbeatAnswer.
+	CheckIndex uint32
 }
 
 // Node describes one incarnation of a node.
@@ -71,6 +76,11 @@ type Node struct {
 	Name string
 	// MemberCount is the number of control nodes in a control node's configuration, or 0 if it lists none.
 	MemberCount int
+	// DataPortCount is the number of a gateway's event loops.
+	DataPortCount int
+	// AnswersDataPorts is false for a host whose agent accepts heartbeats only from a control port, and
+	// returns no check index.
+	AnswersDataPorts bool
 }
 
 type peer struct {
@@ -80,6 +90,7 @@ type peer struct {
 	lastSent      time.Duration // running time
 	suspicion     *suspicion
 	lacksMajority bool
+	coverage      coverage
 }
 
 func (sender *peer) isHeardWithin(threshold, running time.Duration) bool {
@@ -130,7 +141,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 		return
 	}
 	running := monitor.clock.Read(now)
-	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval}
+	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: monitor.newCoverage(node, running)}
 	monitor.peers[node.ID] = added
 	list := monitor.getList(node.Role)
 	*list = append(*list, added)
@@ -214,17 +225,6 @@ func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Ac
 	if monitor.self.Role == ovgatev1.Role_ROLE_GATEWAY {
 		actions = monitor.appendHostHeartbeats(actions, running, wallTime)
 		monitor.reviewContacts(running)
-	}
-	return actions
-}
-
-func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime time.Duration) []Action {
-	for _, host := range monitor.hosts {
-		// Repeating an unanswered heartbeat keeps random loss from looking like silence.
-		needsRepeat := !host.isHeardWithin(repeatThreshold, running) && running-host.silentSince < SilenceThreshold
-		if (needsRepeat && isDue(&host.lastSent, running, PeerInterval)) || host.isHeartbeatDue(running, wallTime, HostInterval) {
-			actions = append(actions, Action{Kind: SendHeartbeatRequest, To: host.ID})
-		}
 	}
 	return actions
 }

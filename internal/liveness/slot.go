@@ -17,14 +17,8 @@ func getSlotOffset(id model.IncarnationID, wallTime, interval time.Duration) tim
 	return ((wallTime-start)%interval + interval) % interval
 }
 
-// GetNextSlotDelay returns the time from now until the start of the next slot.
-func GetNextSlotDelay(now time.Time) time.Duration {
-	return observerTick - getSlotOffset(0, time.Duration(now.UnixNano()), observerTick)
-}
-
-// IsHostSlot reports whether the host incarnation id receives its heartbeats at the time now.
-func IsHostSlot(id model.IncarnationID, now time.Time) bool {
-	return getSlotOffset(id, time.Duration(now.UnixNano()), HostInterval) < observerTick
+func isInSlot(id model.IncarnationID, wallTime, interval time.Duration) bool {
+	return getSlotOffset(id, wallTime, interval) < observerTick
 }
 
 // GetTickDelay returns the time from wallTime until the incarnation self must call Tick, which is
@@ -36,7 +30,7 @@ func (monitor *Monitor) GetTickDelay(self model.IncarnationID, wallTime time.Dur
 // isHeartbeatDue reports whether the receiver's slot has come or interval has passed, and then
 // records a heartbeat.
 func (receiver *peer) isHeartbeatDue(running, wallTime, interval time.Duration) bool {
-	if getSlotOffset(receiver.ID, wallTime, interval) < observerTick {
+	if isInSlot(receiver.ID, wallTime, interval) {
 		interval = observerTick
 	}
 	return isDue(&receiver.lastSent, running, interval)

@@ -13,15 +13,17 @@ import (
 // recordHeartbeats runs a gateway from start to end with hosts 1 to hostCount, which all answer.
 // It returns the monotonic times of the heartbeats for each host.
 func recordHeartbeats(hostCount int, start, end time.Duration, getWallTime func(now time.Duration) time.Duration) map[model.IncarnationID][]time.Duration {
-	monitor := NewMonitor(Node{Role: ovgatev1.Role_ROLE_GATEWAY}, rand.New(rand.NewPCG(1, 1)), start)
+	monitor := NewMonitor(Node{Role: ovgatev1.Role_ROLE_GATEWAY, DataPortCount: 2}, rand.New(rand.NewPCG(1, 1)), start)
 	for index := range hostCount {
-		monitor.Add(Node{ID: model.IncarnationID(index + 1), Role: ovgatev1.Role_ROLE_HOST}, start)
+		monitor.Add(Node{ID: model.IncarnationID(index + 1), Role: ovgatev1.Role_ROLE_HOST, AnswersDataPorts: index%2 == 0}, start)
 	}
 	times := map[model.IncarnationID][]time.Duration{}
 	for now := start; now < end; now += monitor.GetTickDelay(0, getWallTime(now)) {
-		for _, action := range monitor.Tick(nil, now, getWallTime(now)) {
-			times[action.To] = append(times[action.To], now)
+		for actions := monitor.Tick(nil, now, getWallTime(now)); len(actions) > 0; actions = actions[1:] {
+			action := actions[0]
+			times[action.To] = slices.Compact(append(times[action.To], now))
 			monitor.Hear(action.To, now+time.Microsecond)
+			actions = append(actions, monitor.RecordHeartbeatAnswer(action.To, action.Port, action.CheckIndex, now+time.Microsecond)...)
 		}
 	}
 	return times

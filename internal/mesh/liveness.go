@@ -23,27 +23,22 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 		case liveness.SendHeartbeat, liveness.SendHeartbeatRequest:
 			message = newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
 			message.GetHeartbeat().LacksMajority = action.LacksMajority
+			message.GetHeartbeat().CheckIndex = action.CheckIndex
 		case liveness.SendSilenceQuery:
 			query := &ovgatev1.SilenceQuery{Incarnation: uint64(action.Subject), AskedAtNs: int64(mesh.getTime())}
 			message.Body = &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: query}
 		case liveness.SendVerdictQuery:
 			message.Body = &ovgatev1.MeshMessage_VerdictQuery{VerdictQuery: &ovgatev1.VerdictQuery{Incarnation: uint64(action.Subject)}}
 		}
-		mesh.Send(mesh.GetPeer(action.To), message)
+		if peer := mesh.GetPeer(action.To); peer != nil {
+			mesh.sendMessage(mesh.getSocket(action.Port), peer, peer.Endpoint, message)
+		}
 	}
 }
 
 // handleLiveness reports whether message belongs to the liveness protocol.
 func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bool {
 	switch body := message.Body.(type) {
-	case *ovgatev1.MeshMessage_Heartbeat:
-		if body.Heartbeat.ReplyRequested {
-			mesh.Send(sender, newHeartbeat(false))
-		} else if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
-			mesh.mutex.Lock()
-			mesh.monitor.SetLacksMajority(sender.Incarnation, body.Heartbeat.LacksMajority)
-			mesh.mutex.Unlock()
-		}
 	case *ovgatev1.MeshMessage_Challenge:
 		if body.Challenge.Nonce != 0 {
 			mesh.Send(sender, newChallenge(0, body.Challenge.Nonce))
@@ -113,6 +108,6 @@ func (mesh *Mesh) MayBeSuspected() bool { return mesh.mayBeSuspected.Load() }
 func describeNode(registration *ovgatev1.Registration) liveness.Node {
 	return liveness.Node{
 		ID: model.IncarnationID(registration.Incarnation), Role: registration.Role, Name: registration.Name,
-		MemberCount: int(registration.MemberCount),
+		MemberCount: int(registration.MemberCount), DataPortCount: len(registration.DataPorts), AnswersDataPorts: registration.SendsReceipts,
 	}
 }

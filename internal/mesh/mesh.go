@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,13 +34,16 @@ const (
 	// helloRate bounds, per second, the Hellos that a node verifies and those that it sends.
 	helloRate        = 5000
 	receiveBatchSize = 16
+	// dropWrongPort names a message to or from a data port that is not a heartbeat.
+	dropWrongPort = "wrong_port"
 )
 
 // Callbacks tell the owner about events. Each may be nil, may be called from any goroutine that
 // calls into the Mesh, holds no lock of the Mesh, and must not block.
 type Callbacks struct {
 	PeerAdded func(peer *Peer)
-	// PeerHeard is called for the first message of a peer, and the first after a silence.
+	// PeerHeard is called for the first message of a peer, for the first after a silence, and when
+	// a host starts to answer on all ports.
 	PeerHeard func(peer *Peer)
 	// Verdict is called once for each dead incarnation, which may be the local one.
 	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
@@ -59,7 +63,7 @@ type Config struct {
 	Registration *ovgatev1.Signed
 	// Socket is bound to the registration's endpoint. The caller owns it.
 	Socket *tunnel.Socket
-	// DataSockets are a gateway's other sockets, which need to know the silent machines too.
+	// DataSockets are a gateway's other sockets, in the order of its registration. Their readers call HandleOnDataPort.
 	DataSockets []*tunnel.Socket
 	Callbacks   Callbacks
 }
@@ -117,13 +121,14 @@ func getWallTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
 // Run sends heartbeats and queries until ctx ends.
 func (mesh *Mesh) Run(ctx context.Context) {
 	var actions []liveness.Action
+	var silence silenceInput
 	for {
 		mesh.mutex.Lock()
 		actions = mesh.monitor.Tick(actions[:0], mesh.getTime(), getWallTime())
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		repeated := mesh.tickVerdictsLocked()
 		mesh.mutex.Unlock()
-		mesh.publishSilentAddresses()
+		silence = mesh.publishSilentAddresses(silence)
 		mesh.performActions(actions)
 		for _, signed := range repeated {
 			mesh.broadcastVerdict(signed)
@@ -148,16 +153,19 @@ func (mesh *Mesh) Serve() {
 
 // Send transmits message once, without a delivery guarantee. A nil peer is ignored.
 func (mesh *Mesh) Send(peer *Peer, message *ovgatev1.MeshMessage) {
-	if peer == nil {
-		return
+	if peer != nil {
+		mesh.sendMessage(mesh.socket, peer, peer.Endpoint, message)
 	}
+}
+
+func (mesh *Mesh) sendMessage(socket *tunnel.Socket, peer *Peer, destination netip.AddrPort, message *ovgatev1.MeshMessage) {
 	body, encodeErr := proto.Marshal(message)
 	channel, channelErr := peer.getChannel()
 	if err := errors.Join(encodeErr, channelErr); err != nil {
 		slog.Warn("control message not sent", "peer", peer.Name, "error", err)
 		return
 	}
-	mesh.socket.Send(peer.Endpoint, channel.sealMessage(mesh.identity.Incarnation, body))
+	socket.Send(destination, channel.sealMessage(mesh.identity.Incarnation, body))
 }
 
 // SendTo is Send for the peer at endpoint. If none is known there, it sends a Hello instead,
@@ -200,7 +208,7 @@ func (mesh *Mesh) reportDrop(reason string) {
 func (mesh *Mesh) Handle(source netip.AddrPort, payload []byte) {
 	switch {
 	case isEnvelope(payload):
-		mesh.handleEnvelope(source, payload)
+		mesh.handleEnvelope(source, liveness.ControlPort, payload)
 	case len(payload) > prefixSize && payload[0] == protocolVersion && payload[1] == kindHello:
 		mesh.handleHello(source, payload[prefixSize:])
 	default:
@@ -236,7 +244,7 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 	}
 }
 
-func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
+func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex, payload []byte) {
 	senderID := model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
 	sender := mesh.GetPeer(senderID)
 	var pending *candidate
@@ -251,13 +259,14 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
 		sender = pending.Peer
 	}
 	channel, err := sender.getChannel()
-	if err != nil || source != sender.Endpoint {
+	isFromDataPort := slices.Contains(sender.DataEndpoints, source)
+	if err != nil || (source != sender.Endpoint && !isFromDataPort) {
 		mesh.reportDrop("wrong_source")
 		return
 	}
 	if err := channel.authenticatePayload(payload); err != nil {
 		if errors.Is(err, errBadMAC) {
-			mesh.Introduce(source) // The sender may have used the key of this node's previous incarnation.
+			mesh.Introduce(sender.Endpoint) // The sender may have used the key of this node's previous incarnation.
 		}
 		mesh.reportDrop(err.Error())
 		return
@@ -267,15 +276,19 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, payload []byte) {
 		mesh.reportDrop(err.Error())
 		return
 	}
+	if (isFromDataPort || port != liveness.ControlPort) && message.GetHeartbeat() == nil {
+		mesh.reportDrop(dropWrongPort)
+		return
+	}
 	if pending != nil && !mesh.confirmCandidate(pending, channel, message.GetChallenge()) {
 		mesh.reportDrop("unconfirmed_sender")
 		return
 	}
-	mesh.deliverMessage(sender, message)
+	mesh.deliverMessage(sender, source, port, message)
 }
 
 // deliverMessage handles an authenticated message of a peer.
-func (mesh *Mesh) deliverMessage(sender *Peer, message *ovgatev1.MeshMessage) {
+func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liveness.PortIndex, message *ovgatev1.MeshMessage) {
 	if message.GetAddressConflict() != nil {
 		if mesh.callbacks.AddressConflict != nil {
 			mesh.callbacks.AddressConflict(sender)
@@ -290,6 +303,10 @@ func (mesh *Mesh) deliverMessage(sender *Peer, message *ovgatev1.MeshMessage) {
 	}
 	if isFirst && mesh.callbacks.PeerHeard != nil {
 		mesh.callbacks.PeerHeard(sender)
+	}
+	if heartbeat := message.GetHeartbeat(); heartbeat != nil {
+		mesh.handleHeartbeat(sender, source, port, heartbeat)
+		return
 	}
 	if !mesh.handleLiveness(sender, message) && !mesh.handleDiscovery(sender, message) && mesh.callbacks.Message != nil {
 		mesh.callbacks.Message(sender, message)

@@ -19,6 +19,9 @@ type peerTable struct {
 	byName        map[pki.Identity]*Peer
 	byEndpoint    map[netip.AddrPort]*Peer
 	byIngress     map[netip.Addr]*Peer
+	byRole        map[ovgatev1.Role][]*Peer
+	// version changes with the set of peers.
+	version uint64
 	// former holds removed gateways and control nodes, the latest first.
 	former []*Peer
 }
@@ -29,6 +32,7 @@ func newPeerTable() peerTable {
 		byName:        map[pki.Identity]*Peer{},
 		byEndpoint:    map[netip.AddrPort]*Peer{},
 		byIngress:     map[netip.Addr]*Peer{},
+		byRole:        map[ovgatev1.Role][]*Peer{},
 	}
 }
 
@@ -52,18 +56,23 @@ func (mesh *Mesh) claimAddressesLocked(peer *Peer) bool {
 
 // insertLocked adds peer, which replaces the other incarnation of its host or control node.
 func (mesh *Mesh) insertLocked(peer *Peer) {
+	mesh.monitor.Add(describeNode(peer.Registration), mesh.getTime())
 	if other := mesh.peers.byName[peer.getNodeIdentity()]; other != nil {
+		mesh.monitor.InheritCoverage(peer.Incarnation, other.Incarnation)
 		mesh.removeLocked(other)
 	}
+	mesh.peers.version++
 	mesh.peers.byIncarnation[peer.Incarnation] = peer
+	mesh.peers.byRole[peer.Role] = append(mesh.peers.byRole[peer.Role], peer)
 	if peer.Role != ovgatev1.Role_ROLE_GATEWAY {
 		mesh.peers.byName[peer.getNodeIdentity()] = peer
 	}
 	mesh.claimAddressesLocked(peer)
-	mesh.monitor.Add(describeNode(peer.Registration), mesh.getTime())
 }
 
 func (table *peerTable) remove(peer *Peer) {
+	table.version++
+	table.byRole[peer.Role] = slices.DeleteFunc(table.byRole[peer.Role], func(other *Peer) bool { return other == peer })
 	delete(table.byIncarnation, peer.Incarnation)
 	delete(table.byName, peer.getNodeIdentity())
 	if table.byEndpoint[peer.Endpoint] == peer {
@@ -190,10 +199,8 @@ func (mesh *Mesh) ListPeers(roles ...ovgatev1.Role) []*Peer {
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
 	var peers []*Peer
-	for _, peer := range mesh.peers.byIncarnation {
-		if slices.Contains(roles, peer.Role) {
-			peers = append(peers, peer)
-		}
+	for _, role := range roles {
+		peers = append(peers, mesh.peers.byRole[role]...)
 	}
 	return peers
 }

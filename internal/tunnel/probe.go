@@ -22,8 +22,6 @@ const (
 	PurposeMTU
 	// PurposeMTUCheck marks a receipt without a request, with which an agent asks for such a test.
 	PurposeMTUCheck
-	// PurposeCoverage is that of the periodic test whether a host answers on the data ports.
-	PurposeCoverage
 )
 
 const (

@@ -43,7 +43,7 @@ func (s *simulation) addSilence(p *process, elapsed time.Duration) {
 }
 
 func (s *simulation) describeNode(p *process) liveness.Node {
-	return liveness.Node{ID: p.id, Role: p.role, Name: p.name, MemberCount: len(s.controls)}
+	return liveness.Node{ID: p.id, Role: p.role, Name: p.name, MemberCount: len(s.controls), DataPortCount: 2, AnswersDataPorts: true}
 }
 
 func (s *simulation) tickMonitor(p *process) {
@@ -68,7 +68,9 @@ func (s *simulation) performActions(p *process, actions []liveness.Action) {
 			case action.Kind == liveness.SendHeartbeat:
 				to.monitor.SetLacksMajority(p.id, action.LacksMajority)
 			case action.Kind == liveness.SendHeartbeatRequest:
-				s.sendControlMessage(to, p, func() {})
+				s.sendControlMessage(to, p, func() {
+					s.performActions(p, p.monitor.RecordHeartbeatAnswer(to.id, action.Port, action.CheckIndex, s.now))
+				})
 			case to.verdicts[action.Subject]:
 				s.sendVerdict(to, p, s.getProcess(action.Subject))
 			case action.Kind == liveness.SendSilenceQuery:

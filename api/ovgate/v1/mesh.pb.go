@@ -573,6 +573,8 @@ type Heartbeat struct {
 	ReplyRequested bool                   `protobuf:"varint,1,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
 	// The sending gateway hears no majority of the hosts, so other observers do not wait for its verdicts.
 	LacksMajority bool `protobuf:"varint,2,opt,name=lacks_majority,json=lacksMajority,proto3" json:"lacks_majority,omitempty"`
+	// A gateway's request to a host names its current coverage check, and the reply repeats that.
+	CheckIndex    uint32 `protobuf:"varint,3,opt,name=check_index,json=checkIndex,proto3" json:"check_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *Heartbeat) GetLacksMajority() bool {
 		return x.LacksMajority
 	}
 	return false
+}
+
+func (x *Heartbeat) GetCheckIndex() uint32 {
+	if x != nil {
+		return x.CheckIndex
+	}
+	return 0
 }
 
 // Challenge proves that an incarnation runs now, which a Hello cannot, since it may be a replay.
@@ -1646,10 +1655,12 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"[\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"|\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
-	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\"5\n" +
+	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\x12\x1f\n" +
+	"\vcheck_index\x18\x03 \x01(\rR\n" +
+	"checkIndex\"5\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +

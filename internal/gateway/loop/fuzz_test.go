@@ -46,18 +46,18 @@ type fuzzPeer struct {
 func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.Location {
 	return location
 }
-func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)        {}
-func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)        {}
-func (*fuzzPeer) HandleCoverageReceipt(netip.AddrPort, int)       {}
-func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool             { return true }
-func (*fuzzPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool { return false }
-func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool              { return true }
-func (*fuzzPeer) IsUnknownToHost(model.VMID) bool                 { return false }
-func (*fuzzPeer) MayBeSuspected() bool                            { return false }
-func (*fuzzPeer) IsHostHeard(string) bool                         { return true }
-func (peer *fuzzPeer) IsFenced(time.Duration) bool                { return peer.isFenced }
-func (*fuzzPeer) GetWitnesses() ([]byte, uint32)                  { return nil, 0 }
-func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string)       { peer.endCount++ }
+func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)         {}
+func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)         {}
+func (*fuzzPeer) HandleControlMessage(int, netip.AddrPort, []byte) {}
+func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool              { return true }
+func (*fuzzPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool  { return false }
+func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool               { return true }
+func (*fuzzPeer) IsUnknownToHost(model.VMID) bool                  { return false }
+func (*fuzzPeer) MayBeSuspected() bool                             { return false }
+func (*fuzzPeer) IsHostHeard(string) bool                          { return true }
+func (peer *fuzzPeer) IsFenced(time.Duration) bool                 { return peer.isFenced }
+func (*fuzzPeer) GetWitnesses() ([]byte, uint32)                   { return nil, 0 }
+func (peer *fuzzPeer) EndSession(*ovgatev1.Session, string)        { peer.endCount++ }
 
 // fuzzLoop is a Loop that the test's goroutine drives. Its VM's host is the loop's own socket.
 type fuzzLoop struct {

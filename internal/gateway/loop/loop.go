@@ -66,8 +66,8 @@ type Gateway interface {
 	IsHostEndpoint(endpoint netip.AddrPort) bool
 	// IsChainEndpoint reports whether the host at endpoint may send the packets of a VM.
 	IsChainEndpoint(vm model.VMID, endpoint netip.AddrPort) bool
-	// HandleCoverageReceipt takes a receipt with tunnel.PurposeCoverage.
-	HandleCoverageReceipt(source netip.AddrPort, loopIndex int)
+	// HandleControlMessage takes the payload of a control message, and does not retain it.
+	HandleControlMessage(loopIndex int, source netip.AddrPort, payload []byte)
 	// ExpectsReceipts reports whether the host at endpoint answers a tunnel.Probe.
 	ExpectsReceipts(endpoint netip.AddrPort) bool
 	IsHostHeard(name string) bool

@@ -87,8 +87,6 @@ func (loop *Loop) handleReceipt(source netip.AddrPort, datagram []byte) {
 		loop.config.Metrics.CountDrop("malformed")
 	case probe.Incarnation != loop.config.Incarnation:
 		loop.config.Metrics.CountDrop("wrong_incarnation")
-	case probe.Purpose == tunnel.PurposeCoverage:
-		loop.config.Gateway.HandleCoverageReceipt(source, loop.config.Index)
 	case p == nil:
 		loop.config.Metrics.CountDrop("unregistered_source")
 	case probe.Purpose == tunnel.PurposeMTU:

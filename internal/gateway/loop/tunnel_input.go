@@ -20,8 +20,11 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 	var inner packet.Packet
 	payload, err := tunnel.Parse(datagram, &outer)
 	switch {
-	case err != nil || outer.Control:
+	case err != nil:
 		loop.handleReceipt(source, datagram)
+		return
+	case outer.Control:
+		loop.config.Gateway.HandleControlMessage(loop.config.Index, source, payload)
 		return
 	case outer.Incarnation != loop.config.Incarnation:
 		loop.config.Metrics.CountDrop("wrong_incarnation")

@@ -1,0 +1,156 @@
+package liveness
+
+import (
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// A gateway covers a host that answers on every port. Hearing the host does not show that, because a
+// host also sends heartbeats unasked. So each heartbeat request starts a check: it leaves from the
+// next data port, and the host answers to its source. One exchange a second thus serves both
+// liveness and coverage.
+//
+// While a check is incomplete, the heartbeats use the control port, so that a blocked data port or a
+// slow event loop is no silence. The check's own request is repeated only after an answer
+// there, so that a host that answers late gets no additional load. See journal/coverage.md.
+
+const (
+	// A check's first fastRetryCount retries are retryInterval apart, and later ones HostInterval.
+	retryInterval  = 150 * time.Millisecond
+	fastRetryCount = 6
+	// controlCheckPeriod is the number of checks of data ports between two of the control port.
+	controlCheckPeriod = 8
+)
+
+// PortIndex names a port of a gateway: ControlPort, or i+1 for the data port of event loop i.
+type PortIndex uint8
+
+// ControlPort is the port of a node's registered endpoint.
+const ControlPort PortIndex = 0
+
+// check waits for a host's answer on one port.
+type check struct {
+	// index tells the answers to this check from late ones to earlier checks.
+	index                       uint32
+	port                        PortIndex
+	isPending, hasControlAnswer bool
+	retryCount                  int
+	lastRequest                 time.Duration // running time
+}
+
+// coverage is a gateway's state for one host. The first checks take all data ports without a pause, and
+// later ones one data port a second, so that the cost does not grow with their number.
+type coverage struct {
+	check
+	dataPortCount int
+	// dataCheckCount is the number of complete checks of data ports.
+	dataCheckCount int
+	// These are running times. validUntil is HeardThreshold after the last complete check.
+	lastAnswer, validUntil time.Duration
+}
+
+func (monitor *Monitor) newCoverage(host Node, running time.Duration) coverage {
+	state := coverage{lastAnswer: running}
+	if host.AnswersDataPorts {
+		state.dataPortCount = monitor.self.DataPortCount
+	}
+	return state
+}
+
+// startCheck returns the request of the host's next check.
+func startCheck(host *peer, running time.Duration) Action {
+	state := &host.coverage
+	port := ControlPort
+	if state.dataPortCount > 0 && (state.port == ControlPort || state.dataCheckCount%controlCheckPeriod != 0) {
+		port = PortIndex(1 + state.dataCheckCount%state.dataPortCount)
+	}
+	state.check = check{index: state.index + 1, port: port, isPending: true, lastRequest: running}
+	host.lastSent = running
+	return newCheckRequest(host, port)
+}
+
+func newCheckRequest(host *peer, port PortIndex) Action {
+	return Action{Kind: SendHeartbeatRequest, To: host.ID, Port: port, CheckIndex: host.coverage.index}
+}
+
+// takeRetry reports whether the request is due again.
+func (current *check) takeRetry(running time.Duration) bool {
+	interval := retryInterval
+	if current.retryCount >= fastRetryCount {
+		interval = HostInterval
+	}
+	if !current.isPending || !current.hasControlAnswer || !isDue(&current.lastRequest, running, interval) {
+		return false
+	}
+	current.retryCount++
+	return true
+}
+
+// needsRepeat keeps random loss from looking like silence, or like a failed check.
+func needsRepeat(host *peer, running time.Duration) bool {
+	isUnheard := !host.isHeardWithin(repeatThreshold, running) && running-host.silentSince < SilenceThreshold
+	answerAge := running - host.coverage.lastAnswer
+	return isUnheard || (answerAge >= repeatThreshold && answerAge < HeardThreshold)
+}
+
+func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime time.Duration) []Action {
+	for _, host := range monitor.hosts {
+		state := &host.coverage
+		if state.takeRetry(running) {
+			actions = append(actions, newCheckRequest(host, state.port))
+		}
+		interval := HostInterval
+		if needsRepeat(host, running) {
+			interval = PeerInterval
+		}
+		switch {
+		case state.isPending && isDue(&host.lastSent, running, interval):
+			actions = append(actions, newCheckRequest(host, ControlPort))
+		case !state.isPending && host.isHeartbeatDue(running, wallTime, HostInterval):
+			actions = append(actions, startCheck(host, running))
+		}
+	}
+	return actions
+}
+
+// RecordHeartbeatAnswer takes a host's answer that arrived at port, and returns the next request if it is due at once.
+func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortIndex, checkIndex uint32, now time.Duration) []Action {
+	host := monitor.peers[id]
+	if host == nil || host.Role != ovgatev1.Role_ROLE_HOST {
+		return nil
+	}
+	state := &host.coverage
+	running := monitor.clock.Read(now)
+	state.lastAnswer = running
+	if checkIndex != state.index && host.AnswersDataPorts {
+		return nil
+	}
+	if port == ControlPort {
+		state.hasControlAnswer = true
+	}
+	if !state.isPending || port != state.port {
+		return nil
+	}
+	state.isPending = false
+	if port != ControlPort {
+		state.dataCheckCount++
+	}
+	if state.dataCheckCount < state.dataPortCount || (port == ControlPort && state.dataPortCount > 0) {
+		return []Action{startCheck(host, running)}
+	}
+	state.validUntil = running + HeardThreshold
+	return nil
+}
+
+// IsAnswering reports whether a host has completed a check of the local gateway within HeardThreshold.
+func (monitor *Monitor) IsAnswering(id model.IncarnationID, now time.Duration) bool {
+	host := monitor.peers[id]
+	return host != nil && monitor.clock.Read(now) < host.coverage.validUntil
+}
+
+// InheritCoverage lets the last check of a host's previous incarnation count for its successor.
+func (monitor *Monitor) InheritCoverage(successor, previous model.IncarnationID) {
+	monitor.peers[successor].coverage.validUntil = monitor.peers[previous].coverage.validUntil
+}
