@@ -23,7 +23,12 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 				slog.Warn("verdict from the feed refused", "error", err)
 			}
 		},
-		Revocation: func(revocation *ovgatev1.Revocation) { inc.mesh.Revoke(revocation) },
+		Revocation: func(revocation *ovgatev1.Revocation) {
+			inc.mesh.Revoke(revocation)
+			for _, eventLoop := range inc.loops {
+				eventLoop.NotifyRevocation(revocation.Name)
+			}
+		},
 		HostRemoval: func(name string) {
 			// A restored store lacks the hosts that registered later. A removed host that still runs has a revocation.
 			if host := inc.mesh.GetHost(name); host != nil && !inc.mesh.IsHeard(host) {

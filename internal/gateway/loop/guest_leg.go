@@ -105,6 +105,10 @@ func (leg *guestLeg) Transmit(allowance tcp.Allowance) tcp.Status {
 
 func (leg *guestLeg) ReservePacket(size int) []byte {
 	route := leg.route
+	if leg.loop.isHostRevoked(route) {
+		leg.loop.config.Metrics.CountDrop("revoked_host")
+		return make([]byte, size)
+	}
 	datagram := leg.loop.sender.Reserve(route.location.Host.Endpoint, tunnel.HeaderSize+size)
 	*(*[tunnel.HeaderSize]byte)(datagram) = route.header
 	leg.loop.counters.packetsToGuests++

@@ -130,10 +130,11 @@ type Loop struct {
 	counters        counters
 	clientSide
 
-	ports     portTable
-	routes    map[model.VMID]*route
-	scheduler *path.Scheduler
-	paths     map[netip.AddrPort]*hostPath
+	ports        portTable
+	routes       map[model.VMID]*route
+	revokedNames map[string]bool
+	scheduler    *path.Scheduler
+	paths        map[netip.AddrPort]*hostPath
 	// pathSweepCount is the number of paths at which those of removed hosts are deleted.
 	pathSweepCount int
 	closedLegs     closedLegQueues
@@ -142,13 +143,14 @@ type Loop struct {
 // New returns a Loop, on which the caller must call Run or Discard.
 func New(config Config) (*Loop, error) {
 	loop := &Loop{
-		config:      config,
-		receiver:    config.Socket.NewReceiver(receiveBatchSize),
-		sender:      config.Socket.NewSender(),
-		strayResets: rate.NewLimiter(strayResetRate, strayResetRate),
-		ports:       newPortTable(config.Index, config.LoopCount),
-		routes:      map[model.VMID]*route{},
-		paths:       map[netip.AddrPort]*hostPath{},
+		config:       config,
+		receiver:     config.Socket.NewReceiver(receiveBatchSize),
+		sender:       config.Socket.NewSender(),
+		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
+		ports:        newPortTable(config.Index, config.LoopCount),
+		routes:       map[model.VMID]*route{},
+		revokedNames: map[string]bool{},
+		paths:        map[netip.AddrPort]*hostPath{},
 	}
 	loop.initializeClientSide()
 	getTime := func() time.Duration { return loop.now }

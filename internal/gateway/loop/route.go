@@ -17,6 +17,8 @@ import (
 type route struct {
 	location model.Location
 	vni      model.VNI
+	// hasRevokedName is set if the host of location has ever been removed.
+	hasRevokedName bool
 	// header is the encoded tunnel header for location.
 	header [tunnel.HeaderSize]byte
 	// legs omits those in TIME-WAIT, for which a pause or a resume does nothing. legCount includes them.
@@ -42,6 +44,7 @@ func (loop *Loop) getUser() locator.UserSet { return 1 << loop.config.Index }
 
 func (loop *Loop) setLocation(r *route, location model.Location) {
 	r.location = location
+	r.hasRevokedName = loop.revokedNames[location.Host.Name]
 	header := tunnel.Header{VNI: r.vni, VM: location.VM, Epoch: location.Epoch, Incarnation: loop.config.Incarnation}
 	header.Encode(r.header[:])
 	if location.State == model.StateRunning {

@@ -44,7 +44,7 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		return
 	}
 	r := leg.route
-	if source == r.location.Host.Endpoint {
+	if source == r.location.Host.Endpoint && !loop.isHostRevoked(r) {
 		r.heardAt = loop.now
 	} else if !loop.config.Gateway.IsHostEndpoint(source) {
 		loop.config.Metrics.CountDrop("unregistered_source")

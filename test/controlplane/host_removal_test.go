@@ -1,0 +1,45 @@
+package controlplane
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+func TestRemovedHostGetsNoBytesOfOpenSessions(t *testing.T) {
+	test := startWebTest(t)
+	session, host := test.OpenEchoSession("web", ""), test.GetNode("host-0")
+	harness.RequireEcho(t, session)
+	test.RunOvgate("node", "remove", host.Name, "--force")
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if stalled := test.RunOvgate("session", "list", "--stalled"); !strings.Contains(stalled, "host_silent") {
+			return fmt.Errorf("the stalled sessions are %q, expected one with host_silent", stalled)
+		}
+		return nil
+	})
+	const byteMetric = "ovgate_host_bytes_total"
+	previousByteCount := harness.SumMetric(t, host, byteMetric)
+	message, echo := bytes.Repeat([]byte("secret"), 100), make([]byte, 600)
+	_, err := session.Write(message)
+	requireSuccess(t, errors.Join(err, session.SetReadDeadline(time.Now().Add(2*time.Second))))
+	if count, err := session.Read(echo); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read %d bytes with error %v, expected the session to wait", count, err)
+	}
+	if byteCount := harness.SumMetric(t, host, byteMetric) - previousByteCount; byteCount >= float64(len(message)) {
+		t.Errorf("the removed host handled %v bytes, expected no message", byteCount)
+	}
+
+	test.RunOvgate("node", "enroll", "--dir", filepath.Join(test.Directory, "credentials"), "--hosts", host.Name)
+	requireSuccess(t, session.SetReadDeadline(time.Now().Add(harness.IOTimeout)))
+	if _, err := io.ReadFull(session, echo); err != nil || !bytes.Equal(echo, message) {
+		t.Fatalf("after the readmission, the echo is %q with error %v, expected the message", echo, err)
+	}
+}
