@@ -92,7 +92,7 @@ func startMirrorsWithOverlay(t *testing.T) (creator, reporter *Mirror) {
 func createVM(t *testing.T, creator *Mirror) model.VMID {
 	id := model.NewVMID()
 	requireSuccess(t, creator.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
-		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: &ovgatev1.Registration{Name: testHost.Name, Endpoint: testHost.Endpoint.String()}})
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: &ovgatev1.Registration{Name: testHost.Name, Endpoint: testHost.Endpoint.String(), SupportsGrants: true}})
 		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net", Id: id.String()})
 		return err
 	}))
