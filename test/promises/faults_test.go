@@ -117,7 +117,26 @@ func getFault(kind string) fault {
 }
 
 func newGatewayLoss(kind string, duration time.Duration, inject injectFunc) fault {
-	return fault{kind: kind, duration: duration, endsProcess: true, inject: inject, finish: waitForGateways}
+	return fault{kind: kind, duration: duration, endsProcess: true, inject: inject, finish: waitForGateway}
+}
+
+// addGatewayLoss returns a fault of kind during which another gateway is lost, so that its clients
+// reconnect with whatever they have kept from before that fault.
+func addGatewayLoss(kind string) fault {
+	outer := getFault(kind)
+	outer.duration = time.Second
+	outer.extend = func(r *run, random *rand.Rand, record *faultRecord) {
+		loss := getFault(gatewayFreeze)
+		loss.finish = nil
+		loss.prepare = func(r *run, random *rand.Rand, nested *faultRecord) {
+			for nested.Node == record.Node {
+				nested.Node = r.drawNode(random, "gateway")
+			}
+		}
+		r.runFault(random, loss)
+	}
+	outer.finish = waitForAllGateways
+	return outer
 }
 
 // getRole returns the first word of the name of a node or a fault.
@@ -171,16 +190,15 @@ func (r *run) runFault(random *rand.Rand, f fault) {
 	}
 }
 
-// waitForGateways returns when the gateway of record is ready, or all gateways after a partition.
-func waitForGateways(r *run, record *faultRecord) {
-	names := []string{record.Node}
-	if record.Kind == networkPartition {
-		names = r.nodeNames["gateway"]
-		// The verdicts of the winning side reach the others first.
-		time.Sleep(time.Second)
-	}
-	for _, name := range names {
-		r.retryUntilSuccess(func() error { return r.checkGatewayIsReady(name) })
+func waitForGateway(r *run, record *faultRecord) {
+	r.retryUntilSuccess(func() error { return r.checkGatewayIsReady(record.Node) })
+}
+
+func waitForAllGateways(r *run, _ *faultRecord) {
+	// The verdicts reach the control nodes first.
+	time.Sleep(time.Second)
+	for _, name := range r.nodeNames["gateway"] {
+		waitForGateway(r, &faultRecord{Node: name})
 	}
 }
 

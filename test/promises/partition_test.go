@@ -52,7 +52,7 @@ func listPartitionFaults() []fault {
 
 func newPartitionFault(sideCount int, isSuitable func(harness.Partition) bool) fault {
 	return fault{
-		kind: networkPartition, duration: 6 * time.Second, inject: applyPartition, finish: waitForGateways,
+		kind: networkPartition, duration: 6 * time.Second, inject: applyPartition, finish: waitForAllGateways,
 		prepare: func(r *run, random *rand.Rand, record *faultRecord) {
 			for record.Sides == nil || !isSuitable(record.Sides) {
 				record.Sides = r.drawPartition(random, sideCount)

@@ -152,8 +152,9 @@ func TestPartitionsKeepPromises(t *testing.T) {
 	allowParallelRun(t)
 	s := newScenario("partitions")
 	s.gatewayCount = 4
-	s.schedules = []faultSchedule{{listPartitionFaults(), 3 * time.Second}}
-	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleGuestReset, ruleCoverage, ruleQuorum, ruleAPI)
+	s.schedules = []faultSchedule{{append(listPartitionFaults(), addGatewayLoss(gatewayDrain), addGatewayLoss(controlOutage)), 3 * time.Second}}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleClientReset, ruleGuestReset, ruleCoverage, ruleQuorum,
+		ruleOutage, ruleDrain, ruleAPI)
 }
 
 // TestRestoredStoresKeepPromises returns the store to earlier states, while an operator drains and restarts gateways.

@@ -33,6 +33,7 @@ const (
 	ruleDial          = "P3: a dial fails only without a control plane, host or VM"
 	ruleCoverage      = "P4: a silent or draining gateway is not offered"
 	ruleQuorum        = "P4: a broker without quorum refuses"
+	ruleOutage        = "P4: no session begins without a control plane"
 	ruleRefusal       = "P4: a refusal is ingress_unavailable"
 	ruleDrain         = "P5: a drained gateway gets no session"
 	ruleAddress       = "P5: an address is not reused while it has sessions"
@@ -85,6 +86,11 @@ func (c *checker) checkSession(s sessionRecord) {
 	if s.IsPublished {
 		c.checkPublishedSession(s)
 		return
+	}
+	for _, outage := range c.findFaults("", s.Dial, controlOutage) {
+		if outage.Inner.shift(reportLimit+deliveryAllowance, 0).contains(span{s.Dial.Start, s.Dial.Start}) {
+			c.expect(ruleOutage, s.Gateway == "" || s.Dial.End.After(outage.Inner.End), "%s; %s", s, outage)
+		}
 	}
 	if s.Gateway == "" {
 		c.checkFailedDial(s)
@@ -233,7 +239,8 @@ func (c *checker) checkEnds(s sessionRecord) {
 	case resultReset:
 		// ruleSurvival judges the cause of a reset that the client has also seen.
 		hasClientEnded := s.Result != resultEOF && s.EndTime.Before(guest.Time.Add(deliveryAllowance))
-		c.expect(ruleGuestSurvival, hasClientEnded || len(c.findLosses(s, guest.Time)) > 0 || c.isRemovedBy(s.VM, guest.Time), "%s; %s", s, guest)
+		hasCause := len(c.findLosses(s, guest.Time)) > 0 || c.isRemovedBy(s.VM, guest.Time) || c.isResetRequested(s, guest.Time)
+		c.expect(ruleGuestSurvival, hasClientEnded || hasCause, "%s; %s", s, guest)
 	}
 }
 
