@@ -10,7 +10,7 @@
 //	GuestReset     the same, after the guest's RST          10 s                 connection_reset
 //	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
 //	ClientClosing  the client's close, after the success    client timeout       close
-//	Failed         the client's close, after a failure      30 s                 close
+//	Failed         the client's close, after a failure      30 s if reachable    close
 //
 // Only reportSuccess tells the client that the session has succeeded, and only checkCompletion calls it.
 package session
@@ -58,8 +58,9 @@ type Session struct {
 	isDelivered bool
 	// mustLinger is set from the report of success until the client closes its connection.
 	mustLinger bool
-	// isClientUnreachable is set while an idle session waits beyond the client timeout.
+	// isClientUnreachable is set while an idle or failed session waits beyond its usual timeout.
 	isClientUnreachable bool
+	isEvicted           bool
 }
 
 // Start enters Connecting, for at most timeout. The owner then connects to the first target.
@@ -114,6 +115,7 @@ func (s *Session) Evict(failure *ovgatev1.Failure, linger, now time.Duration) {
 		s.release()
 	default:
 		s.state = Failed
+		s.isEvicted = true
 		s.setDeadline(min(s.deadline, now+linger))
 	}
 }

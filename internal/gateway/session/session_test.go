@@ -317,6 +317,18 @@ func TestScripts(t *testing.T) {
 			"unreachable 2m => release:client_timeout Closed",
 		},
 		"an eviction shortens the linger": {"connected fail evict 900ms => guest-rst vm_gone Failed", "100ms => release:vm_gone Closed"},
+		"a failure waits for an unreachable client": {
+			"connected unreachable fail 50m reachable 59s => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
+		},
+		"a failure waits no longer than an idle session": {
+			"connected unreachable fail 59m59s => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
+		},
+		"a drain ends a failure's wait": {
+			"connected unreachable fail 5m draining => guest-rst vm_gone Failed", "30s => release:vm_gone Closed",
+		},
+		"an eviction ends a failure's wait": {
+			"connected unreachable fail 5m evict => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",
+		},
 		"an idle session outlasts the client timeout": {
 			"connected unreachable 59m reachable 1m unreachable 59m59s => Open", "1s => guest-rst release:client_timeout Closed",
 		},

@@ -102,6 +102,20 @@ func (s *Session) handleTimeout(now time.Duration) {
 			s.checkClient(now)
 		}
 	case Failed:
+		s.checkFailedClient(now)
+	}
+}
+
+// checkFailedClient keeps the failure for an unreachable client as long as an idle session would
+// wait. Without it, that client would only get a RST at its return, and blame the gateway.
+func (s *Session) checkFailedClient(now time.Duration) {
+	limits := s.account.limits
+	silence, isUnreachable := s.client.GetSilence()
+	// A client that has just returned needs time to read the failure.
+	needsTime := isUnreachable || s.isClientUnreachable
+	s.isClientUnreachable = isUnreachable
+	s.deadline = now + failureLinger
+	if !needsTime || s.isEvicted || silence >= limits.IdleClientTimeout || limits.IsDraining() {
 		s.release()
 	}
 }
