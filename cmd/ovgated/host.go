@@ -15,8 +15,9 @@ func newHostCommand() *cobra.Command {
 		Short: "Run a host agent",
 		Long: `Run a host agent, which connects this machine's VMs to the gateways.
 
-The subcommands give the running agent QEMU processes to follow. Another hypervisor attaches TAP
-devices and reports migrations through --api-socket. Sessions wait while the agent restarts.`,
+With --libvirt, it follows this machine's libvirt domains. Without libvirt, the subcommands give the
+running agent QEMU processes to follow. Another hypervisor attaches TAP devices and reports
+migrations through --api-socket. Sessions wait while the agent restarts.`,
 		Example: "  ovgated host --credentials /etc/ovgate/credentials --tunnel-listen 192.0.2.31 \\\n" +
 			"    --controls 192.0.2.11:7444,192.0.2.12:7444,192.0.2.13:7444",
 		Args: cobra.NoArgs,

@@ -179,5 +179,8 @@ func printStatusTable(output io.Writer, status *ovgatev1.HostStatus) error {
 	for _, vm := range status.Vms {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%d\t%s\n", vm.VmId, vm.Role, vm.Epoch, vm.Host.GetName(), vm.QemuState, vm.ConnectionCount, strings.Join(vm.AwaitedGateways, ","))
 	}
+	for _, problem := range status.LibvirtProblems {
+		fmt.Fprintln(table, "libvirt:", problem)
+	}
 	return table.Flush()
 }

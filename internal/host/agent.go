@@ -7,8 +7,7 @@
 //	inbound.go   tunnel to guest, buffer or next host
 //	outbound.go  guest to tunnel
 //	events.go    the hypervisor's events
-//	follower.go  the same events, derived from a QEMU process
-//	followers.go the commands that name QEMU processes, and their files
+//	followers.go the same events, which the packages qemu and libvirt derive
 //	location.go  messages to and from gateways
 //	ownership.go what the gateways and the directory say about this host's VMs
 //	directory.go registration and reports to the control plane
@@ -19,7 +18,7 @@
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions
 //
-// Lock order: followerSet.commandMutex, follower.mutex, Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
+// Lock order: the locks of package qemu, Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
 package host
 
 import (
@@ -30,16 +29,18 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/host/libvirt"
 	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/qemu"
 	"github.com/ovgate/ovgate/internal/host/statefile"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
@@ -62,7 +63,8 @@ type Agent struct {
 	answers      answerWaiters
 	state        *statefile.File
 	deletions    deletionFiles
-	followers    *followerSet
+	followers    *qemu.Set
+	domains      *libvirt.Manager
 	idleSenders  chan *tunnel.Sender
 	resets       chan pendingReset
 
@@ -133,15 +135,15 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	}
 	// The socket comes first: it fails for a second agent, before that one touches the state file.
 	if agent.socket, err = tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: options.TunnelInterceptor}); err != nil {
+		if errors.Is(err, syscall.EADDRINUSE) && endpoint.Port() == tunnel.DefaultPort {
+			err = fmt.Errorf("%w; if the kernel's Geneve has that port, as under OVN, choose another, such as %s:%d", err, endpoint.Addr(), tunnel.DefaultPort+1)
+		}
 		return daemon.WrapSettingError("tunnel-listen", err)
 	}
 	agent.closers = append(agent.closers, agent.socket.Close)
 	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
 	agent.table = placement.NewTable(agent.self, credentials.SignGrant)
-	agent.followers = &followerSet{
-		agent: agent, ctx: ctx, directory: filepath.Join(config.DataDirectory, recordDirectoryName), ingressRanges: config.parseIngressRanges(), byID: map[model.VMID]*follower{},
-	}
-	agent.closers = append(agent.closers, agent.followers.waitForCommand)
+	agent.createFollowers(ctx, config)
 	registry := daemon.NewRegistry(credentials.ExpiresAt)
 	agent.metrics = newMetrics(registry, agent)
 	if err := agent.joinMesh(credentials); err != nil {
@@ -169,7 +171,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		return err
 	}
 	agent.closers = append(agent.closers, monitoring.Close)
-	if err := agent.followers.runCommand(agent.followers.restoreFollowers); err != nil {
+	if err := agent.restoreFollowers(ctx, config, credentials); err != nil {
 		return err
 	}
 	if config.APISocket != "" {

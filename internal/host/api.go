@@ -15,7 +15,7 @@ import (
 var (
 	ErrNotFound = placement.ErrNotFound
 	ErrConflict = placement.ErrConflict
-	ErrInvalid  = errors.New("invalid argument")
+	ErrInvalid  = placement.ErrInvalid
 )
 
 // API receives a hypervisor's events. Agent implements it in process, and Client over the API socket.
@@ -82,19 +82,6 @@ func decodeVM(message *ovgatev1.VMIdentity) (VM, error) {
 	return vm, vm.validate()
 }
 
-func encodeHost(host model.Host) *ovgatev1.HostIdentity {
-	if !host.Endpoint.IsValid() {
-		return nil
-	}
-	return &ovgatev1.HostIdentity{Name: host.Name, Endpoint: host.Endpoint.String()}
-}
-
-// decodeHost returns a Host with the zero Endpoint if message has no valid one.
-func decodeHost(message *ovgatev1.HostIdentity) model.Host {
-	endpoint, _ := netip.ParseAddrPort(message.GetEndpoint())
-	return model.Host{Name: message.GetName(), Endpoint: endpoint}
-}
-
 // Status describes a host agent.
 type Status struct {
 	Host model.Host
@@ -114,6 +101,6 @@ type VMStatus struct {
 	ConnectionCount int
 	// AwaitedGateways names the live gateways that have not acknowledged Location.
 	AwaitedGateways []string
-	// QEMUState is running, stopped or unknown for a VM in a QEMU process, and empty for any other.
+	// QEMUState is running, stopped, suspended or unknown for a VM in a QEMU process, and empty for any other.
 	QEMUState string
 }

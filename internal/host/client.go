@@ -14,6 +14,7 @@ import (
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // baseURL has a host name that is never resolved.
@@ -110,12 +111,12 @@ func (client *Client) Offer(ctx context.Context, id model.VMID) ([]byte, error) 
 // Prepare implements API.
 func (client *Client) Prepare(ctx context.Context, offer []byte) (model.Host, error) {
 	response, err := client.NewHostStub().Prepare(ctx, &ovgatev1.PrepareRequest{Offer: offer})
-	return decodeHost(response.GetDestination()), convertError(err)
+	return wire.DecodeHost(response.GetDestination()), convertError(err)
 }
 
 // Pause implements API.
 func (client *Client) Pause(ctx context.Context, id model.VMID, destination model.Host) ([]byte, model.Epoch, error) {
-	response, err := client.NewHostStub().Pause(ctx, &ovgatev1.PauseRequest{VmId: id.String(), Destination: encodeHost(destination)})
+	response, err := client.NewHostStub().Pause(ctx, &ovgatev1.PauseRequest{VmId: id.String(), Destination: wire.EncodeHost(destination)})
 	return response.GetHandoff(), model.Epoch(response.GetEpoch()), convertError(err)
 }
 
@@ -157,14 +158,14 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, convertError(err)
 	}
-	status := Status{Host: decodeHost(response.Host), RebootSafe: response.RebootSafe, AwaitedGateways: response.AwaitedGateways}
+	status := Status{Host: wire.DecodeHost(response.Host), RebootSafe: response.RebootSafe, AwaitedGateways: response.AwaitedGateways}
 	for _, vm := range response.Vms {
 		id, err := model.ParseVMID(vm.VmId)
 		if err != nil {
 			return Status{}, fmt.Errorf("decode host status: %w", err)
 		}
 		status.VMs = append(status.VMs, VMStatus{
-			Location: model.Location{VM: id, Epoch: model.Epoch(vm.Epoch), State: model.State(vm.State), Host: decodeHost(vm.Host)},
+			Location: model.Location{VM: id, Epoch: model.Epoch(vm.Epoch), State: model.State(vm.State), Host: wire.DecodeHost(vm.Host)},
 			Role:     vm.Role, ConnectionCount: int(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways, QEMUState: vm.QemuState,
 		})
 	}

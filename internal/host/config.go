@@ -31,11 +31,13 @@ type Config struct {
 	APISocket     string   `yaml:"api-socket"`
 	MTU           int      `yaml:"mtu"`
 	IngressRanges []string `yaml:"ingress-range"`
+	Libvirt       bool     `yaml:"libvirt"`
+	LibvirtSocket string   `yaml:"libvirt-socket"`
 }
 
 // DefaultConfig returns the defaults of an agent that is embedded in its hypervisor, and so has no API socket.
 func DefaultConfig() Config {
-	return Config{DataDirectory: "/var/lib/ovgate/host", MTU: 1500, IngressRanges: []string{model.DefaultIngressRange}}
+	return Config{DataDirectory: "/var/lib/ovgate/host", MTU: 1500, IngressRanges: []string{model.DefaultIngressRange}, LibvirtSocket: "/run/libvirt/libvirt-sock"}
 }
 
 // AddFlags defines the agent's own flags, with the current values as the defaults.
@@ -46,6 +48,8 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.APISocket, "api-socket", config.APISocket, "`path` of the unix socket for the hypervisor's events")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
 	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "the control nodes' ingress `prefixes`, whose traffic the agent takes from QEMU's TAP devices")
+	flags.BoolVar(&config.Libvirt, "libvirt", config.Libvirt, "follow the libvirt domains whose UUID is the provider_id of a VM")
+	flags.StringVar(&config.LibvirtSocket, "libvirt-socket", config.LibvirtSocket, "`path` of the read-write socket of libvirtd or virtqemud")
 }
 
 // validate checks all settings and returns the tunnel endpoint.
@@ -61,6 +65,7 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	validator.RequireControls(config.Controls)
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
+	require(!config.Libvirt || config.LibvirtSocket != "", "libvirt-socket", "", "the path of libvirt's socket")
 	validator.RequireElements(func(text string) bool {
 		prefix, _ := netip.ParsePrefix(text)
 		return prefix.Addr().Is4()

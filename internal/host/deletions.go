@@ -26,6 +26,9 @@ import (
 // location that an old disk may state, because nothing supersedes it.
 const deletionDirectoryName = "deletions.v1"
 
+// stopSuffix ends the file name of a stop. An agent that knows no stops ignores that file, instead of deleting the VM's record.
+const stopSuffix = ".stop"
+
 type deletionFiles struct {
 	directory string
 	// mutex orders the creation of a file with its removal. It comes before Agent.mutex.
@@ -55,7 +58,8 @@ func (agent *Agent) loadDeletions(dataDirectory string) error {
 }
 
 func readDeletion(path string) (model.Claim, error) {
-	id, idErr := model.ParseVMID(filepath.Base(path))
+	name, isStop := strings.CutSuffix(filepath.Base(path), stopSuffix)
+	id, idErr := model.ParseVMID(name)
 	content, readErr := os.ReadFile(path)
 	message := &ovgatev1.Location{}
 	if err := errors.Join(idErr, readErr, proto.Unmarshal(content, message)); err != nil {
@@ -63,7 +67,9 @@ func readDeletion(path string) (model.Claim, error) {
 	}
 	message.VmId = id[:]
 	message.State = ovgatev1.State_STATE_DELETED
-	return wire.DecodeClaim("", message)
+	report, err := wire.DecodeClaim("", message)
+	report.IsStop = isStop
+	return report, err
 }
 
 // getDeletionReport returns the unconfirmed deletion of id, if there is one.
@@ -83,9 +89,13 @@ func (agent *Agent) saveDeletion(id model.VMID) error {
 	if !isUnconfirmed {
 		return nil
 	}
+	path := filepath.Join(files.directory, id.String())
+	if report.IsStop {
+		path += stopSuffix
+	}
 	content, err := proto.Marshal(wire.EncodeClaim(report))
 	if err == nil {
-		err = atomicfile.WriteBytes(filepath.Join(files.directory, id.String()), content, 0o600)
+		err = atomicfile.WriteBytes(path, content, 0o600)
 	}
 	if err != nil {
 		agent.metrics.stateErrors.Inc()
@@ -103,7 +113,8 @@ func (agent *Agent) removeDeletion(id model.VMID) {
 	if _, isUnconfirmed := agent.getDeletionReport(id); isUnconfirmed {
 		return
 	}
-	if err := os.RemoveAll(filepath.Join(files.directory, id.String())); err != nil {
+	path := filepath.Join(files.directory, id.String())
+	if err := errors.Join(os.RemoveAll(path), os.RemoveAll(path+stopSuffix)); err != nil {
 		agent.logger.Warn("deletion file not removed; the deletion is reported again after a restart", "vm", id, "error", err)
 		agent.metrics.stateErrors.Inc()
 	}

@@ -81,12 +81,24 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	reports := agent.table.ListReports()
 	agent.mutex.Unlock()
 	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return !reporter.retryAt[report.Location].IsZero() })
+	stops := slices.DeleteFunc(slices.Clone(reports), func(report model.Claim) bool { return !report.IsStop })
+	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return report.IsStop })
 	for len(reports) > 0 {
 		count := countBatch(reports)
-		if err := reporter.reportBatch(ctx, reports[:count]); err != nil {
+		answers, err := agent.controls.ReportLocations(ctx, reports[:count])
+		if err != nil {
 			return next, err
 		}
+		reporter.handleAnswers(reports[:count], answers)
 		reports = reports[count:]
+	}
+	// A stop that no control node supports must not hold up the other reports.
+	for _, stop := range stops {
+		answers, err := agent.controls.ReportStop(ctx, stop)
+		if err != nil {
+			return next, err
+		}
+		reporter.handleAnswers([]model.Claim{stop}, answers)
 	}
 	if len(reporter.retryAt) > 0 {
 		next = slices.MinFunc(slices.Collect(maps.Values(reporter.retryAt)), time.Time.Compare)
@@ -106,18 +118,13 @@ func countBatch(reports []model.Claim) int {
 	return len(reports)
 }
 
-func (reporter *reporter) reportBatch(ctx context.Context, reports []model.Claim) error {
-	answers, err := reporter.agent.controls.ReportLocations(ctx, reports)
-	if err != nil {
-		return err
-	}
+func (reporter *reporter) handleAnswers(reports []model.Claim, answers map[model.VMID]feed.ReportAnswer) {
 	for _, report := range reports {
 		if !isFinalAnswer(report.Location, answers[report.Location.VM]) {
 			reporter.retryAt[report.Location] = time.Now().Add(repeatDelay)
 		}
 	}
 	reporter.agent.applyAnswers(reports, answers)
-	return nil
 }
 
 // isFinalAnswer reports whether reported needs no repeat. An unregistered VM that has left is reported

@@ -65,6 +65,9 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		agent.answerInventoryQuery(sender, query)
 		return
 	}
+	if sender.Role == ovgatev1.Role_ROLE_HOST && agent.domains.HandleMessage(sender, message) {
+		return
+	}
 	if sender.Role == ovgatev1.Role_ROLE_GATEWAY {
 		switch body := message.Body.(type) {
 		case *ovgatev1.MeshMessage_LocationAck:

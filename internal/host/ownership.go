@@ -206,11 +206,13 @@ func (agent *Agent) applyAck(gateway model.IncarnationID, answer placement.Answe
 // answerInventoryQuery tells a control node where its directory differs from this host's VMs.
 func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.InventoryQuery) {
 	reply := &ovgatev1.InventoryReply{Round: query.Round}
+	var absent []model.Location
 	agent.updateTable(func(now time.Time) {
 		for _, message := range query.Locations {
 			message.Endpoint = agent.self.Endpoint.String()
 			if recorded, err := wire.DecodeLocation(message); err == nil && !agent.table.CheckRecordedLocation(now, recorded) {
 				reply.DisownedVmIds = append(reply.DisownedVmIds, message.VmId)
+				absent = append(absent, recorded)
 			}
 		}
 		unplaced := agent.table.ListRefusedAttachments()
@@ -218,6 +220,9 @@ func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.Inv
 			reply.UnplacedVmIds = append(reply.UnplacedVmIds, id[:])
 		}
 	})
+	for _, location := range absent {
+		agent.domains.NoteAbsentVM(location)
+	}
 	if len(reply.DisownedVmIds) > 0 || len(reply.UnplacedVmIds) > 0 {
 		agent.mesh.Send(control, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_InventoryReply{InventoryReply: reply}})
 	}

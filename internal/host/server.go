@@ -18,6 +18,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const (
@@ -60,7 +61,7 @@ func (agent *Agent) serveAPI(path string) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewHostServiceHandler(service{agent}, connect.WithReadMaxBytes(maxTransferRequestSize)))
-	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(agent.followers, connect.WithReadMaxBytes(maxTransferRequestSize)))
+	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(qemuService{agent}, connect.WithReadMaxBytes(maxTransferRequestSize)))
 	server := &http.Server{
 		Handler:           limitRequestSize(mux),
 		Protocols:         &http.Protocols{},
@@ -174,7 +175,7 @@ func (s service) Offer(_ context.Context, request *ovgatev1.OfferRequest) (*ovga
 
 func (s service) Prepare(ctx context.Context, request *ovgatev1.PrepareRequest) (*ovgatev1.PrepareResponse, error) {
 	destination, err := s.agent.Prepare(ctx, request.Offer)
-	return respond(&ovgatev1.PrepareResponse{Destination: encodeHost(destination)}, err)
+	return respond(&ovgatev1.PrepareResponse{Destination: wire.EncodeHost(destination)}, err)
 }
 
 func (s service) Pause(_ context.Context, request *ovgatev1.PauseRequest) (*ovgatev1.PauseResponse, error) {
@@ -182,7 +183,7 @@ func (s service) Pause(_ context.Context, request *ovgatev1.PauseRequest) (*ovga
 	if err != nil {
 		return nil, err
 	}
-	handoff, epoch, err := s.agent.pauseVM(id, decodeHost(request.Destination), model.Epoch(request.ExpectedEpoch))
+	handoff, epoch, err := s.agent.pauseVM(id, wire.DecodeHost(request.Destination), model.Epoch(request.ExpectedEpoch))
 	return respond(&ovgatev1.PauseResponse{Handoff: handoff, Epoch: uint64(epoch)}, err)
 }
 
@@ -229,11 +230,12 @@ func (s service) Delete(ctx context.Context, request *ovgatev1.DeleteRequest) (*
 
 func (s service) GetStatus(context.Context, *ovgatev1.GetStatusRequest) (*ovgatev1.HostStatus, error) {
 	status := s.agent.buildStatus()
-	response := &ovgatev1.HostStatus{Host: encodeHost(status.Host), RebootSafe: status.RebootSafe, AwaitedGateways: status.AwaitedGateways}
+	response := &ovgatev1.HostStatus{Host: wire.EncodeHost(status.Host), RebootSafe: status.RebootSafe, AwaitedGateways: status.AwaitedGateways}
+	response.LibvirtProblems = s.agent.domains.ListProblems()
 	for _, vm := range status.VMs {
 		response.Vms = append(response.Vms, &ovgatev1.HostVMStatus{
 			VmId: vm.Location.VM.String(), Role: vm.Role, Epoch: uint64(vm.Location.Epoch), State: ovgatev1.State(vm.Location.State),
-			Host: encodeHost(vm.Location.Host), ConnectionCount: uint32(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways, QemuState: vm.QEMUState,
+			Host: wire.EncodeHost(vm.Location.Host), ConnectionCount: uint32(vm.ConnectionCount), AwaitedGateways: vm.AwaitedGateways, QemuState: vm.QEMUState,
 		})
 	}
 	return response, nil

@@ -20,8 +20,8 @@ func (agent *Agent) buildStatus() Status {
 	vmCount, awaited := agent.findRebootBlockers()
 	status := Status{Host: agent.self, RebootSafe: vmCount == 0 && len(awaited) == 0, AwaitedGateways: agent.listGatewayNames(awaited)}
 	qemuStates := map[model.VMID]string{}
-	for _, f := range agent.followers.listFollowers() {
-		qemuStates[f.vm.ID] = f.getQEMUState()
+	for _, f := range agent.followers.ListFollowers() {
+		qemuStates[f.ID] = string(f.GetState())
 	}
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
@@ -48,8 +48,8 @@ func (agent *Agent) buildStatus() Status {
 // QEMU process here, and the gateways that have not acknowledged a departure.
 func (agent *Agent) findRebootBlockers() (vmCount int, awaited []model.IncarnationID) {
 	present := map[model.VMID]bool{}
-	for _, f := range agent.followers.listFollowers() {
-		present[f.vm.ID] = true
+	for _, f := range agent.followers.ListFollowers() {
+		present[f.ID] = true
 	}
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()

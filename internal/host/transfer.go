@@ -43,9 +43,9 @@ func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host
 		Epoch:              uint64(epoch),
 		Generation:         uint64(ownership.Generation),
 		Grants:             wire.EncodeGrants(ownership.Grants...),
-		Source:             encodeHost(agent.self),
+		Source:             wire.EncodeHost(agent.self),
 		SourceRegistration: agent.mesh.GetRegistration(),
-		Destination:        encodeHost(destination),
+		Destination:        wire.EncodeHost(destination),
 		Gateways:           agent.encodeGateways(),
 		Connections:        connections,
 	}
@@ -69,7 +69,7 @@ func decodeTransfer(data []byte) (*transfer, error) {
 		return nil, fmt.Errorf("decode offer or handoff: %w: %w", err, ErrInvalid)
 	}
 	ownership := placement.Transfer{VM: vm.ID, Generation: model.Generation(message.Generation), Epoch: model.Epoch(message.Epoch), Grants: grants}
-	decoded := &transfer{vm: vm, ownership: ownership, source: decodeHost(message.Source), destination: decodeHost(message.Destination), message: message}
+	decoded := &transfer{vm: vm, ownership: ownership, source: wire.DecodeHost(message.Source), destination: wire.DecodeHost(message.Destination), message: message}
 	addConnections := decoded.connections.Decode
 	if message.ReservedEpoch != 0 {
 		// The guest of a QEMU process runs on after its offer, which the destination also keeps in a file.

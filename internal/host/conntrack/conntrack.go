@@ -198,9 +198,9 @@ func (table *Table) RemoveClosed(finishedBefore time.Duration) {
 	})
 }
 
-// recordSize is the size of an encoded connection: gateway address (4), gateway port (2), guest
+// RecordSize is the size of an encoded connection: gateway address (4), gateway port (2), guest
 // port (2), incarnation (8), flags (1), idle count (1). The enclosing format carries the version.
-const recordSize = 18
+const RecordSize = 18
 
 func appendRecord(buffer []byte, key Key, value entry) []byte {
 	buffer = append(buffer, key.Gateway[:]...)
@@ -217,7 +217,7 @@ func AppendConnection(buffer []byte, key Key, incarnation model.IncarnationID) [
 
 // Encode returns the encoding of all connections. Encodings may be concatenated; the later record of a key wins.
 func (table *Table) Encode() []byte {
-	buffer := make([]byte, 0, recordSize*len(table.entries))
+	buffer := make([]byte, 0, RecordSize*len(table.entries))
 	for key, value := range table.entries {
 		buffer = appendRecord(buffer, key, value)
 	}
@@ -226,10 +226,10 @@ func (table *Table) Encode() []byte {
 
 // Decode adds the connections in data. On an error it adds none.
 func (table *Table) Decode(data []byte) error {
-	if len(data)%recordSize != 0 {
-		return fmt.Errorf("decode connections: %d bytes are not a multiple of the record size %d", len(data), recordSize)
+	if len(data)%RecordSize != 0 {
+		return fmt.Errorf("decode connections: %d bytes are not a multiple of the record size %d", len(data), RecordSize)
 	}
-	for ; len(data) > 0; data = data[recordSize:] {
+	for ; len(data) > 0; data = data[RecordSize:] {
 		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
 		table.setEntry(key, entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16], idleCount: data[17]})
 	}

@@ -56,6 +56,7 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	record.location = model.Location{VM: record.id, Generation: record.generation, Epoch: epoch, State: statesByRole[role], Host: host}
 	record.preparedEpoch = 0
 	record.refusedEpoch = 0
+	record.isStop = false
 	record.isAccepted = false
 	record.hasDirectoryAnswer = false
 	record.grantsRequestedAt = now
@@ -105,7 +106,7 @@ func (table *Table) sendUpdates(record *record, update Update, grants []model.Gr
 }
 
 func (table *Table) newClaim(record *record, grants []model.Grant) model.Claim {
-	return model.Claim{Sender: table.self.Name, Location: record.location, IsUnconfirmed: record.isUnconfirmed, Grants: grants}
+	return model.Claim{Sender: table.self.Name, Location: record.location, IsUnconfirmed: record.isUnconfirmed, IsStop: record.isStop, Grants: grants}
 }
 
 // RepeatAnnouncements sends the repeats that are due, and returns the time of the next one, or

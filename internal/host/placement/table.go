@@ -31,6 +31,7 @@ import (
 var (
 	ErrNotFound = errors.New("the VM is not on this host")
 	ErrConflict = errors.New("the event conflicts with the VM's state")
+	ErrInvalid  = errors.New("invalid argument")
 )
 
 const (
@@ -80,6 +81,8 @@ type record struct {
 
 	// isUnconfirmed is set from an Attach until a gateway or the directory accepts a location.
 	isUnconfirmed bool
+	// isStop marks a deletion that leaves the VM's record in the directory.
+	isStop bool
 	// isAccepted is set once a gateway or the directory has accepted location.
 	isAccepted bool
 	// hasDirectoryAnswer is set once the directory has given any answer to the report of location.
@@ -290,9 +293,16 @@ func (table *Table) Pause(now time.Time, id model.VMID, destination model.Host, 
 	return nil
 }
 
+// NewGrant returns this host's grant of the VM at epoch, without a destination or a proof.
+func (table *Table) NewGrant(id model.VMID, epoch model.Epoch) model.Grant {
+	record := table.getRecord(id)
+	return model.Grant{VM: id, Generation: record.generation, LacksGeneration: record.lacksGeneration(), Epoch: epoch, From: table.self.Name}
+}
+
 // signGrant adds a grant for destination to the chain, and reports whether that lacked it.
 func (table *Table) signGrant(record *record, destination model.Host, epoch model.Epoch) (isNew bool, err error) {
-	grant := model.Grant{VM: record.id, Generation: record.generation, LacksGeneration: record.lacksGeneration(), Epoch: epoch, From: table.self.Name, To: destination.Name}
+	grant := table.NewGrant(record.id, epoch)
+	grant.To = destination.Name
 	if record.chain.Covers(grant) {
 		return false, nil
 	}
@@ -404,6 +414,23 @@ func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epo
 	return nil
 }
 
+// Stop is Delete for a VM that may be started again under a new ID.
+func (table *Table) Stop(now time.Time, id model.VMID, known model.Location) error {
+	switch role := table.getRecord(id).role; {
+	case role == RoleDeleted:
+		return nil
+	case role == RoleNone && known.State == model.StateDeleted:
+		// An earlier process may have told only the gateways.
+		table.RepeatDeletion(now, model.Claim{Location: known})
+	default:
+		if err := table.Delete(now, id, 0, known); err != nil {
+			return err
+		}
+	}
+	table.getRecord(id).isStop = true
+	return nil
+}
+
 // RepeatDeletion states the deletion of a VM that is not attached, with the generation, epoch and grants of claim.
 func (table *Table) RepeatDeletion(now time.Time, claim model.Claim) {
 	record := table.getRecord(claim.Location.VM)
@@ -411,6 +438,7 @@ func (table *Table) RepeatDeletion(now time.Time, claim model.Claim) {
 	record.isUnconfirmed = claim.IsUnconfirmed
 	record.conflict = model.Location{}
 	table.issueLocation(now, record, RoleDeleted, claim.Location.Epoch, table.self)
+	record.isStop = claim.IsStop
 }
 
 // Reserve grants the epochs from epoch on to destination, which will run the VM without a handoff. 0 ends that.
@@ -483,6 +511,8 @@ type Entry struct {
 	Prepared bool
 	// Unplaced is set for a running VM that belongs to another host.
 	Unplaced bool
+	// Deleted is set if this host has deleted the VM, or has learned of its deletion.
+	Deleted bool
 	// Accepted is set once a gateway or the directory has accepted Location, while none contradicts it.
 	Accepted bool
 	// AwaitsDirectory is set until the directory has given any answer to the report of Location.
@@ -510,6 +540,7 @@ func (table *Table) GetEntry(id model.VMID) Entry {
 		Location:        record.location,
 		Prepared:        record.preparedEpoch != 0,
 		Unplaced:        record.isUnplaced(),
+		Deleted:         record.role == RoleDeleted || record.conflict.State == model.StateDeleted,
 		Accepted:        record.isAccepted && record.conflict.State == 0,
 		AwaitsDirectory: isUnreported && !record.hasDirectoryAnswer,
 		GrantedEpoch:    record.chain.GetGrantFrom(table.self.Name).Epoch,

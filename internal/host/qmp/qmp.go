@@ -15,7 +15,8 @@ import (
 
 const (
 	// PollInterval is the time between a reply to query-status and the next query, which makes up for a missing event.
-	PollInterval = 250 * time.Millisecond
+	PollInterval    = 250 * time.Millisecond
+	greetingTimeout = 3 * time.Second
 	// maxMessageSize exceeds every event that QEMU sends.
 	maxMessageSize = 1 << 20
 )
@@ -29,6 +30,23 @@ type message struct {
 	Error *struct {
 		Description string `json:"desc"`
 	} `json:"error"`
+}
+
+// CheckGreeting fails unless QEMU serves a connection to socketPath. QEMU serves one client at a time. A second one
+// would wait in the backlog, and take the monitor when its owner, such as libvirt, reconnects.
+func CheckGreeting(socketPath string) error {
+	connection, err := net.DialTimeout("unix", socketPath, greetingTimeout)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err = connection.SetReadDeadline(time.Now().Add(greetingTimeout)); err == nil {
+		_, err = connection.Read(make([]byte, 1))
+	}
+	if err != nil {
+		return fmt.Errorf("the QMP socket sends no greeting, so another client has it: %w", err)
+	}
+	return nil
 }
 
 // Follow connects to the monitor at socketPath, and calls report with the guest's run state at each

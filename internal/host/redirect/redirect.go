@@ -6,6 +6,9 @@
 //	            ▼                                                │
 //	          agent's TAP ───────────────────────────────────────┘
 //
+// A guest may have several devices. The agent's frames go to the one with their destination MAC
+// address, or else to all, so that ARP finds the interface with the VM's address.
+//
 // The agent's device ends with its process. The filters stay, and drop the frames that they match
 // until a new agent replaces them. No other frame depends on the agent.
 package redirect
@@ -17,6 +20,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -33,51 +37,151 @@ var guestFilters = []struct {
 	addressOffset int32
 }{{unix.ETH_P_IP, 30000, 16}, {unix.ETH_P_ARP, 30001, 24}}
 
-// Link is the agent's TAP device, connected to a hypervisor's.
-type Link struct {
-	// File is the agent's device. The guest's frames wait in its queue until they are read.
-	File       *os.File
-	guestIndex int
+// Qdisc is the kind of qdisc that a Link adds to a device which has neither.
+type Qdisc string
+
+// The kinds of qdisc.
+const (
+	// QdiscClsact also takes a provider's egress filters.
+	QdiscClsact Qdisc = "clsact"
+	// QdiscIngress is the only kind that libvirt can replace when it sets a bandwidth limit.
+	QdiscIngress Qdisc = "ingress"
+)
+
+// Interface is a network interface of a guest, with the hypervisor's TAP device.
+type Interface struct {
+	DeviceIndex int
+	MAC         [6]byte
 }
 
-// Open redirects the guest's frames for ingressRanges, which are IPv4 prefixes, from the named device.
-func Open(guestDevice string, ingressRanges []netip.Prefix) (*Link, error) {
-	guest, err := netlink.LinkByName(guestDevice)
+// IsMissing reports whether the device has been deleted.
+func (guest Interface) IsMissing() bool {
+	_, err := netlink.LinkByIndex(guest.DeviceIndex)
+	_, isMissing := errors.AsType[netlink.LinkNotFoundError](err)
+	return isMissing
+}
+
+// FindDevice returns the index of the named TAP device.
+func FindDevice(name string) (int, error) {
+	device, err := netlink.LinkByName(name)
 	if err != nil {
-		return nil, fmt.Errorf("find TAP device %q: %w", guestDevice, err)
+		return 0, fmt.Errorf("find TAP device %q: %w", name, err)
 	}
-	if guest.Type() != "tuntap" {
-		return nil, fmt.Errorf("device %q has type %s, expected a TAP device", guestDevice, guest.Type())
+	if device.Type() != "tuntap" {
+		return 0, fmt.Errorf("device %q has type %s, expected a TAP device", name, device.Type())
 	}
-	file, name, err := tap.Create("ovgate%d")
+	return device.Attrs().Index, nil
+}
+
+// Link is the agent's TAP device, connected to a hypervisor's. Only WaitForDeletion and Close may run concurrently with other methods.
+type Link struct {
+	// File is the agent's device. The guest's frames wait in its queue until they are read.
+	File          *os.File
+	ownIndex      int
+	notifications *os.File
+	ingressRanges []netip.Prefix
+	qdisc         Qdisc
+	interfaces    []Interface
+}
+
+// Open redirects the guest's frames for ingressRanges, which are IPv4 prefixes, from interfaces.
+func Open(interfaces []Interface, ingressRanges []netip.Prefix, qdisc Qdisc) (*Link, error) {
+	notifications, err := subscribeToTrafficControl()
 	if err != nil {
 		return nil, err
 	}
-	link := &Link{File: file, guestIndex: guest.Attrs().Index}
-	if err := link.connectDevices(name, ingressRanges); err != nil {
-		return nil, fmt.Errorf("redirect from TAP device %q to %q: %w", guestDevice, name, errors.Join(err, link.RemoveFilters(), file.Close()))
+	file, name, err := tap.Create("ovgate%d")
+	if err != nil {
+		return nil, errors.Join(err, notifications.Close())
+	}
+	link := &Link{File: file, notifications: notifications, ingressRanges: ingressRanges, qdisc: qdisc}
+	if err = link.enableOwnDevice(name); err == nil {
+		err = link.Connect(interfaces)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("redirect to TAP device %q: %w", name, errors.Join(err, link.RemoveFilters(), link.Close()))
 	}
 	return link, nil
 }
 
-func (link *Link) connectDevices(name string, ingressRanges []netip.Prefix) error {
+func (link *Link) enableOwnDevice(name string) error {
 	own, err := netlink.LinkByName(name)
 	if err != nil {
 		return err
 	}
-	ownIndex := own.Attrs().Index
+	link.ownIndex = own.Attrs().Index
 	// Without a link-local address, the host sends nothing on the device. The call fails only without IPv6.
 	_ = netlink.LinkSetIP6AddrGenMode(own, nl.IN6_ADDR_GEN_MODE_NONE)
-	if err := errors.Join(addIngressHook(ownIndex), addIngressHook(link.guestIndex), addFilter(ownIndex, unix.ETH_P_ALL, 1, netlink.TcU32Key{}, link.guestIndex),
-		netlink.LinkSetUp(own), link.RemoveFilters()); err != nil {
+	return errors.Join(addQdisc(link.ownIndex, QdiscClsact), netlink.LinkSetUp(own))
+}
+
+// Close deletes the agent's device and leaves the filters.
+func (link *Link) Close() error { return errors.Join(link.notifications.Close(), link.File.Close()) }
+
+// ListInterfaces returns the connected interfaces, which the caller must not modify.
+func (link *Link) ListInterfaces() []Interface { return link.interfaces }
+
+// GetFirstMAC returns the address of the first interface, or nil.
+func (link *Link) GetFirstMAC() net.HardwareAddr {
+	if len(link.interfaces) == 0 {
+		return nil
+	}
+	return link.interfaces[0].MAC[:]
+}
+
+// Connect replaces the connected interfaces. It retains its argument.
+func (link *Link) Connect(interfaces []Interface) error {
+	for _, previous := range link.interfaces {
+		if !slices.Contains(interfaces, previous) {
+			if err := removeGuestFilters(previous); err != nil {
+				return err
+			}
+		}
+	}
+	link.interfaces = interfaces
+	for _, guest := range interfaces {
+		if err := link.replaceGuestFilters(guest); err != nil {
+			return err
+		}
+	}
+	return link.replaceOwnFilters()
+}
+
+func (link *Link) replaceOwnFilters() error {
+	const priority = 1
+	if err := removeFilters(link.ownIndex, unix.ETH_P_ALL, priority); err != nil || len(link.interfaces) == 0 {
+		return err
+	}
+	var toAll []netlink.Action
+	for _, guest := range link.interfaces {
+		// Offsets count from the end of the Ethernet header, and are multiples of 4.
+		destinationKeys := []netlink.TcU32Key{
+			{Off: -16, Val: uint32(binary.BigEndian.Uint16(guest.MAC[:2])), Mask: 0xffff},
+			{Off: -12, Val: binary.BigEndian.Uint32(guest.MAC[2:]), Mask: 0xffffffff},
+		}
+		if err := addFilter(link.ownIndex, unix.ETH_P_ALL, priority, destinationKeys, netlink.NewMirredAction(guest.DeviceIndex)); err != nil {
+			return err
+		}
+		mirror := netlink.NewMirredAction(guest.DeviceIndex)
+		mirror.MirredAction = netlink.TCA_EGRESS_MIRROR
+		mirror.Action = netlink.TC_ACT_PIPE
+		toAll = append(toAll, mirror)
+	}
+	// The host's own stack must not receive the frame.
+	toAll[len(toAll)-1] = netlink.NewMirredAction(link.interfaces[len(toAll)-1].DeviceIndex)
+	return addFilter(link.ownIndex, unix.ETH_P_ALL, priority, []netlink.TcU32Key{{}}, toAll...)
+}
+
+func (link *Link) replaceGuestFilters(guest Interface) error {
+	if err := errors.Join(addQdisc(guest.DeviceIndex, link.qdisc), removeGuestFilters(guest)); err != nil {
 		return err
 	}
 	for _, filter := range guestFilters {
-		for _, prefix := range ingressRanges {
+		for _, prefix := range link.ingressRanges {
 			key := netlink.TcU32Key{
 				Off: filter.addressOffset, Val: binary.BigEndian.Uint32(prefix.Masked().Addr().AsSlice()), Mask: binary.BigEndian.Uint32(net.CIDRMask(prefix.Bits(), 32)),
 			}
-			if err := addFilter(link.guestIndex, filter.protocol, filter.priority, key, ownIndex); err != nil {
+			if err := addFilter(guest.DeviceIndex, filter.protocol, filter.priority, []netlink.TcU32Key{key}, netlink.NewMirredAction(link.ownIndex)); err != nil {
 				return err
 			}
 		}
@@ -85,11 +189,36 @@ func (link *Link) connectDevices(name string, ingressRanges []netip.Prefix) erro
 	return nil
 }
 
-// addIngressHook keeps an ingress or clsact qdisc that the device has already.
-func addIngressHook(deviceIndex int) error {
-	attributes := netlink.QdiscAttrs{LinkIndex: deviceIndex, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}
-	if err := netlink.QdiscAdd(&netlink.Clsact{QdiscAttrs: attributes}); err != nil && !errors.Is(err, unix.EEXIST) {
-		return fmt.Errorf("add clsact qdisc: %w", err)
+// HasFilters reports whether every device that still exists has its filters.
+func (link *Link) HasFilters() bool { return !slices.ContainsFunc(link.interfaces, link.lacksFilters) }
+
+// AddMissingFilters restores the filters of each device that lacks some.
+func (link *Link) AddMissingFilters() (err error) {
+	for _, guest := range link.interfaces {
+		if link.lacksFilters(guest) {
+			err = errors.Join(err, link.replaceGuestFilters(guest))
+		}
+	}
+	return err
+}
+
+func (link *Link) lacksFilters(guest Interface) bool {
+	// A listing that fails counts as empty, and the repair then reports the error.
+	filters, _ := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: guest.DeviceIndex}}, netlink.HANDLE_MIN_INGRESS)
+	ownCount := 0
+	for _, filter := range filters {
+		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.RedirIndex == link.ownIndex {
+			ownCount++
+		}
+	}
+	return ownCount < len(guestFilters)*len(link.ingressRanges) && !guest.IsMissing()
+}
+
+// addQdisc keeps an ingress or clsact qdisc that the device has already.
+func addQdisc(deviceIndex int, kind Qdisc) error {
+	attributes := netlink.QdiscAttrs{LinkIndex: deviceIndex, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_INGRESS}
+	if err := netlink.QdiscAdd(&netlink.GenericQdisc{QdiscAttrs: attributes, QdiscType: string(kind)}); err != nil && !errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("add %s qdisc: %w", kind, err)
 	}
 	return nil
 }
@@ -98,57 +227,38 @@ func newFilterAttributes(deviceIndex int, protocol, priority uint16) netlink.Fil
 	return netlink.FilterAttrs{LinkIndex: deviceIndex, Parent: netlink.HANDLE_MIN_INGRESS, Protocol: protocol, Priority: priority}
 }
 
-// addFilter transmits on the target the frames that the device receives and that match key.
-func addFilter(deviceIndex int, protocol, priority uint16, key netlink.TcU32Key, targetIndex int) error {
+// addFilter applies actions to the frames that the device receives and that match all keys.
+func addFilter(deviceIndex int, protocol, priority uint16, keys []netlink.TcU32Key, actions ...netlink.Action) error {
 	if err := netlink.FilterAdd(&netlink.U32{
 		FilterAttrs: newFilterAttributes(deviceIndex, protocol, priority),
-		Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: []netlink.TcU32Key{key}},
-		Actions:     []netlink.Action{netlink.NewMirredAction(targetIndex)},
+		Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: keys},
+		Actions:     actions,
 	}); err != nil {
 		return fmt.Errorf("add u32 filter with priority %d and a mirred action: %w", priority, err)
 	}
 	return nil
 }
 
-// RemoveFilters gives the ingress ranges back to the hypervisor's device, if that still exists.
-func (link *Link) RemoveFilters() error {
-	for _, filter := range guestFilters {
-		err := netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: newFilterAttributes(link.guestIndex, filter.protocol, filter.priority), FilterType: "u32"})
-		if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
-			return fmt.Errorf("remove u32 filter with priority %d: %w", filter.priority, err)
-		}
+func removeFilters(deviceIndex int, protocol, priority uint16) error {
+	err := netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: newFilterAttributes(deviceIndex, protocol, priority), FilterType: "u32"})
+	// The errors stand for a missing filter, device and qdisc.
+	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) && !errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("remove u32 filter with priority %d: %w", priority, err)
 	}
 	return nil
 }
 
-// FrameWatcher notices the guest's frames, whatever their protocol and destination.
-type FrameWatcher struct{ file *os.File }
-
-// WatchFrames starts to observe the hypervisor's device. It takes no frame away.
-func (link *Link) WatchFrames() (*FrameWatcher, error) {
-	// With protocol 0, the socket receives nothing from other devices before it is bound.
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, fmt.Errorf("open packet socket: %w", err)
+func removeGuestFilters(guest Interface) (err error) {
+	for _, filter := range guestFilters {
+		err = errors.Join(err, removeFilters(guest.DeviceIndex, filter.protocol, filter.priority))
 	}
-	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
-	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
-		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: link.guestIndex})); err != nil {
-		unix.Close(descriptor)
-		return nil, fmt.Errorf("bind packet socket to device %d: %w", link.guestIndex, err)
-	}
-	return &FrameWatcher{os.NewFile(uintptr(descriptor), "packet")}, nil
+	return err
 }
 
-// WaitForFrame returns true at the guest's first frame since WatchFrames, and false after Close.
-func (watcher *FrameWatcher) WaitForFrame() bool {
-	for {
-		// The socket reports once that the device is down, and receives again when it is up.
-		if _, err := watcher.file.Read(make([]byte, 1)); !errors.Is(err, unix.ENETDOWN) {
-			return err == nil
-		}
+// RemoveFilters gives the ingress ranges back to those of the hypervisor's devices that still exist.
+func (link *Link) RemoveFilters() (err error) {
+	for _, guest := range link.interfaces {
+		err = errors.Join(err, removeGuestFilters(guest))
 	}
+	return err
 }
-
-// Close blocks for an RCU grace period, which can be tens of milliseconds.
-func (watcher *FrameWatcher) Close() error { return watcher.file.Close() }

@@ -21,6 +21,8 @@ const (
 // startTime is the origin of the monotonic times in this package.
 var startTime = time.Now()
 
+var broadcastMAC = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
 // neighbor holds the guest's MAC address. A guest that changes it need not announce that, and ignores
 // the frames for the old one. So the reader learns the address from each frame, and the writer sends
 // an ARP request to a guest that does not answer.
@@ -67,8 +69,12 @@ func (guest *neighbor) isResolutionDue(now time.Duration) bool {
 // buildARPRequest writes to frame the request for the destination of the IPv4 packet ip. The sender
 // is the packet's source, so that the reply passes the filters that select the ingress range.
 func buildARPRequest(frame, ip []byte) []byte {
-	broadcast := [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
-	return buildARP(frame, header.ARPRequest, [4]byte(ip[12:]), [4]byte(ip[16:]), broadcast)
+	return buildARP(frame, header.ARPRequest, [4]byte(ip[12:]), [4]byte(ip[16:]), broadcastMAC)
+}
+
+// NewARPRequest returns the Ethernet frame with which the agent, at the address sender, asks for target.
+func NewARPRequest(sender, target [4]byte) []byte {
+	return buildARP(make([]byte, frameHeaderSize+header.ARPSize), header.ARPRequest, sender, target, broadcastMAC)[virtioHeaderSize:]
 }
 
 // buildARP writes an ARP message from the agent to frame, and returns the part that it fills.

@@ -1,0 +1,190 @@
+package libvirt
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/process"
+	"github.com/ovgate/ovgate/internal/host/qemu"
+	"github.com/ovgate/ovgate/internal/host/redirect"
+)
+
+// metadataNamespace includes the version of the format: an element offer, with an ovgatev1.DomainOffer in base64.
+const metadataNamespace = "urn:ovgate:offer:1"
+
+// definition holds the parts of a domain's XML that the package reads.
+type definition struct {
+	// ID is 0 unless the domain is active.
+	ID         int                   `xml:"id,attr"`
+	Name       string                `xml:"name"`
+	Offer      string                `xml:"urn:ovgate:offer:1 metadata>offer"`
+	Interfaces []interfaceDefinition `xml:"devices>interface"`
+}
+
+type interfaceDefinition struct {
+	Type string `xml:"type,attr"`
+	MAC  struct {
+		Address string `xml:"address,attr"`
+	} `xml:"mac"`
+	Target struct {
+		Device string `xml:"dev,attr"`
+	} `xml:"target"`
+}
+
+func parseDefinition(text string) (parsed definition, err error) {
+	if err := xml.Unmarshal([]byte(text), &parsed); err != nil {
+		return definition{}, fmt.Errorf("decode the domain's XML: %w", err)
+	}
+	return parsed, nil
+}
+
+// decodeOffer returns nil if the metadata has no offer or a damaged one, which the owner then replaces.
+func (parsed definition) decodeOffer() *ovgatev1.DomainOffer {
+	offer := &ovgatev1.DomainOffer{}
+	encoded, err := base64.StdEncoding.DecodeString(strings.TrimSpace(parsed.Offer))
+	if err != nil || proto.Unmarshal(encoded, offer) != nil || offer.Transfer.GetEpoch() < 2 {
+		return nil
+	}
+	return offer
+}
+
+func encodeOffer(offer *ovgatev1.DomainOffer) (string, error) {
+	encoded, err := proto.Marshal(offer)
+	return "<offer>" + base64.StdEncoding.EncodeToString(encoded) + "</offer>", err
+}
+
+// findInterfaces returns the interfaces that have a TAP device, or an error if none has.
+func (parsed definition) findInterfaces() ([]*ovgatev1.GuestInterface, error) {
+	var interfaces []*ovgatev1.GuestInterface
+	var otherTypes []string
+	for _, defined := range parsed.Interfaces {
+		mac, macErr := net.ParseMAC(defined.MAC.Address)
+		deviceIndex, deviceErr := redirect.FindDevice(defined.Target.Device)
+		// With any other type, a device of that name would not be the domain's.
+		if errors.Join(macErr, deviceErr) != nil || !slices.Contains([]string{"bridge", "network", "ethernet"}, defined.Type) {
+			otherTypes = append(otherTypes, defined.Type)
+			continue
+		}
+		interfaces = append(interfaces, &ovgatev1.GuestInterface{DeviceIndex: int32(deviceIndex), Mac: mac})
+	}
+	if len(interfaces) == 0 {
+		return nil, fmt.Errorf("its interfaces, of the types %v, have no TAP device in the agent's network namespace; "+
+			"add one on a bridge, since macvtap, vhost-user and SR-IOV interfaces have none", otherTypes)
+	}
+	return interfaces, nil
+}
+
+// status is a domain's state with libvirt's reason for it. It is zero for a domain that libvirt does not have.
+type status struct {
+	state  golibvirt.DomainState
+	reason int32
+}
+
+func (current status) getGuestState() qemu.State {
+	switch {
+	case current.state == golibvirt.DomainRunning:
+		return qemu.StateRunning
+	case current == status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedUser)}:
+		return qemu.StateSuspended
+	}
+	return qemu.StateStopped
+}
+
+// isSettled reports whether the guest is in this process, and stays unless a migration takes it away.
+func (current status) isSettled() bool {
+	return current.getGuestState() != qemu.StateStopped && current != status{golibvirt.DomainRunning, int32(golibvirt.DomainRunningPostcopy)}
+}
+
+// description is what libvirt and the kernel say about a domain. Without a process, it has only the status.
+type description struct {
+	status
+	name         string
+	pid          int
+	processStart string
+	offer        *ovgatev1.DomainOffer
+	interfaces   []*ovgatev1.GuestInterface
+	// interfaceErr explains why interfaces is empty.
+	interfaceErr error
+}
+
+func (described description) hasProcess() bool { return described.processStart != "" }
+
+// newReference returns the argument that selects a domain. The daemon reads only its UUID.
+func newReference(id uuid.UUID) golibvirt.Domain {
+	return golibvirt.Domain{Name: id.String(), UUID: golibvirt.UUID(id)}
+}
+
+func readStatus(client *golibvirt.Libvirt, id uuid.UUID) (status, error) {
+	state, reason, err := client.DomainGetState(newReference(id), 0)
+	if golibvirt.IsNotFound(err) {
+		return status{}, nil
+	}
+	return status{golibvirt.DomainState(state), reason}, err
+}
+
+func readDefinition(client *golibvirt.Libvirt, id uuid.UUID) (definition, error) {
+	text, err := client.DomainGetXMLDesc(newReference(id), 0)
+	if err != nil {
+		return definition{}, fmt.Errorf("read the domain's XML: %w", err)
+	}
+	return parseDefinition(text)
+}
+
+func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
+	client, err := manager.getClient()
+	if err != nil {
+		return description{}, err
+	}
+	if current, err := readStatus(client, id); err != nil || current.state == golibvirt.DomainNostate || current.state == golibvirt.DomainShutoff {
+		return description{status: current}, err
+	}
+	before, err := readDefinition(client, id)
+	if err != nil {
+		return description{}, err
+	}
+	described := description{name: before.Name, offer: before.decodeOffer()}
+	described.interfaces, described.interfaceErr = before.findInterfaces()
+	if described.pid, described.processStart, err = manager.findProcess(before.Name); err != nil {
+		return description{}, err
+	}
+	// The names of devices and PID files are reused, and a second read shows that they were this domain's throughout.
+	after, err := readDefinition(client, id)
+	if err != nil {
+		return description{}, err
+	}
+	if after.ID != before.ID || !slices.Equal(after.Interfaces, before.Interfaces) {
+		return description{}, errors.New("the domain has changed while it was read")
+	}
+	described.status, err = readStatus(client, id)
+	return described, err
+}
+
+// findProcess reads the PID file of the named domain, since libvirt's API does not tell the PID.
+func (manager *Manager) findProcess(name string) (pid int, start string, err error) {
+	content, err := os.ReadFile(filepath.Join(filepath.Dir(manager.SocketPath), "qemu", name+".pid"))
+	if err == nil {
+		pid, err = strconv.Atoi(string(bytes.TrimSpace(content)))
+	}
+	if err != nil {
+		return 0, "", fmt.Errorf("read QEMU's PID; the agent needs the whole directory of libvirt-socket: %w", err)
+	}
+	running, err := process.Open(pid)
+	if err != nil {
+		return 0, "", fmt.Errorf("find QEMU; the agent needs libvirt's PID namespace: %w", err)
+	}
+	return pid, running.Start, running.Close()
+}

@@ -1,0 +1,182 @@
+package libvirt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/qemu"
+	"github.com/ovgate/ovgate/internal/wait"
+)
+
+const (
+	// checkInterval separates the checks of a domain without events. They call libvirt only if something is due.
+	checkInterval = time.Second
+	// retryInterval follows a check that has failed.
+	retryInterval = 250 * time.Millisecond
+	// problemDelay hides the errors of a domain that is just starting or exiting.
+	problemDelay = time.Second
+)
+
+// domain makes the agent agree with one libvirt domain, on a goroutine of its own.
+type domain struct {
+	manager *Manager
+	uuid    uuid.UUID
+	signal  wait.Signal
+
+	// isChanged is set while description may be outdated.
+	isChanged atomic.Bool
+	// isOfferDisclosed is set once a migration has copied the offer to another host.
+	isOfferDisclosed atomic.Bool
+	// isReportDue is set when the directory's answer may have changed.
+	isReportDue atomic.Bool
+	// follower stays set after its end, until the goroutine has recorded the exit.
+	follower atomic.Pointer[qemu.Follower]
+	// eventCause holds the exitCause of the last Stopped event, until the goroutine takes it.
+	eventCause atomic.Int32
+	problem    atomic.Pointer[string]
+
+	// The other fields belong to the goroutine.
+	description  description
+	failingSince time.Time
+	exits        []exit
+	reporter     reporter
+	written      writtenOffer
+	// announcedFollower is the last one for which announceIncoming was started.
+	announcedFollower *qemu.Follower
+	// endedRunProcess is the process_start of a process whose metadata belongs to a run that has ended.
+	endedRunProcess string
+}
+
+func newDomain(manager *Manager, id uuid.UUID) *domain {
+	d := &domain{manager: manager, uuid: id, signal: wait.NewSignal()}
+	d.isChanged.Store(true)
+	return d
+}
+
+func (d *domain) markChanged() {
+	d.isChanged.Store(true)
+	d.signal.Notify()
+}
+
+func (d *domain) setFollowerState(state qemu.State) {
+	if follower := d.follower.Load(); follower != nil {
+		follower.SetState(state, trigger)
+	}
+}
+
+// handleLifecycleEvent runs on the goroutine that reads events, since that of the domain may be waiting for libvirt.
+func (d *domain) handleLifecycleEvent(event golibvirt.DomainEventLifecycleMsg) {
+	switch golibvirt.DomainEventType(event.Event) {
+	case golibvirt.DomainEventSuspended:
+		d.setFollowerState(qemu.StateStopped)
+	case golibvirt.DomainEventStopped:
+		// A live follower has a later process than that of the event.
+		if follower := d.follower.Load(); follower == nil || follower.HasEnded() {
+			d.eventCause.Store(int32(getEventCause(event.Detail)))
+		}
+	}
+}
+
+func (d *domain) run() {
+	for {
+		err := d.reconcile()
+		d.recordProblem(err)
+		isGone := err == nil && d.description.status == (status{}) && d.follower.Load() == nil && len(d.exits) == 0
+		if isGone && d.manager.removeDomain(d) {
+			return
+		}
+		interval := checkInterval
+		if err != nil && d.problem.Load() == nil {
+			interval = retryInterval
+		}
+		if !d.signal.WaitUntil(d.manager.ctx, time.Now().Add(interval)) {
+			return
+		}
+	}
+}
+
+func (d *domain) recordProblem(err error) {
+	switch {
+	case err == nil, errors.Is(err, errDisconnected), errors.Is(err, errJobActive):
+		d.failingSince = time.Time{}
+		d.problem.Store(nil)
+	case d.failingSince.IsZero():
+		d.failingSince = time.Now()
+	case time.Since(d.failingSince) >= problemDelay:
+		name := cmp.Or(d.description.name, d.uuid.String())
+		problem := fmt.Sprintf("domain %s: %s", name, err)
+		if d.problem.Swap(&problem) == nil {
+			d.manager.Logger.Warn("a libvirt domain has a problem", "domain", name, "error", err)
+		}
+	}
+}
+
+// reconcile takes every step that is due. It is idempotent.
+func (d *domain) reconcile() error {
+	if err := d.releaseEndedFollower(); err != nil {
+		return err
+	}
+	if d.isChanged.Swap(false) {
+		described, err := d.manager.describeDomain(d.uuid)
+		if err != nil {
+			d.isChanged.Store(true)
+			return err
+		}
+		d.description = described
+	}
+	exitErr := d.resolveExits()
+	if d.follower.Load() == nil && d.description.hasProcess() {
+		if err := d.followOffer(); err != nil {
+			d.isChanged.Store(true)
+			return err
+		}
+	}
+	reportErr := d.reportRun()
+	follower := d.follower.Load()
+	if follower == nil || follower.GetRecord().ProcessStart != d.description.processStart {
+		return cmp.Or(reportErr, exitErr)
+	}
+	return cmp.Or(d.updateFollower(follower), d.description.interfaceErr, reportErr, exitErr)
+}
+
+func (d *domain) updateFollower(follower *qemu.Follower) error {
+	// After an event, the description may be older than what the follower knows.
+	if d.isChanged.Load() {
+		return nil
+	}
+	follower.SetState(d.description.getGuestState(), trigger)
+	if err := follower.SetInterfaces(d.description.interfaces); err != nil {
+		d.isChanged.Store(true)
+		return err
+	}
+	if !d.description.isSettled() {
+		d.startAnnouncingIncoming(follower)
+		return nil
+	}
+	return d.renewOffer(follower)
+}
+
+// followProcess completes record, which has the VM, its epochs and the run, and follows the described process.
+func (d *domain) followProcess(record *ovgatev1.QEMURecord) error {
+	record.Process = &ovgatev1.QEMUProcess{Pid: int32(d.description.pid)}
+	record.ProcessStart = d.description.processStart
+	record.Domain.Uuid = d.uuid.String()
+	record.Domain.Interfaces = d.description.interfaces
+	follower, err := d.manager.Followers.AddFollower(record)
+	if err != nil {
+		return err
+	}
+	d.follower.Store(follower)
+	d.eventCause.Store(int32(causeUnknown))
+	d.isOfferDisclosed.Store(false)
+	d.removeExits(follower.ID)
+	d.manager.Logger.Info("following a libvirt domain", "domain", d.description.name, "vm", follower.ID)
+	return nil
+}

@@ -1,0 +1,162 @@
+package libvirt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/qemu"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// unknownExitTimeout is the time for which a destination may still claim a VM whose process has exited for
+// an unknown cause. It equals the gateways' default host timeout, which ends the VM's sessions anyway.
+const unknownExitTimeout = 5 * time.Minute
+
+// exitCause is why a domain's process is no longer followed.
+type exitCause int32
+
+const (
+	causeUnknown exitCause = iota
+	causeMigrated
+	// causeStopped means that the guest in this process has ended. A copy may have left before.
+	causeStopped
+	// causeRunEnded means that the other nodes no longer know the domain by this VM ID.
+	causeRunEnded
+)
+
+func getEventCause(detail int32) exitCause {
+	if golibvirt.DomainEventStoppedDetailType(detail) == golibvirt.DomainEventStoppedMigrated {
+		return causeMigrated
+	}
+	return causeStopped
+}
+
+// getExitCause returns what the present state says about an earlier process whose event was missed.
+func (described description) getExitCause() exitCause {
+	switch {
+	case described.isSettled() && described.offer == nil:
+		return causeStopped // A start discards the live metadata.
+	case described.state != golibvirt.DomainShutoff:
+		return causeUnknown
+	}
+	switch golibvirt.DomainShutoffReason(described.reason) {
+	case golibvirt.DomainShutoffMigrated:
+		return causeMigrated
+	case golibvirt.DomainShutoffShutdown, golibvirt.DomainShutoffDestroyed, golibvirt.DomainShutoffCrashed, golibvirt.DomainShutoffSaved, golibvirt.DomainShutoffFromSnapshot:
+		return causeStopped
+	}
+	return causeUnknown
+}
+
+// exit is the end of a process whose VM may have stopped or moved.
+type exit struct {
+	vm     model.VMID
+	record *ovgatev1.QEMURecord
+	time   time.Time
+	cause  exitCause
+}
+
+type exitAction int
+
+const (
+	actionWait exitAction = iota
+	actionForget
+	// actionStop ends the VM ID, unless another node knows a new owner.
+	actionStop
+)
+
+// chooseAction decides about the VM, for which this host has role. A stop is final, and a destination
+// whose agent is down cannot object, so it needs evidence that no copy of the guest runs elsewhere.
+func (ended exit) chooseAction(role placement.Role, now time.Time) exitAction {
+	switch {
+	case ended.cause == causeMigrated:
+		return actionForget
+	case ended.cause == causeRunEnded, now.Sub(ended.time) >= unknownExitTimeout:
+		return actionStop
+	case ended.cause == causeUnknown:
+		return actionWait
+	case ended.record.ReceivedOffer != nil:
+		return actionWait // The source continues a guest whose destination has failed.
+	case role == placement.RoleForwarding:
+		return actionWait // The guest was paused for a migration, which may have succeeded.
+	}
+	return actionStop
+}
+
+func (d *domain) addExit(record *ovgatev1.QEMURecord, cause exitCause) {
+	id, _ := model.ParseVMID(record.Vm.GetId()) // Package qemu has validated it.
+	d.exits = append(d.exits, exit{vm: id, record: record, time: time.Now(), cause: cause})
+}
+
+func (d *domain) removeExits(id model.VMID) {
+	d.exits = slices.DeleteFunc(d.exits, func(ended exit) bool { return ended.vm == id })
+}
+
+// releaseEndedFollower records the exit of the follower's process, or the deletion of its VM ID.
+func (d *domain) releaseEndedFollower() error {
+	switch follower := d.follower.Load(); {
+	case follower == nil:
+	case d.manager.Agent.GetEntry(follower.ID).Deleted:
+		return d.releaseFollower(follower, causeRunEnded)
+	case follower.HasEnded():
+		return d.releaseFollower(follower, causeUnknown)
+	}
+	return nil
+}
+
+func (d *domain) releaseFollower(follower *qemu.Follower, cause exitCause) error {
+	if err := d.manager.Followers.RemoveFollower(follower); err != nil {
+		return err
+	}
+	record := follower.GetRecord()
+	if cause == causeRunEnded {
+		d.endedRunProcess = record.ProcessStart
+	}
+	d.follower.Store(nil)
+	d.reporter = reporter{}
+	d.addExit(record, cause)
+	d.markChanged()
+	return nil
+}
+
+func (d *domain) resolveExits() (err error) {
+	eventCause := causeUnknown
+	// The event may have arrived after releaseEndedFollower.
+	if d.follower.Load() == nil {
+		eventCause = exitCause(d.eventCause.Swap(int32(causeUnknown)))
+	}
+	var unresolved []exit
+	for _, ended := range d.exits {
+		ended.cause = cmp.Or(ended.cause, eventCause, d.description.getExitCause())
+		isResolved, exitErr := d.resolveExit(ended)
+		if !isResolved {
+			unresolved = append(unresolved, ended)
+		}
+		err = cmp.Or(err, exitErr)
+	}
+	d.exits = unresolved
+	return err
+}
+
+func (d *domain) resolveExit(ended exit) (isResolved bool, err error) {
+	manager := d.manager
+	switch ended.chooseAction(manager.Agent.GetEntry(ended.vm).Role, time.Now()) {
+	case actionWait:
+		return false, nil
+	case actionStop:
+		err := manager.Agent.StopVM(manager.ctx, ended.vm)
+		if err == nil {
+			manager.Logger.Info("the run of a libvirt domain has ended", "domain", d.uuid, "vm", ended.vm)
+		} else if !errors.Is(err, placement.ErrConflict) && !errors.Is(err, placement.ErrNotFound) {
+			return false, fmt.Errorf("report its stop: %w", err)
+		}
+	}
+	return true, manager.Followers.RemoveRecord(ended.record)
+}

@@ -1,0 +1,134 @@
+package libvirt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/qemu"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+var errJobActive = errors.New("a migration or another job of the domain is in progress")
+
+// offerContent identifies what an offer says apart from its key.
+type offerContent struct {
+	processStart string
+	vm           model.VMID
+	generation   uint64
+	epochs       qemu.Epochs
+	// signatures are those of the registrations, verdicts and grants.
+	signatures string
+}
+
+// writtenOffer is the last offer that this process has put into the metadata.
+type writtenOffer struct {
+	content offerContent
+	keySeed []byte
+}
+
+// planOffer returns the offer that the metadata should have, without its grant and key.
+func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offerContent, error) {
+	record, epochs := follower.GetRecord(), follower.PlanStandingOffer(d.isOfferDisclosed.Load())
+	// The host that uses the offer takes itself for the destination.
+	transfer, err := d.manager.Agent.NewOffer(record.Vm, epochs.Running+1, d.manager.Agent.Host())
+	if err != nil {
+		return nil, offerContent{}, err
+	}
+	transfer.ReservedEpoch = uint64(epochs.Reserved)
+	signatures := [][]byte{transfer.SourceRegistration.Signature}
+	for _, signed := range slices.Concat(transfer.Gateways.Registrations, transfer.Gateways.Verdicts, transfer.Grants) {
+		signatures = append(signatures, signed.Signature)
+	}
+	slices.SortFunc(signatures, bytes.Compare)
+	content := offerContent{processStart: record.ProcessStart, vm: follower.ID, generation: transfer.Generation, epochs: epochs, signatures: string(slices.Concat(signatures...))}
+	return &ovgatev1.DomainOffer{Transfer: transfer, RunId: record.Domain.RunId, ProcessStart: record.ProcessStart}, content, nil
+}
+
+// renewOffer replaces an offer that is missing, outdated or known to another host.
+//
+// libvirt changes no metadata during a migration. So after a write, no migration uses an earlier offer, and
+// only then may the follower withdraw it. The offer of a cancelled migration stays valid for an immediate retry.
+func (d *domain) renewOffer(follower *qemu.Follower) error {
+	if d.written.content.vm != follower.ID {
+		d.manager.Agent.WaitForAcceptance(d.manager.ctx, follower.ID)
+	}
+	offer, content, err := d.planOffer(follower)
+	if err != nil {
+		return err
+	}
+	if content == d.written.content && bytes.Equal(d.description.offer.GetKeySeed(), d.written.keySeed) {
+		return nil
+	}
+	client, err := d.manager.getClient()
+	if err != nil {
+		return err
+	}
+	// A write would wait for the job, and occupy one of the few calls that libvirt allows a client. The job of an
+	// incoming migration is about to end, and a write that waits for it precedes the next migration.
+	if follower.GetRecord().ReceivedOffer == nil {
+		if err := d.requireNoJob(client); err != nil {
+			return err
+		}
+	}
+	if err := d.signOffer(offer, content); err != nil {
+		return err
+	}
+	if err := d.writeOffer(client, offer); err != nil {
+		return err
+	}
+	// A failed migration may leave the guest paused here and running on the destination.
+	if current, err := readStatus(client, d.uuid); err != nil || !current.isSettled() {
+		return err
+	}
+	if content.epochs.Running > model.Epoch(follower.GetRecord().ReservedEpoch) {
+		d.isOfferDisclosed.Store(false)
+	}
+	if err := follower.CommitStandingOffer(content.epochs); err != nil {
+		return err
+	}
+	d.written = writtenOffer{content: content, keySeed: offer.KeySeed}
+	return nil
+}
+
+func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {
+	jobType, _, err := client.DomainGetJobStats(newReference(d.uuid), 0)
+	if err != nil {
+		return fmt.Errorf("read its job: %w", err)
+	}
+	if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {
+		return errJobActive
+	}
+	return nil
+}
+
+func (d *domain) signOffer(offer *ovgatev1.DomainOffer, content offerContent) (err error) {
+	var grant model.Grant
+	if err := d.manager.Agent.UpdateTable(func(table *placement.Table, _ time.Time) error {
+		grant = table.NewGrant(content.vm, content.epochs.Reserved)
+		return table.CheckDeparture("offer", content.vm)
+	}); err != nil {
+		return err
+	}
+	offer.Grant, offer.KeySeed, err = d.manager.Credentials.SignKeyGrant(grant)
+	return err
+}
+
+func (d *domain) writeOffer(client *golibvirt.Libvirt, offer *ovgatev1.DomainOffer) error {
+	element, err := encodeOffer(offer)
+	if err != nil {
+		return err
+	}
+	d.isChanged.Store(true)
+	if err := client.DomainSetMetadata(newReference(d.uuid), int32(golibvirt.DomainMetadataElement),
+		golibvirt.OptString{element}, golibvirt.OptString{"ovgate"}, golibvirt.OptString{metadataNamespace}, golibvirt.DomainAffectLive); err != nil {
+		return fmt.Errorf("write the offer to its metadata: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package libvirt
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+const (
+	// A failed report is repeated after the time for which it has failed, within these limits.
+	minReportDelay = time.Second
+	maxReportDelay = 10 * time.Second
+	// confirmationInterval separates the reports that no session waits for. They notice a VM that was registered again.
+	confirmationInterval = 5 * time.Minute
+	// maxAbsentCount bounds Manager.absent. A full set is emptied.
+	maxAbsentCount = 4096
+)
+
+// reporter repeats one report of a domain to the directory. The calls have their own goroutine, so that
+// no migration waits for the control plane.
+type reporter struct {
+	// processStart and request identify the report. Another value starts a new reporter.
+	processStart string
+	request      *ovgatev1.ReportDomainRequest
+	// pending is not nil while a call is in progress, and has capacity for its answer.
+	pending             chan reportAnswer
+	dueAt, failingSince time.Time
+	err                 error
+}
+
+type reportAnswer struct {
+	vm  *ovgatev1.VMIdentity
+	err error
+}
+
+// NoteAbsentVM takes a location that the directory has on this host, for a VM that is not here. A new one comes
+// from an import or a placement, which may be that of a domain that waits for it.
+func (manager *Manager) NoteAbsentVM(location model.Location) {
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	if manager.absent[location] || len(manager.domains) == 0 {
+		return
+	}
+	if len(manager.absent) >= maxAbsentCount {
+		clear(manager.absent)
+	}
+	manager.absent[location] = true
+	for _, d := range manager.domains {
+		d.isReportDue.Store(true)
+		d.signal.Notify()
+	}
+}
+
+// buildReport returns nil while it is open whether the guest stays here.
+func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
+	request := &ovgatev1.ReportDomainRequest{ProviderId: d.uuid.String()}
+	follower := d.follower.Load()
+	switch {
+	case d.description.status == status{}:
+		return nil
+	case !d.description.hasProcess():
+	case !d.description.isSettled():
+		return nil
+	case follower != nil:
+		run := follower.GetRecord().Domain
+		request.RunId, request.Inherited = run.RunId, run.Inherited
+	case d.reporter.processStart == d.description.processStart:
+		return d.reporter.request
+	default:
+		runID := uuid.New()
+		request.RunId = runID[:]
+	}
+	return request
+}
+
+// reportRun applies the directory's last answer, and starts the next call if that is due.
+func (d *domain) reportRun() error {
+	request := d.buildReport()
+	if request == nil {
+		return nil
+	}
+	if d.reporter.processStart != d.description.processStart || !proto.Equal(request, d.reporter.request) {
+		d.reporter = reporter{processStart: d.description.processStart, request: request}
+	}
+	select {
+	case answer := <-d.reporter.pending:
+		d.reporter.pending = nil
+		err := answer.err
+		if err == nil && d.description.hasProcess() {
+			err = d.applyAnswer(answer.vm)
+		}
+		d.reporter.scheduleRepeat(err, d.description.hasProcess(), time.Now())
+		d.signal.Notify()
+		return d.reporter.err
+	default:
+	}
+	if d.reporter.pending == nil && (d.isReportDue.Swap(false) || time.Now().After(d.reporter.dueAt)) {
+		pending := make(chan reportAnswer, 1)
+		d.reporter.pending = pending
+		d.manager.goroutines.Go(func() {
+			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, request)
+			pending <- reportAnswer{vm, err}
+			d.signal.Notify()
+		})
+	}
+	return d.reporter.err
+}
+
+// scheduleRepeat ignores the error of a domain that is shut off, which need not be registered.
+func (current *reporter) scheduleRepeat(err error, hasProcess bool, now time.Time) {
+	delay := confirmationInterval
+	if err == nil || !hasProcess {
+		current.err = nil
+	} else {
+		if current.err == nil {
+			current.failingSince = now
+		}
+		current.err = err
+		delay = min(max(now.Sub(current.failingSince), minReportDelay), maxReportDelay)
+	}
+	current.dueAt = now.Add(delay/2 + rand.N(delay/2))
+}
+
+// applyAnswer takes the VM of the reported run, which is nil if the run has ended.
+func (d *domain) applyAnswer(vm *ovgatev1.VMIdentity) error {
+	follower := d.follower.Load()
+	switch {
+	case follower != nil && !proto.Equal(vm, follower.GetRecord().Vm):
+		return d.releaseFollower(follower, causeRunEnded)
+	case follower != nil:
+		return nil
+	case vm == nil:
+		d.reporter = reporter{}
+		return nil
+	}
+	// A VM that has a greater epoch on this host learns it from the gateways or the directory.
+	if err := d.followProcess(&ovgatev1.QEMURecord{Vm: vm, Epoch: 1, Domain: &ovgatev1.DomainRecord{RunId: d.reporter.request.RunId}}); err != nil {
+		return fmt.Errorf("attach VM %s: %w", vm.Id, err)
+	}
+	return nil
+}

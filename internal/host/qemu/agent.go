@@ -1,0 +1,45 @@
+// Package qemu derives the hypervisor's events from QEMU processes.
+//
+// A Follower connects one process to the agent. It learns the guest's run state from QMP or from
+// package libvirt, and from the guest's frames. A Set holds the followers and their files.
+//
+//	follower.go activation and pause
+//	offer.go    the epochs of a migration
+//	devices.go  the guest's TAP devices and the repair of their filters
+//	set.go      the start and the end of a follower
+//	record.go   the files
+//
+// Lock order: Set.commandMutex, Follower.mutex, the locks of the Agent.
+package qemu
+
+import (
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// TableEvent reads or changes the agent's table, under the agent's lock.
+type TableEvent func(table *placement.Table, now time.Time) error
+
+// Agent is the host agent, as far as a follower uses it.
+type Agent interface {
+	Host() model.Host
+	GetEntry(id model.VMID) placement.Entry
+	UpdateTable(event TableEvent) error
+	// PrepareVM applies an offer, and returns its connections.
+	PrepareVM(offer []byte) (conntrack.Table, error)
+	// ConnectVM applies an event that makes the VM run here. A VM that is connected already keeps its port and connections.
+	ConnectVM(eventName string, vm *ovgatev1.VMIdentity, port tap.Config, connections conntrack.Table, event TableEvent) error
+	// PauseVM disconnects the VM, forwards its packets to destination, and returns its connections.
+	PauseVM(id model.VMID, destination model.Host) (conntrack.Table, error)
+	// ReleaseVM ends the VM's stay without an announcement.
+	ReleaseVM(id model.VMID) error
+	// EncodeConnections returns nil unless the VM is connected.
+	EncodeConnections(id model.VMID) []byte
+	// NewOffer describes the VM for a destination that buffers its packets from epoch on.
+	NewOffer(vm *ovgatev1.VMIdentity, epoch model.Epoch, destination model.Host) (*ovgatev1.Transfer, error)
+}

@@ -1,0 +1,238 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/process"
+	"github.com/ovgate/ovgate/internal/host/qmp"
+	"github.com/ovgate/ovgate/internal/host/redirect"
+	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/wire"
+)
+
+// State is the run state of a guest.
+type State string
+
+// The run states.
+const (
+	StateUnknown State = "unknown"
+	StateRunning State = "running"
+	// StateStopped leaves open whether the guest continues in this process or another.
+	StateStopped State = "stopped"
+	// StateSuspended is an operator's pause of a guest that has completely arrived in this process.
+	StateSuspended State = "suspended"
+)
+
+// Follower derives the hypervisor's events from one QEMU process. It is safe for concurrent use.
+type Follower struct {
+	ID model.VMID
+
+	address netip.Addr
+	set     *Set
+	agent   Agent
+	process *process.Process
+	// ctx ends when the follower does.
+	ctx  context.Context
+	stop context.CancelFunc
+
+	mutex sync.Mutex
+	link  *redirect.Link
+	// record is immutable, and equals the follower's file.
+	record *ovgatev1.QEMURecord
+	// connections are those of the VM while it is not attached.
+	connections conntrack.Table
+	// lastConnectionList holds the arguments of AddConnections since the last first part.
+	lastConnectionList []byte
+	// stopWatching is not nil while the follower waits for the guest's first frame.
+	stopWatching context.CancelFunc
+	state        State
+}
+
+func (f *Follower) startGoroutinesLocked() {
+	goroutines := &f.set.goroutines
+	if f.record.Domain == nil {
+		goroutines.Go(f.followMonitor)
+	}
+	goroutines.Go(f.repairFilters)
+	goroutines.Go(func() {
+		if f.process.WaitForExit() {
+			f.set.handleExit(f)
+		}
+	})
+	goroutines.Go(func() {
+		<-f.ctx.Done()
+		f.process.Close()
+		f.link.Close()
+	})
+}
+
+func (f *Follower) followMonitor() {
+	for isLogged := false; ; {
+		err := qmp.Follow(f.ctx, f.GetRecord().Process.QmpSocket, func(isRunning bool) {
+			isLogged = false
+			if isRunning {
+				f.SetState(StateRunning, "qmp")
+			} else {
+				f.SetState(StateStopped, "qmp")
+			}
+		})
+		f.SetState(StateUnknown, "qmp")
+		// An exiting QEMU closes its monitor first, which needs no warning.
+		if !wait.Sleep(f.ctx, qmp.PollInterval) {
+			return
+		}
+		if !isLogged {
+			f.set.Logger.Warn("QMP is not connected; only the guest's frames show that it runs", "vm", f.ID, "error", err)
+			isLogged = true
+		}
+	}
+}
+
+// SetState applies the guest's run state. trigger names its source.
+func (f *Follower) SetState(state State, trigger string) {
+	f.applyChange(func() error {
+		f.state = state
+		return f.applyStateLocked(trigger)
+	})
+}
+
+func (f *Follower) applyStateLocked(trigger string) error {
+	switch {
+	case f.state == StateUnknown:
+		return nil
+	case f.state == StateRunning, f.state == StateSuspended && f.record.Destination == nil:
+		return f.activateLocked(trigger)
+	}
+	return f.pauseLocked()
+}
+
+// runCommand runs command under the mutex, unless the follower has ended.
+func (f *Follower) runCommand(command func() error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ctx.Err() != nil {
+		return fmt.Errorf("the QEMU process of VM %s or the agent has exited", f.ID)
+	}
+	return command()
+}
+
+// applyChange applies what QEMU or the guest has shown. The next poll repeats a change that fails.
+func (f *Follower) applyChange(change func() error) {
+	if err := f.runCommand(change); err != nil && f.ctx.Err() == nil {
+		f.set.Logger.Warn("the state of a QEMU guest was not applied", "vm", f.ID, "error", err)
+	}
+}
+
+// GetRecord returns the content of the follower's file, which the caller must not modify.
+func (f *Follower) GetRecord() *ovgatev1.QEMURecord {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.record
+}
+
+// GetState returns the argument of the last SetState.
+func (f *Follower) GetState() State {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state
+}
+
+// HasEnded reports whether the process has exited or the follower was removed.
+func (f *Follower) HasEnded() bool { return f.process.HasExited() || f.ctx.Err() != nil }
+
+// activateLocked announces that the guest runs here. trigger names the evidence.
+func (f *Follower) activateLocked(trigger string) error {
+	entry := f.agent.GetEntry(f.ID)
+	epoch := model.Epoch(f.record.Epoch)
+	// An epoch that is not above the issued one means that the VM runs here already, or that the evidence predates its move.
+	if entry.Role == placement.RolePaused {
+		epoch = max(epoch, entry.Location.Epoch+1)
+	} else if epoch <= entry.Location.Epoch {
+		return nil
+	}
+	port := tap.Config{File: f.link.File, MAC: f.link.GetFirstMAC(), IsRedirected: true}
+	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
+		// No migration leads to epoch 1, so only the attach command stands behind it.
+		if entry.Role == placement.RoleRunning || epoch == 1 {
+			return cmp.Or(table.Attach(now, f.ID, epoch), f.reserveLocked(table, now))
+		}
+		// Sessions may be waiting, and Resume repeats its announcement quickly.
+		return cmp.Or(table.Resume(now, placement.Transfer{VM: f.ID, Epoch: epoch}), f.reserveLocked(table, now))
+	}); err != nil {
+		return err
+	}
+	f.connections = conntrack.Table{}
+	f.lastConnectionList = nil
+	if f.stopWatching != nil {
+		f.stopWatching()
+		f.stopWatching = nil
+	}
+	f.set.Logger.Info("QEMU guest runs", "vm", f.ID, "epoch", epoch, "trigger", trigger)
+	return nil
+}
+
+// pauseLocked announces that an offered guest has stopped, which lets the gateways hold their data.
+// It does nothing once the epochs below the reserved one are spent.
+func (f *Follower) pauseLocked() (err error) {
+	entry := f.agent.GetEntry(f.ID)
+	if entry.Role != placement.RoleRunning || f.record.Destination == nil || entry.Location.Epoch+2 >= model.Epoch(f.record.ReservedEpoch) {
+		return nil
+	}
+	if f.connections, err = f.agent.PauseVM(f.ID, wire.DecodeHost(f.record.Destination)); err != nil {
+		return err
+	}
+	f.set.Logger.Info("QEMU guest has stopped", "vm", f.ID, "epoch", entry.Location.Epoch+1, "destination", f.record.Destination.Name)
+	return f.watchFramesLocked()
+}
+
+// watchFramesLocked activates the VM at the guest's next frame, which only a running guest emits.
+// An ARP request prompts that frame, and waits in the device's queue while the guest is stopped.
+func (f *Follower) watchFramesLocked() error {
+	if len(f.link.ListInterfaces()) == 0 {
+		return nil
+	}
+	watcher, err := f.link.WatchFrames()
+	if err != nil {
+		return err
+	}
+	if len(f.set.IngressRanges) > 0 {
+		watcher.SendFrame(tap.NewARPRequest(f.set.IngressRanges[0].Masked().Addr().As4(), f.address.As4()))
+	}
+	ctx, stop := context.WithCancel(f.ctx)
+	f.stopWatching = stop
+	f.set.goroutines.Go(func() {
+		<-ctx.Done()
+		watcher.Close()
+	})
+	f.set.goroutines.Go(func() {
+		defer stop()
+		if watcher.WaitForFrame() {
+			f.applyChange(func() error {
+				if ctx.Err() != nil {
+					return nil // The run state was first, and the guest may have stopped again.
+				}
+				return f.activateLocked("frame")
+			})
+		}
+	})
+	return nil
+}
+
+// release ends the follower and the VM's stay on this host. It announces nothing, because the exit of
+// a process does not tell a VM that was destroyed from one that runs elsewhere.
+func (f *Follower) release() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.stop()
+	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
+}
