@@ -1,4 +1,4 @@
-// Package qemu tests standalone host agents with a real QEMU guest, beside a provider's bridge.
+// Package qemu tests standalone host agents with a real QEMU guest, alone and under libvirt, beside a provider's bridge.
 package qemu
 
 import (
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -36,10 +37,7 @@ type scenario struct {
 func startScenario(t *testing.T) *scenario {
 	s := &scenario{site: startSite(t)}
 	s.guest = s.hosts[0].startMachine(t, false)
-	harness.WaitUntil(t, waitTimeout, func() error {
-		_, err := harness.Run(s.newNeighborSSHCommand("true"))
-		return err
-	})
+	waitForSuccess(t, func() *exec.Cmd { return s.newNeighborSSHCommand("true") })
 	// The guest is adopted while it runs and has a connection.
 	s.neighborSession = s.startEchoSession(t, s.newNeighborSSHCommand("cat"))
 	s.importVM(t, s.guest.host)
@@ -51,12 +49,10 @@ func startScenario(t *testing.T) *scenario {
 func TestGuest(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
-	for _, step := range []struct {
-		name string
-		run  func(t *testing.T)
-	}{
+	runSteps(t, []step{
 		{"refusals", s.testRefusals},
 		{"security groups", s.testSecurityGroups},
+		{"deleted filters", s.testDeletedFilters},
 		{"migration without an offer", s.testMigrationWithoutOffer},
 		{"migration", func(t *testing.T) { s.testMigration(t, faultNone, 0) }},
 		{"long blackout", func(t *testing.T) { s.testMigration(t, faultNone, longBlackout) }},
@@ -73,7 +69,17 @@ func TestGuest(t *testing.T) {
 		{"empty disk", s.testEmptyDisk},
 		{"gateway loss", s.testGatewayLoss},
 		{"deletion", s.testRollbackAndDeletion},
-	} {
+	})
+}
+
+type step struct {
+	name string
+	run  func(t *testing.T)
+}
+
+// runSteps stops at the first failure, because each step starts from the state after the previous one.
+func runSteps(t *testing.T, steps []step) {
+	for _, step := range steps {
 		if !t.Run(step.name, step.run) {
 			return
 		}
@@ -83,11 +89,7 @@ func TestGuest(t *testing.T) {
 // requireRecovery checks the session's stall after start, and that s.guest's host is the only owner.
 func (s *scenario) requireRecovery(t *testing.T, start time.Time) {
 	t.Helper()
-	stall := s.session.waitForEcho(t, start)
-	t.Logf("stall %s", stall.Round(100*time.Microsecond))
-	if stall > maxStall {
-		t.Errorf("the stall is %s, expected at most %s", stall, maxStall)
-	}
+	s.session.requireShortStall(t, start)
 	s.guest.host.waitForRole(t, "running")
 }
 
@@ -130,6 +132,9 @@ func (s *scenario) testRefusals(t *testing.T) {
 	requireRefusal(t, h.newAgentCommand(append(attach, "--tap", "br0")...), "expected a TAP device")
 	requireRefusal(t, h.newAgentCommand(append(attach, "--tap", "absent")...), `find TAP device "absent"`)
 	requireRefusal(t, h.newAgentCommand(append(attach, "--tap", "absent", "--mac", "52:54")...), "expected the guest's MAC address")
+	// The agent itself has this QMP socket, as libvirt has that of a domain.
+	s.runScript(t, h.namespace, `ip tuntap add spare mode tap`)
+	requireRefusal(t, h.newAgentCommand(append(attach, "--tap", "spare")...), "sends no greeting")
 	requireRefusal(t, h.newAgentCommand("offer", otherID, "--to", "host-1=192.0.2.11:6081"), "no QEMU process is attached")
 	requireRefusal(t, h.newAgentCommand("offer", s.vmID, "--to", "host-0=192.0.2.10:6081"), "expected another host")
 	prepare := s.hosts[1].newAgentCommand(append([]string{"prepare"}, s.guest.listProcessFlags()...)...)
@@ -167,6 +172,13 @@ func (s *scenario) testSecurityGroups(t *testing.T) {
 		`tc filter delete dev $1 egress priority 1`, s.session, s.neighborSession)
 	requireBlocked(`tc filter add dev $1 ingress priority 1 protocol ip u32 match ip dst 198.19.240.0/20 action mirred egress redirect dev discard`,
 		`tc filter delete dev $1 ingress priority 1`, s.session, s.neighborSession)
+}
+
+func (s *scenario) testDeletedFilters(t *testing.T) {
+	for _, deletion := range []string{`tc filter delete dev $1 ingress priority 30000`, `tc qdisc delete dev $1 clsact`} {
+		s.runScript(t, s.guest.host.namespace, deletion, s.guest.tap)
+		s.requireRecovery(t, time.Now())
+	}
 }
 
 // testTransfer migrates while full-size segments flow in both directions.
@@ -369,12 +381,7 @@ func (s *scenario) testRollbackAndDeletion(t *testing.T) {
 	killProcess(t, source.pid)
 	source.host.waitForRole(t, "")
 	requireSuccess(t, source.host.newAgentCommand("delete", s.vmID))
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if err := session.getError(); err == nil || !strings.Contains(err.Error(), "vm_gone") {
-			return fmt.Errorf("expected the session to end with vm_gone: %w", err)
-		}
-		return nil
-	})
+	harness.WaitUntil(t, waitTimeout, session.checkVMGone)
 	if devices := s.runScript(t, source.host.namespace, `ip -brief link`); strings.Contains(devices, "ovgate") {
 		t.Errorf("the agent has left a device:\n%s", devices)
 	}

@@ -97,6 +97,35 @@ func (session *echoSession) waitForEcho(t *testing.T, start time.Time) (stall ti
 	return stall
 }
 
+// requireShortStall checks promise P1 for a resume at start.
+func (session *echoSession) requireShortStall(t *testing.T, start time.Time) {
+	t.Helper()
+	stall := session.waitForEcho(t, start)
+	t.Logf("stall %s", stall.Round(100*time.Microsecond))
+	if stall > maxStall {
+		t.Errorf("the stall is %s, expected at most %s", stall, maxStall)
+	}
+}
+
+// getLongestGap returns the longest time between two echoes that ended after start.
+func (session *echoSession) getLongestGap(start time.Time) (gap time.Duration) {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	for index, echoedAt := range session.echoTimes[1:] {
+		if echoedAt.After(start) {
+			gap = max(gap, echoedAt.Sub(session.echoTimes[index]))
+		}
+	}
+	return gap
+}
+
+func (session *echoSession) checkVMGone() error {
+	if err := session.getError(); err == nil || !strings.Contains(err.Error(), "vm_gone") {
+		return fmt.Errorf("expected the session to end with vm_gone: %w", err)
+	}
+	return nil
+}
+
 func (session *echoSession) getEchoCount() int {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,6 +44,7 @@ type site struct {
 	image          guestImage
 	core, neighbor namespace
 	hosts          [2]*host
+	controlPID     int
 	gatewayPIDs    [2]int
 	vmID           string
 	processCount   int
@@ -117,6 +119,16 @@ func (s *site) checkLogs() {
 }
 
 func startSite(t *testing.T) *site {
+	s := startCore(t)
+	for _, h := range s.hosts {
+		h.startAgent(t)
+	}
+	s.createOverlay(t)
+	return s
+}
+
+// startCore creates the network, and starts the control node and the gateways.
+func startCore(t *testing.T) *site {
 	testenv.RequireRoot(t)
 	for _, program := range []string{"qemu-system-x86_64", "ip", "tc", "nft", "nsenter", "ssh"} {
 		testenv.RequireProgram(t, program)
@@ -126,11 +138,17 @@ func startSite(t *testing.T) *site {
 	s.createNetwork(t)
 	ovgated := harness.GetBinary(t, "ovgated")
 	requireSuccess(t, s.newCommand(s.core, ovgated, "init", "--dir", "cluster", "--gateways", "gateway-0,gateway-1", "--hosts", "host-0,host-1"))
-	s.startDaemon(t, s.core, "control-0", ovgated, "control", "--credentials", "cluster/nodes/control-0", "--data-dir", "control-0", "--cluster-listen", controls)
+	s.startControl(t)
 	s.startGateways(t)
-	for _, h := range s.hosts {
-		h.startAgent(t)
-	}
+	return s
+}
+
+func (s *site) startControl(t *testing.T) {
+	s.controlPID = s.startDaemon(t, s.core, "control-0", harness.GetBinary(t, "ovgated"), "control", "--credentials", "cluster/nodes/control-0", "--data-dir", "control-0", "--cluster-listen", controls)
+}
+
+// createOverlay first logs in as the operator, and waits for both agents.
+func (s *site) createOverlay(t *testing.T) {
 	harness.WaitUntil(t, waitTimeout, func() error {
 		login := s.newOvgateCommand("login", "--broker", coreAddress+":7443", "--token-stdin")
 		login.Stdin = strings.NewReader(string(readFile(t, filepath.Join(s.directory, "cluster", "operator-token"))))
@@ -145,7 +163,6 @@ func startSite(t *testing.T) *site {
 	})
 	s.runOvgate(t, "tenant", "create", "acme")
 	s.runOvgate(t, "overlay", "create", "legacy", "--tenant", "acme", "--cidr", "10.1.0.0/24", "--vni", guestVNI)
-	return s
 }
 
 func (s *site) startGateways(t *testing.T) {
@@ -176,7 +193,7 @@ func (s *site) createNetwork(t *testing.T) {
 // importVM registers the guest as web-1 on h.
 func (s *site) importVM(t *testing.T, h *host) {
 	command := s.newOvgateCommand("vm", "import", "-", "--tenant", "acme")
-	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host\ni-1,web-1,legacy,%s,%s\n", guestAddress, h.name))
+	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host\n%s,web-1,legacy,%s,%s\n", domainUUID, guestAddress, h.name))
 	requireSuccess(t, command)
 	s.vmID = s.getVM(t).ID
 }
@@ -188,11 +205,20 @@ func (s *site) getVM(t *testing.T) harness.VM {
 
 func (h *host) getPath(suffix string) string { return filepath.Join(h.site.directory, h.name+suffix) }
 
+func (h *host) listAgentArguments() []string {
+	return []string{harness.GetBinary(h.site.owner, "ovgated"), "host", "--credentials", "cluster/nodes/" + h.name,
+		"--controls", controls, "--tunnel-listen", h.address, "--data-dir", h.getPath(""), "--api-socket", h.getPath(".sock")}
+}
+
 func (h *host) startAgent(t *testing.T) {
-	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, harness.GetBinary(t, "ovgated"), "host", "--credentials", "cluster/nodes/"+h.name,
-		"--controls", controls, "--tunnel-listen", h.address, "--data-dir", h.getPath(""), "--api-socket", h.getPath(".sock"))
+	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, h.listAgentArguments()...)
+	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+}
+
+func waitForSuccess(t *testing.T, newCommand func() *exec.Cmd) {
+	t.Helper()
 	harness.WaitUntil(t, waitTimeout, func() error {
-		_, err := harness.Run(h.newAgentCommand("status"))
+		_, err := harness.Run(newCommand())
 		return err
 	})
 }
@@ -215,7 +241,9 @@ func (h *host) getVMStatus(t *testing.T) vmStatus {
 		VMs []vmStatus `json:"vms"`
 	}
 	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, h.newAgentCommand("status", "--output", "json"))), &status))
-	return append(status.VMs, vmStatus{})[0]
+	// The agent also lists the IDs of a domain's earlier runs.
+	index := slices.IndexFunc(status.VMs, func(vm vmStatus) bool { return vm.Role != "deleted" && vm.Role != "forwarding" })
+	return append(status.VMs, vmStatus{})[max(index, 0)]
 }
 
 func (h *host) waitForRole(t *testing.T, expected string) {

@@ -29,9 +29,11 @@ const metadataNamespace = "urn:ovgate:offer:1"
 // definition holds the parts of a domain's XML that the package reads.
 type definition struct {
 	// ID is 0 unless the domain is active.
-	ID         int                   `xml:"id,attr"`
-	Name       string                `xml:"name"`
-	Offer      string                `xml:"urn:ovgate:offer:1 metadata>offer"`
+	ID       int    `xml:"id,attr"`
+	Name     string `xml:"name"`
+	Metadata struct {
+		Offer string `xml:"urn:ovgate:offer:1 offer"`
+	} `xml:"metadata"`
 	Interfaces []interfaceDefinition `xml:"devices>interface"`
 }
 
@@ -55,7 +57,7 @@ func parseDefinition(text string) (parsed definition, err error) {
 // decodeOffer returns nil if the metadata has no offer or a damaged one, which the owner then replaces.
 func (parsed definition) decodeOffer() *ovgatev1.DomainOffer {
 	offer := &ovgatev1.DomainOffer{}
-	encoded, err := base64.StdEncoding.DecodeString(strings.TrimSpace(parsed.Offer))
+	encoded, err := base64.StdEncoding.DecodeString(strings.TrimSpace(parsed.Metadata.Offer))
 	if err != nil || proto.Unmarshal(encoded, offer) != nil || offer.Transfer.GetEpoch() < 2 {
 		return nil
 	}

@@ -198,34 +198,35 @@ func (f *Follower) pauseLocked() (err error) {
 // watchFramesLocked activates the VM at the guest's next frame, which only a running guest emits.
 // An ARP request prompts that frame, and waits in the device's queue while the guest is stopped.
 func (f *Follower) watchFramesLocked() error {
-	if len(f.link.ListInterfaces()) == 0 {
-		return nil
-	}
-	watcher, err := f.link.WatchFrames()
-	if err != nil {
-		return err
-	}
-	if len(f.set.IngressRanges) > 0 {
-		watcher.SendFrame(tap.NewARPRequest(f.set.IngressRanges[0].Masked().Addr().As4(), f.address.As4()))
-	}
 	ctx, stop := context.WithCancel(f.ctx)
 	f.stopWatching = stop
-	f.set.goroutines.Go(func() {
-		<-ctx.Done()
-		watcher.Close()
-	})
-	f.set.goroutines.Go(func() {
-		defer stop()
-		if watcher.WaitForFrame() {
-			f.applyChange(func() error {
-				if ctx.Err() != nil {
-					return nil // The run state was first, and the guest may have stopped again.
-				}
-				return f.activateLocked("frame")
-			})
+	for _, guest := range f.link.ListInterfaces() {
+		watcher, err := guest.WatchFrames()
+		if err != nil {
+			return err
 		}
-	})
+		if len(f.set.IngressRanges) > 0 {
+			watcher.SendFrame(tap.NewARPRequest(f.set.IngressRanges[0].Masked().Addr().As4(), f.address.As4()))
+		}
+		f.set.goroutines.Go(func() {
+			<-ctx.Done()
+			watcher.Close()
+		})
+		f.set.goroutines.Go(func() { f.activateAtFrame(ctx, watcher) })
+	}
 	return nil
+}
+
+func (f *Follower) activateAtFrame(ctx context.Context, watcher *redirect.FrameWatcher) {
+	if !watcher.WaitForFrame() {
+		return
+	}
+	f.applyChange(func() error {
+		if ctx.Err() != nil {
+			return nil // Other evidence was first, and the guest may have stopped again.
+		}
+		return f.activateLocked("frame")
+	})
 }
 
 // release ends the follower and the VM's stay on this host. It announces nothing, because the exit of

@@ -38,9 +38,8 @@ func (link *Link) WaitForDeletion() bool {
 // FrameWatcher notices the guest's frames, whatever their protocol and destination.
 type FrameWatcher struct{ file *os.File }
 
-// WatchFrames starts to observe the device of the first interface, which must exist. It takes no frame away.
-func (link *Link) WatchFrames() (*FrameWatcher, error) {
-	deviceIndex := link.interfaces[0].DeviceIndex
+// WatchFrames starts to observe the interface's device. It takes no frame away.
+func (guest Interface) WatchFrames() (*FrameWatcher, error) {
 	// With protocol 0, the socket receives nothing from other devices before it is bound.
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -48,9 +47,9 @@ func (link *Link) WatchFrames() (*FrameWatcher, error) {
 	}
 	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
 	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
-		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: deviceIndex})); err != nil {
+		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: guest.DeviceIndex})); err != nil {
 		unix.Close(descriptor)
-		return nil, fmt.Errorf("bind packet socket to device %d: %w", deviceIndex, err)
+		return nil, fmt.Errorf("bind packet socket to device %d: %w", guest.DeviceIndex, err)
 	}
 	return &FrameWatcher{os.NewFile(uintptr(descriptor), "packet")}, nil
 }
