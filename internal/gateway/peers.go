@@ -138,6 +138,9 @@ func (inc *incarnation) GetWitnesses() ([]byte, uint32) {
 // MayBeSuspected implements loop.Gateway.
 func (inc *incarnation) MayBeSuspected() bool { return inc.mesh.MayBeSuspected() }
 
+// MayBecomeSuspected implements loop.Gateway.
+func (inc *incarnation) MayBecomeSuspected() bool { return inc.mesh.MayBecomeSuspected() }
+
 // IsHostHeard implements loop.Gateway.
 func (inc *incarnation) IsHostHeard(name string) bool {
 	// The summary may not yet have a host that has just started.

@@ -38,6 +38,8 @@ const (
 	// repeatThreshold is the silence of a host after which a gateway repeats its heartbeat. It counts from
 	// the last answer, not from the request, so that a host that answers late gets no additional load.
 	repeatThreshold = HostInterval + 2*PeerInterval
+	// missedHeartbeatThreshold is the silence of a gateway or control node after which a heartbeat is missing.
+	missedHeartbeatThreshold = 2 * PeerInterval
 	// verdictSourceCount is the number of peers that a host asks for the verdict on a silent gateway.
 	verdictSourceCount = 3
 )
@@ -108,9 +110,10 @@ type Monitor struct {
 	hosts, observers []*peer
 	knowsAllHosts    bool
 	// lacksMajority is set while a gateway does not hear a majority of the hosts.
-	lacksMajority  bool
-	mayBeSuspected bool
-	lastContact    time.Duration // running time
+	lacksMajority      bool
+	mayBeSuspected     bool
+	mayBecomeSuspected bool
+	lastContact        time.Duration // running time
 }
 
 // NewMonitor returns the Monitor of the incarnation self.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -83,14 +84,25 @@ func (part *share) add(cast vote) {
 // quorum. They may then issue a verdict on it that it cannot learn. They may also just be down.
 func (monitor *Monitor) MayBeSuspected() bool { return monitor.mayBeSuspected }
 
+// MayBecomeSuspected reports whether the gateways and control nodes that missed their last heartbeat
+// suffice for a quorum's share of them. After a partition it holds one second before MayBeSuspected.
+func (monitor *Monitor) MayBecomeSuspected() bool { return monitor.mayBecomeSuspected }
+
 // reviewContacts updates what a gateway concludes from the nodes that it does not hear.
 func (monitor *Monitor) reviewContacts(running time.Duration) {
-	silent := monitor.countVotes(disagrees, func(witness *peer) vote {
-		if witness.isHeardWithin(repeatThreshold, running) {
-			return disagrees
+	voteBySilence := func(threshold time.Duration) func(*peer) vote {
+		return func(witness *peer) vote {
+			if witness.isHeardWithin(threshold, running) {
+				return disagrees
+			}
+			return agrees
 		}
-		return agrees
-	})
+	}
+	silent := monitor.countVotes(disagrees, voteBySilence(repeatThreshold))
 	monitor.lacksMajority = silent.hosts.isAtLeastHalf()
 	monitor.mayBeSuspected = silent.hasHostQuorum() || silent.hasObserverMajorities()
+	// The first condition saves a pass over all hosts. Both kinds of quorum imply the second.
+	hasMissedHeartbeat := func(observer *peer) bool { return !observer.isHeardWithin(missedHeartbeatThreshold, running) }
+	monitor.mayBecomeSuspected = slices.ContainsFunc(monitor.observers, hasMissedHeartbeat) &&
+		monitor.countVotes(disagrees, voteBySilence(missedHeartbeatThreshold)).supportsHostMajority()
 }

@@ -100,3 +100,24 @@ func TestQuorums(t *testing.T) {
 		}
 	}
 }
+
+// Clients' heartbeats rely on both times.
+func TestLosingSideAnticipatesItsSuspicion(t *testing.T) {
+	const partitionTime = time.Second
+	monitor := NewMonitor(Node{ID: 1, Role: ovgatev1.Role_ROLE_GATEWAY, Name: "g0"}, rand.New(rand.NewPCG(1, 1)), 0)
+	nodes := []Node{{ID: 2, Role: ovgatev1.Role_ROLE_CONTROL}, {ID: 3, Role: ovgatev1.Role_ROLE_HOST}}
+	for now := time.Duration(0); now < 4*time.Second; now += observerTick {
+		for _, node := range nodes {
+			if now <= partitionTime {
+				monitor.Add(node, now)
+				monitor.Hear(node.ID, now)
+			}
+		}
+		monitor.Tick(nil, now, now)
+		silence := now - partitionTime
+		actual := [2]bool{monitor.MayBecomeSuspected(), monitor.MayBeSuspected()}
+		if expected := [2]bool{silence >= 500*time.Millisecond, silence >= 1500*time.Millisecond}; actual != expected {
+			t.Fatalf("after %v, MayBecomeSuspected and MayBeSuspected are %v, expected %v", silence, actual, expected)
+		}
+	}
+}

@@ -105,6 +105,9 @@ func (mesh *Mesh) issueQuorumVerdict(subject model.IncarnationID) {
 // MayBeSuspected reports whether the nodes that this gateway does not hear could issue a verdict on it.
 func (mesh *Mesh) MayBeSuspected() bool { return mesh.mayBeSuspected.Load() }
 
+// MayBecomeSuspected reports whether MayBeSuspected can hold within a second.
+func (mesh *Mesh) MayBecomeSuspected() bool { return mesh.mayBecomeSuspected.Load() }
+
 func describeNode(registration *ovgatev1.Registration) liveness.Node {
 	return liveness.Node{
 		ID: model.IncarnationID(registration.Incarnation), Role: registration.Role, Name: registration.Name,

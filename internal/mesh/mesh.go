@@ -79,8 +79,8 @@ type Mesh struct {
 	registration atomic.Pointer[ovgatev1.Signed]
 	helloInput   *rate.Limiter
 	helloOutput  *rate.Limiter
-	// mayBeSuspected copies the monitor's, for readers that must not wait for the mutex.
-	mayBeSuspected atomic.Bool
+	// mayBeSuspected and mayBecomeSuspected copy the monitor's, for readers that must not wait for the mutex.
+	mayBeSuspected, mayBecomeSuspected atomic.Bool
 
 	mutex    sync.RWMutex
 	peers    peerTable
@@ -126,6 +126,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 		mesh.mutex.Lock()
 		actions = mesh.monitor.Tick(actions[:0], mesh.getTime(), getWallTime())
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
+		mesh.mayBecomeSuspected.Store(mesh.monitor.MayBecomeSuspected())
 		repeated := mesh.tickVerdictsLocked()
 		mesh.mutex.Unlock()
 		silence = mesh.publishSilentAddresses(silence)

@@ -53,6 +53,7 @@ func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool              { return true
 func (*fuzzPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool  { return false }
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool               { return true }
 func (*fuzzPeer) IsUnknownToHost(model.VMID) bool                  { return false }
+func (*fuzzPeer) MayBecomeSuspected() bool                         { return false }
 func (*fuzzPeer) MayBeSuspected() bool                             { return false }
 func (*fuzzPeer) IsHostHeard(string) bool                          { return true }
 func (peer *fuzzPeer) IsFenced(time.Duration) bool                 { return peer.isFenced }

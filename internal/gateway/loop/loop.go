@@ -76,6 +76,8 @@ type Gateway interface {
 	IsFenced(now time.Duration) bool
 	// MayBeSuspected reports that the nodes that it does not hear could issue a verdict on the gateway.
 	MayBeSuspected() bool
+	// MayBecomeSuspected reports whether MayBeSuspected can hold within a second.
+	MayBecomeSuspected() bool
 	// GetWitnesses returns the current Witnesses frame and its version.
 	GetWitnesses() (encoded []byte, version uint32)
 	// EndSession is called once for each Request, when it holds no more resources.
