@@ -47,9 +47,11 @@ type Options struct {
 	// ClientTimeout is the silence of its gateway after which a session is reset without a verdict.
 	// The default is DefaultClientTimeout, and 12 hours for a session without bytes in transit.
 	ClientTimeout time.Duration
-	// StateDirectory keeps the list of removed nodes for later processes. By default, a Client knows
-	// only those that a broker has named to it.
+	// StateDirectory keeps the list of removed nodes and the fallback tickets of lost sessions for later
+	// processes. By default, a Client has both only in memory.
 	StateDirectory string
+	// FallbackCache, if set, holds the fallback tickets instead, for other Clients of this process.
+	FallbackCache *FallbackCache
 	// Logger receives retries at debug level and a warning when the network is down. The default
 	// discards them.
 	Logger *slog.Logger
@@ -83,6 +85,8 @@ type Client struct {
 	monitor        *monitor
 	credential     credential
 	gatewayLatency *latencyEstimate
+	fallbacks      fallbackStore
+	standbys       *standbyPool
 }
 
 // credential is a token with the TLS server name that carries its admission hint.
@@ -117,6 +121,8 @@ func New(config Config, options Options) (*Client, error) {
 		monitor:        newMonitor(options, verifier, brokers),
 		credential:     newCredential(config.Token),
 		gatewayLatency: &latencyEstimate{},
+		fallbacks:      options.newFallbackStore(),
+		standbys:       &standbyPool{groups: map[string]*standbyGroup{}},
 	}
 	if err := client.loadRevocations(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
@@ -135,8 +141,9 @@ func (client *Client) WithToken(token string) *Client {
 	return &derived
 }
 
-// Close closes the idle broker connections. Open sessions continue.
+// Close closes the standby and idle broker connections. Open sessions continue.
 func (client *Client) Close() error {
+	client.standbys.closeConnections()
 	client.brokers.transport.CloseIdleConnections()
 	return nil
 }

@@ -42,6 +42,7 @@ type Conn struct {
 	clientAddress   string
 	brokerWitnesses unique.Handle[string]
 	done            chan struct{}
+	fallback        *heldFallback // may be nil
 
 	// Owned by the receiving goroutine.
 	decoder          frame.Decoder
@@ -72,6 +73,8 @@ type Conn struct {
 
 	// pausedFor is the time for which the gateway reported a paused VM before Opened, up to pausedAt.
 	pausedFor, pausedAt time.Duration
+	// earlyData holds the bytes in Open, unless the gateway has discarded them, until Dial returns.
+	earlyData []byte
 
 	received     byteQueue
 	window       frame.Window
@@ -212,6 +215,9 @@ func (conn *Conn) endSession(failure *Error) {
 		failure.Step = StepGuest
 		if conn.isOpened {
 			failure.Step = StepSession
+		}
+		if conn.isOpened && failure.Code == CodeGatewayLost {
+			conn.fallback.storeTicket() // The process may exit as soon as it sees the failure.
 		}
 	}
 	conn.hasEnded, conn.failure, conn.endedAt = true, failure, readClock()

@@ -52,6 +52,22 @@ type dialState struct {
 	// offerTimeoutFactor times the expected latency is the wait for the remaining offers after one has
 	// failed. It doubles each time that wait ends an attempt. Zero selects no such limit.
 	offerTimeoutFactor time.Duration
+	// attemptDeadline, a value of readClock, ends the current attempt.
+	attemptDeadline time.Duration
+	// peek is nil, or the argument of DialEarly.
+	peek func(buffer []byte) int
+}
+
+func (state *dialState) getRemainingTime() time.Duration {
+	return min(state.attemptDeadline, state.deadline) - readClock()
+}
+
+// gatewayPlan is what a connection to an offered gateway needs.
+type gatewayPlan struct {
+	target  Target
+	tickets *ovgatev1.IssueTicketsResponse
+	// resumed is nil for a full TLS handshake.
+	resumed *tls.ClientSessionState
 }
 
 // Dial opens a session. It retries CodeIngressUnavailable and CodeResourceExhausted with jitter
@@ -60,7 +76,24 @@ type dialState struct {
 // A pause does not count toward the timeout, and the loss of that gateway restarts it, up to three
 // times. The error is an *Error, or wraps the error of ctx.
 func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
-	state := &dialState{deadline: readClock() + client.options.ConnectTimeout, offerTimeoutFactor: initialOfferTimeoutFactor}
+	return client.dialWithRetries(ctx, target, nil)
+}
+
+// DialEarly is Dial, but sends the stream's first bytes with the ticket, which saves a round trip. peek
+// copies those that are available into buffer, without blocking, and may be called again for the same
+// bytes. The caller writes the stream that follows sent, which may be empty.
+//
+// If a gateway is lost after the guest may have received the bytes, DialEarly does not send them
+// again, and fails with CodeGatewayLost.
+func (client *Client) DialEarly(ctx context.Context, target Target, peek func(buffer []byte) int) (conn *Conn, sent []byte, err error) {
+	if conn, err = client.dialWithRetries(ctx, target, peek); err != nil {
+		return nil, nil, err
+	}
+	return conn, conn.takeEarlyData(), nil
+}
+
+func (client *Client) dialWithRetries(ctx context.Context, target Target, peek func(buffer []byte) int) (*Conn, error) {
+	state := &dialState{deadline: readClock() + client.options.ConnectTimeout, offerTimeoutFactor: initialOfferTimeoutFactor, peek: peek}
 	var previous *Error
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		conn, failure := client.attemptSession(ctx, target, state)
@@ -105,36 +138,43 @@ func explainFailure(ctx context.Context, failure *Error) error {
 	return failure
 }
 
-// attemptSession requests tickets once, and tries their gateways.
-func (client *Client) attemptSession(ctx context.Context, target Target, state *dialState) (*Conn, *Error) {
-	start := readClock()
-	deadline := start + resultTimeout
-	brokerCtx, cancel := context.WithTimeout(ctx, min(deadline, state.deadline)-start)
-	defer cancel()
-	request := &ovgatev1.IssueTicketsRequest{Target: target.Name, Port: uint32(target.Port), Tenant: cmp.Or(target.Tenant, client.defaultTenant)}
-	tickets, _, failure := callBrokers(brokerCtx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
+func (client *Client) selectTenant(target Target) string {
+	return cmp.Or(target.Tenant, client.defaultTenant)
+}
+
+func (client *Client) requestTickets(ctx context.Context, target Target, needsStandby bool) (*ovgatev1.IssueTicketsResponse, *Error) {
+	request := &ovgatev1.IssueTicketsRequest{
+		Target: target.Name, Port: uint32(target.Port), Tenant: client.selectTenant(target), NeedsFallback: true, NeedsStandby: needsStandby,
+	}
+	tickets, _, failure := callBrokers(ctx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
 		return client.brokers.service.IssueTickets(ctx, request)
 	})
+	if failure == nil {
+		client.applyRevocations(tickets.Revocations)
+	}
+	return tickets, failure
+}
+
+// attemptThroughBroker requests tickets once, and tries their gateways.
+func (client *Client) attemptThroughBroker(ctx context.Context, target Target, state *dialState) (*Conn, *Error) {
+	start := readClock()
+	brokerCtx, cancel := context.WithTimeout(ctx, state.getRemainingTime())
+	defer cancel()
+	tickets, failure := client.requestTickets(brokerCtx, target, false)
 	if failure != nil {
 		return nil, failure
 	}
 	brokerLatency := readClock() - start
-	client.applyRevocations(tickets.Revocations)
-	tlsConfig := client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
-	tlsConfig.ServerName = admission.FormatServerName(tickets.AdmissionHint, tlsConfig.ServerName)
-	tlsConfig.NextProtos = []string{frame.ALPN}
-	tlsConfig.DynamicRecordSizingDisabled = true
-	// Go computes P-256 in assembly, which makes this hybrid cheaper than the one with X25519.
-	tlsConfig.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
+	plan := gatewayPlan{target: target, tickets: tickets}
 
 	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}
 	// unanswered is the failure of the first offer whose SYN got no answer. The cause may be that gateway's
 	// path or ingress address, so the other offers get the rest of the attempt's time.
 	var unanswered *Error
 	for offers, hasFailure := tickets.Offers, false; len(offers) > 0; hasFailure = true {
-		setupCtx, cancel := context.WithTimeout(ctx, min(deadline, state.deadline)-readClock())
+		setupCtx, cancel := context.WithTimeout(ctx, state.getRemainingTime())
 		offerTimeout := state.offerTimeoutFactor * max(brokerLatency, client.gatewayLatency.getHedgeDelay())
-		conn, index, isExpired, err := client.connectAnyGateway(setupCtx, offers, tlsConfig, offerTimeout, hasFailure)
+		conn, index, isExpired, err := client.connectAnyGateway(setupCtx, offers, plan, offerTimeout, hasFailure)
 		if cancel(); isExpired {
 			state.offerTimeoutFactor *= 2
 		}
@@ -144,25 +184,15 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, cmp.Or(unanswered, failure)
 		}
-		previousDeadline := deadline
-		if failure = conn.openSession(ctx, offers[index].Ticket, tickets.Witnesses, &deadline); failure == nil {
-			client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
+		if failure = client.presentTicket(ctx, conn, offers[index].Ticket, tickets.Witnesses, state); failure == nil {
 			return conn, nil
-		}
-		state.deadline += deadline - previousDeadline
-		if failure.Code == CodeGatewayLost {
-			// The caller has no session yet, so another gateway serves as well.
-			failure.Code = CodeIngressUnavailable
-			if state.restartCount++; state.restartCount <= maxRestartCount {
-				state.deadline = max(state.deadline, readClock()+client.options.ConnectTimeout)
-			}
 		}
 		if failure.Cause == CauseSYNUnanswered {
 			unanswered = cmp.Or(unanswered, failure)
 		} else if !failure.isTransient() {
 			return nil, failure
 		}
-		if ctx.Err() != nil || readClock() >= min(deadline, state.deadline) {
+		if ctx.Err() != nil || state.getRemainingTime() <= 0 {
 			break
 		}
 		// The offers before index have failed or were silent, so they go last.
@@ -171,10 +201,43 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 	return nil, cmp.Or(unanswered, failure)
 }
 
+// presentTicket opens the session of conn, and accounts for the result in state. The failure has
+// CodeGatewayLost only if the guest may have received early data.
+func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovgatev1.Signed, witnesses []string, state *dialState) *Error {
+	if state.peek != nil {
+		buffer := make([]byte, frame.MaxEarlyDataSize)
+		conn.earlyData = buffer[:state.peek(buffer)]
+	}
+	previousDeadline := state.attemptDeadline
+	failure := conn.openSession(ctx, ticket, witnesses, &state.attemptDeadline)
+	if failure == nil {
+		client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
+		return nil
+	}
+	state.deadline += state.attemptDeadline - previousDeadline
+	if failure.Code == CodeGatewayLost && len(conn.takeEarlyData()) == 0 {
+		// The caller has no session yet, so another gateway serves as well.
+		failure.Code = CodeIngressUnavailable
+		state.restartCount++
+		if state.restartCount <= maxRestartCount {
+			state.deadline = max(state.deadline, readClock()+client.options.ConnectTimeout)
+		}
+	}
+	return failure
+}
+
+func (conn *Conn) takeEarlyData() []byte {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	data := conn.earlyData
+	conn.earlyData = nil
+	return data
+}
+
 // connectAnyGateway returns the first Conn that completes its handshake, and its index in offers. Once
 // an offer has failed, or if hasFailure is set, it waits for offerTimeout at most, unless that is zero:
 // the network then works, so a silent gateway has probably failed too. The error is an *Error.
-func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.Offer, tlsConfig *tls.Config, offerTimeout time.Duration, hasFailure bool) (conn *Conn, index int, isExpired bool, err error) {
+func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.Offer, plan gatewayPlan, offerTimeout time.Duration, hasFailure bool) (conn *Conn, index int, isExpired bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	startOfferTimer := sync.OnceFunc(func() {
@@ -193,7 +256,7 @@ func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.
 		count:   len(offers),
 		discard: (*Conn).Abort,
 		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (*Conn, error) {
-			conn, err := client.connectGateway(ctx, offers[index], tlsConfig, waitForHandshakeTurn)
+			conn, err := client.connectGateway(ctx, offers[index], plan, waitForHandshakeTurn)
 			if err != nil {
 				startOfferTimer()
 			}
@@ -204,12 +267,15 @@ func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.
 }
 
 // connectGateway returns a Conn that has completed its TLS handshake. The error is an *Error.
-func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, tlsConfig *tls.Config, waitForHandshakeTurn turnFunction) (*Conn, error) {
+func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, plan gatewayPlan, waitForHandshakeTurn turnFunction) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	socket, err := client.options.dialServer(ctx, offer.Endpoint, waitForHandshakeTurn)
 	if err == nil {
+		fallback := client.holdFallback(plan.target, plan.tickets, offer)
+		tlsConfig := client.newGatewayTLS(plan.tickets.AdmissionHint, plan.resumed, fallback)
 		conn := newConn(socket, tlsConfig, client.monitor, Info{Gateway: offer.Gateway, Incarnation: offer.Incarnation, GatewayEndpoint: offer.Endpoint})
+		conn.fallback = fallback
 		if err = conn.runHandshake(ctx); err == nil {
 			return conn, nil
 		}
@@ -234,7 +300,7 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 	}
 	conn.brokerWitnesses = internEndpoints(witnesses)
 	conn.gatewayWitnesses = internEndpoints(nil)
-	request, err := frame.AppendMessage(nil, frame.TypeOpen, &ovgatev1.Open{Ticket: ticket})
+	request, err := frame.AppendMessage(nil, frame.TypeOpen, &ovgatev1.Open{Ticket: ticket, EarlyData: conn.earlyData})
 	if err == nil {
 		_, err = conn.tls.Write(request)
 	}
@@ -282,7 +348,7 @@ func (conn *Conn) waitUntilOpened(deadline *time.Duration) bool {
 }
 
 // recordPause handles a Paused frame. The VM counts as paused between two of them, for at most
-// silenceThreshold.
+// silenceThreshold. The gateway has discarded the early data.
 func (conn *Conn) recordPause() {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
@@ -291,6 +357,7 @@ func (conn *Conn) recordPause() {
 		conn.pausedFor += min(now-conn.pausedAt, silenceThreshold)
 	}
 	conn.pausedAt = now
+	conn.earlyData = nil
 }
 
 func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }

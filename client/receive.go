@@ -175,6 +175,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 			var witnesses ovgatev1.Witnesses
 			if err = proto.Unmarshal(received.Payload, &witnesses); err == nil {
 				conn.gatewayWitnesses = internEndpoints(witnesses.Endpoints)
+				conn.fallback.recordRevocation(witnesses.LatestRevocationUnix)
 				conn.monitor.setRotationAuthorities(witnesses.VerdictCaPem, conn.tls)
 			}
 		}
@@ -204,6 +205,10 @@ func (conn *Conn) handleStreamFrame(received frame.Frame) error {
 			return err
 		}
 		conn.isOpened, conn.clientAddress = true, opened.ClientAddress
+		if !opened.EarlyDataAccepted {
+			conn.earlyData = nil
+		}
+		conn.credit -= len(conn.earlyData)
 		conn.gatewayTimeoutMillis = opened.ClientTimeoutMs
 		conn.info.SessionID, conn.info.IngressEndpoint = formatSessionID(opened.SessionId), opened.IngressEndpoint
 		conn.info.VM, conn.info.VMID = opened.Vm, hex.EncodeToString(opened.VmId)

@@ -77,10 +77,11 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return err
 	}
-	conn, err := dialer.Dial(ctx, target)
+	conn, sent, err := dialer.DialEarly(ctx, target, func(buffer []byte) int { return peekInput(app.In, buffer) })
 	if err != nil {
 		return err
 	}
+	local.reader = &sentPrefixReader{Reader: local.reader, prefix: sent}
 	hangups := make(chan os.Signal, 1)
 	if !signal.Ignored(syscall.SIGHUP) {
 		signal.Notify(hangups, syscall.SIGHUP)

@@ -108,6 +108,9 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	if _, err := fmt.Fprint(app.Out, &lines); err != nil {
 		return err
 	}
+	for _, mapping := range mappings {
+		dialer.PrepareSessions(mapping.target)
+	}
 	for listener, target := range targets {
 		shared.running.Go(func() { shared.acceptConnections(ctx, listener, target) })
 	}
@@ -173,6 +176,7 @@ func forwardConnection(ctx context.Context, dialer *client.Client, target client
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
+	dialer.PrepareSessions(target)
 	defer context.AfterFunc(ctx, func() {
 		conn.Abort()
 		socket.Close()

@@ -57,6 +57,9 @@ func (inc *incarnation) acceptClients(listener *net.TCPListener) {
 // serveClient hands conn to an event loop, or closes it.
 func (inc *incarnation) serveClient(conn *tls.Conn) {
 	client := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	if conn.ConnectionState().DidResume {
+		inc.metrics.resumptions.Inc()
+	}
 	request, ok := inc.readRequest(conn, client)
 	if !ok {
 		conn.NetConn().Close()

@@ -15,6 +15,7 @@ type metrics struct {
 	relay            *loop.Metrics
 	refusals, closes *prometheus.CounterVec
 	synFloods        prometheus.Counter
+	resumptions      prometheus.Counter
 	loopDelay        prometheus.Histogram
 }
 
@@ -48,10 +49,11 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
 	return &metrics{
-		relay:     loop.NewMetrics(registerer),
-		refusals:  factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
-		closes:    closes,
-		synFloods: factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
+		relay:       loop.NewMetrics(registerer),
+		refusals:    factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
+		closes:      closes,
+		synFloods:   factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
+		resumptions: factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "ovgate_gateway_loop_delay_seconds",
 			Help:    "Time for which input waits for an event loop, sampled 10 times a second for each loop.",

@@ -198,10 +198,12 @@ type StoredFallback struct {
 	// The fallback is its only offer.
 	Tickets *IssueTicketsResponse `protobuf:"bytes,1,opt,name=tickets,proto3" json:"tickets,omitempty"`
 	// The lost gateway's TLS session ticket and the client's state for it. Both may be empty.
-	TlsTicket     []byte `protobuf:"bytes,2,opt,name=tls_ticket,json=tlsTicket,proto3" json:"tls_ticket,omitempty"`
-	TlsState      []byte `protobuf:"bytes,3,opt,name=tls_state,json=tlsState,proto3" json:"tls_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TlsTicket []byte `protobuf:"bytes,2,opt,name=tls_ticket,json=tlsTicket,proto3" json:"tls_ticket,omitempty"`
+	TlsState  []byte `protobuf:"bytes,3,opt,name=tls_state,json=tlsState,proto3" json:"tls_state,omitempty"`
+	// The highest Revocation.issued_before_unix that the client knew when it got the ticket.
+	LatestRevocationUnix int64 `protobuf:"varint,4,opt,name=latest_revocation_unix,json=latestRevocationUnix,proto3" json:"latest_revocation_unix,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredFallback) Reset() {
@@ -253,6 +255,13 @@ func (x *StoredFallback) GetTlsState() []byte {
 		return x.TlsState
 	}
 	return nil
+}
+
+func (x *StoredFallback) GetLatestRevocationUnix() int64 {
+	if x != nil {
+		return x.LatestRevocationUnix
+	}
+	return 0
 }
 
 // Offer is one gateway incarnation with a ticket for it.
@@ -583,12 +592,13 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\x127\n" +
 	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\x12,\n" +
 	"\bfallback\x18\x14 \x01(\v2\x10.ovgate.v1.OfferR\bfallback\x12*\n" +
-	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\x87\x01\n" +
+	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\xbd\x01\n" +
 	"\x0eStoredFallback\x129\n" +
 	"\atickets\x18\x01 \x01(\v2\x1f.ovgate.v1.IssueTicketsResponseR\atickets\x12\x1d\n" +
 	"\n" +
 	"tls_ticket\x18\x02 \x01(\fR\ttlsTicket\x12\x1b\n" +
-	"\ttls_state\x18\x03 \x01(\fR\btlsState\"\x8a\x01\n" +
+	"\ttls_state\x18\x03 \x01(\fR\btlsState\x124\n" +
+	"\x16latest_revocation_unix\x18\x04 \x01(\x03R\x14latestRevocationUnix\"\x8a\x01\n" +
 	"\x05Offer\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

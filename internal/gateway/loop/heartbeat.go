@@ -117,6 +117,7 @@ func (s *relay) sendHeartbeat() time.Duration {
 	}
 	if s.machine.State() == session.Connecting && s.GetGuestStatus() == session.GuestPaused {
 		s.client.SendControl(pausedFrame)
+		s.request.EarlyData = "" // So the client can try another gateway if this one is lost during the pause.
 	}
 	s.sendWitnesses()
 	due := s.client.SendHeartbeat(interval)

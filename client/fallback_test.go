@@ -1,0 +1,54 @@
+package client
+
+import (
+	"testing"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+func TestFallbackTicketIsUnusedAfterARemoval(t *testing.T) {
+	for name, test := range map[string]struct {
+		change              func(*Client, *gatewayLeg)
+		expectedTicketCount int32
+	}{
+		"no removal": {func(*Client, *gatewayLeg) {}, 1},
+		"named by the gateway": {func(_ *Client, leg *gatewayLeg) {
+			leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{LatestRevocationUnix: 1})
+		}, 2},
+		"named by a broker": {func(client *Client, _ *gatewayLeg) {
+			client.applyRevocations([]*ovgatev1.Revocation{{Name: "gateway-1", IssuedBeforeUnix: 1}})
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			cluster.broker.tickets.Fallback = cluster.startGateway(admission.Config{})
+			cluster.broker.tickets.Fallback.Incarnation++
+			client := cluster.newClient(Options{})
+			conn, leg := cluster.openSession(client)
+			test.change(client, leg)
+			leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST})
+			receive(t, conn.Done())
+			cluster.openSession(client)
+			if count := cluster.broker.ticketCount.Load(); count != test.expectedTicketCount {
+				t.Errorf("the broker got %d requests, expected %d", count, test.expectedTicketCount)
+			}
+		})
+	}
+}
+
+func TestEarlyDataIsRepeatedOnlyIfDiscarded(t *testing.T) {
+	cluster := newFakeCluster(t)
+	client, results := cluster.newClient(Options{}), make(chan error, 1)
+	go func() {
+		_, _, err := client.DialEarly(t.Context(), testTarget, func(buffer []byte) int { return copy(buffer, "request") })
+		results <- err
+	}()
+	lost := &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST}
+	paused := cluster.acceptTicket()
+	paused.send(encodeFrame(frame.TypePaused, nil))
+	paused.sendMessage(frame.TypeReset, lost)
+	cluster.acceptTicket().reset()
+	expectCode(t, receive(t, results), CodeGatewayLost)
+}
