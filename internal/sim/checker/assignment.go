@@ -118,7 +118,8 @@ func (fault Fault) exemptsAttempt(attempt *record.Attempt) bool {
 }
 
 // findCoverageFailure counts every gateway that an attempt connected to, also if the attempt then
-// succeeded through another one: the broker routed it through a gateway without coverage.
+// succeeded through another one: the broker routed it through a gateway without coverage. A fallback
+// ticket can be older than the fault, so it counts only if that gateway accepted it.
 func (checker *checker) findCoverageFailure(session *session, gatewayNames map[string]string) (reason string) {
 	attempt := session.attempt
 	for _, fault := range checker.Faults {
@@ -126,7 +127,8 @@ func (checker *checker) findCoverageFailure(session *session, gatewayNames map[s
 			continue
 		}
 		for _, dial := range attempt.GatewayDials {
-			if gatewayNames[dial.Endpoint] == fault.Gateway && dial.Time < fault.End {
+			isAssigned := !dial.IsFallback || (session.isOpened() && attempt.Gateway == fault.Gateway)
+			if isAssigned && gatewayNames[dial.Endpoint] == fault.Gateway && dial.Time < fault.End {
 				return fmt.Sprintf("the broker offered %s after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
 			}
 		}

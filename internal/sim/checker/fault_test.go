@@ -209,3 +209,20 @@ func TestAcceptedAttemptThatFailsHadNoCoverage(t *testing.T) {
 		})
 	}
 }
+
+func TestFallbackDialCountsOnlyIfAccepted(t *testing.T) {
+	for isAccepted, expectedCount := range map[bool]int64{false: 0, true: 1} {
+		s := newScenario(t)
+		s.addFault(workload.FaultGatewayControlPartition, 10000, 30000)
+		s.openSession(interactive, 0).closeInVerification()
+		s.attemptSession(s.newSlot(), 16000, 16300, func(attempt *record.Attempt) {
+			dials := attempt.GatewayDials
+			dials[0].IsFallback = true
+			if !isAccepted {
+				useOtherGateway(attempt)
+			}
+			attempt.GatewayDials = dials
+		}).closeInVerification()
+		s.check(map[string]int64{countAssignmentsWithoutCoverage: expectedCount})
+	}
+}

@@ -150,6 +150,8 @@ type GatewayDial struct {
 	Time     int64
 	// ClientEndpoint is the local endpoint, if the connection was established.
 	ClientEndpoint string `json:",omitempty"`
+	// IsFallback is set if the attempt had not dialed a broker, so the offer is from an earlier session.
+	IsFallback bool `json:",omitempty"`
 }
 
 // Accept describes a session as its guest sees it.
