@@ -123,6 +123,10 @@ func (reporter *reporter) handleAnswers(reports []model.Claim, answers map[model
 		if !isFinalAnswer(report.Location, answers[report.Location.VM]) {
 			reporter.retryAt[report.Location] = time.Now().Add(repeatDelay)
 		}
+		if recorded := answers[report.Location.VM].Location; recorded.State != 0 && report.Location.Supersedes(recorded) {
+			// Another agent with these credentials may have registered its own endpoint.
+			reporter.agent.needsRegistration.Store(true)
+		}
 	}
 	reporter.agent.applyAnswers(reports, answers)
 }
