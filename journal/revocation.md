@@ -12,7 +12,7 @@ Clients get the revocations of gateways and control nodes with each ticket respo
 
 Two consequences were easy to miss. A gateway can give clients further CAs for verdicts, which would have outlived its removal. And clients now refuse an old verdict whose signer was removed later, so nodes replace it with the copy that a control node signs again.
 
-`--force` still refuses a member of the embedded store. etcd reads Raft messages from connections that it dials, and we found no hook that checks the certificate on those.
+`--force` at first refused a member of the embedded store. etcd reads Raft messages from connections that it dials, and we found no hook that checks the certificate on those. [member-revocation.md](member-revocation.md) has the later solution.
 
 ## The login proof
 

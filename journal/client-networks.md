@@ -1,0 +1,48 @@
+# Clients on laptops and behind proxies
+
+A trial as a developer found faults that no test on loopback shows. Each now has a test on machines made of namespaces (`test/deployment/laptop_test.go`) or in `test/commands/forward_test.go`. The figures are single runs of those tests against fc94469.
+
+| Input | fc94469 | Now |
+| --- | --- | --- |
+| First connection through `forward` after an address change | 9.2 s | 1.5 hedge delays (450 ms) and a handshake, by design; the test allows 4 s |
+| One broker name, whose first address is frozen | `login` fails | One hedge delay |
+| The proxy answers 403 or 407, three brokers | 36 to 39 requests for `connect`, 96 to 111 for `vm list` | At most 3 |
+| Local resets while the VM is paused | The sessions stay until the resume | They end at the next poll, every 250 ms |
+
+## Stale pooled connections
+
+The 9 s were HTTP/2's ping: 5 s of silence and 4 s of timeout. Hedging did not help, since every broker's pooled connection had the old address.
+
+| Option | Verdict |
+| --- | --- |
+| No pool in `forward` | Two round trips and a handshake more for every session |
+| Compare the route's source address before each request | No delay, but blind to a change behind NAT |
+| Hedge on a fresh connection | One handshake for each waiting dial when brokers are slow, which is the stampede |
+| Close the connections after a silence | Breaks a mutation in flight |
+| Chosen: replace the set of connections if a reused one was asked and none has answered anything | One replacement for all waiting dials. A single frozen broker does not trigger it, because the next one answers first. |
+
+Only the chosen option was built.
+
+## Names
+
+`net.Dialer` moves to the next address only if TCP fails, and a frozen process's kernel accepts. A hedge inside the dial would have left a pooled connection on a broker without quorum. So each address became a broker, with its own penalty. Behind a proxy, the client may have no DNS, and the proxy may allow only names, so there the name stays whole; `login` also stores each node's own address.
+
+## Local resets
+
+A Linux socket reports a reset once, to whichever call comes first, and then reads as EOF. The first idea, an empty write as a poll, would therefore have turned aborts into clean ends. That led to an older fault: when the download's write took the error, the upload read EOF and sent the guest a FIN. `localConn` now checks each EOF. A reset after the peer's FIN (`EPIPE`) is no abort: a program that writes and exits during a pause causes one at the next keepalive, and its bytes must arrive. For the same reason, a connection that is closed in order keeps its session until the resume. The poll runs only while no read is pending, so idle sessions have no timer.
+
+## Port 443
+
+An upgrade starts a second process at a port offset, which such a proxy refuses. Passing the listener between processes would also need the UDP verdict queries and the broker's reachability check to reach the right incarnation, and a rollback to fc94469 could not use it. One address for each process needs no code, and the test runs it behind tinyproxy.
+
+## A suspended laptop
+
+Checked with default flags: ten clients were stopped, their link was taken down and its address removed for 11.5 minutes, and their VMs migrated meanwhile. They continued 8 s before the network returned.
+
+| Session | Result |
+| --- | --- |
+| Eight idle ones (`connect`, `forward`, `ssh`, also with `ServerAliveInterval`, and with input before the network's return) | Echo within 40 ms of the return |
+| The guest printed one line | `client_timeout`, as designed: it is not idle |
+| Its VM was deleted | `client_timeout`, and `gateway_lost` after a 70 s outage. Both are wrong. |
+
+The gateway discarded the Reset frame after 30 s. A query for the cause would need a record of ended sessions and a new message. Instead the socket now stays for as long as the idle session would have, and TCP delivers the frame. A drain and `session delete` still close it, so their clients get the generic cause.
