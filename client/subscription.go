@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"net"
@@ -110,18 +109,18 @@ func (monitor *monitor) runSubscription(ctx context.Context, current *subscripti
 	}
 }
 
-// receiveHeartbeats returns the time of the last heartbeat, before silenceThreshold has passed since.
+// receiveHeartbeats returns the time of the last heartbeat, before silenceThreshold has passed since. A
+// datagram counts as the Heartbeat frame whose successor would be due at the same time as its own.
 func (all *subscriptions) receiveHeartbeats(current *subscription, socket net.Conn, cookie frame.Cookie) time.Duration {
-	expected := frame.AppendHeartbeatDatagram(nil, cookie)
-	buffer := make([]byte, len(expected)+1)
+	buffer := make([]byte, frame.HeartbeatDatagramSize+1)
 	heardAt := readClock()
 	for checkedAt := heardAt; ; {
 		count, err := readDatagram(socket, buffer, heardAt+silenceThreshold-2*recheckDuration)
 		if err != nil {
 			return heardAt
 		}
-		if bytes.Equal(buffer[:count], expected) {
-			heardAt = readClock()
+		if interval, ok := frame.ParseHeartbeatDatagram(buffer[:count], cookie); ok {
+			heardAt = readClock() + interval - frame.HeartbeatInterval
 		}
 		// Each event loop of the gateway sends its own datagrams.
 		if heardAt-checkedAt >= frame.HeartbeatInterval*3/4 {

@@ -39,7 +39,7 @@ const (
 	MaxControlSize = 8 << 10
 	// InitialCredit is the number of Data payload bytes that each side may send before any Credit frame.
 	InitialCredit = 64 << 10
-	// HeartbeatInterval is the longest time for which a gateway sends a client nothing.
+	// HeartbeatInterval is the longest time for which a gateway sends nothing in a session without a subscription.
 	HeartbeatInterval = 2 * time.Second
 )
 

@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,17 +12,20 @@ import (
 )
 
 // A subscription replaces most Heartbeat frames of a client's sessions with one UDP datagram in each
-// HeartbeatInterval, which nothing acknowledges (journal/idle-sessions.md):
+// DatagramInterval, which nothing acknowledges (journal/idle-sessions.md):
 //
 //  1. Opened states the gateway's client timeout, which bounds the interval below.
 //  2. The client sends the gateway a verdict query. The answer has a Cookie for the query's source.
 //  3. Each session presents the Cookie in a Subscribe frame, with a longer interval for its Heartbeat frames.
-//  4. The gateway sends heartbeatPrefix and the Cookie to that source, while any of those sessions remains.
+//  4. The gateway sends heartbeatPrefix, the Cookie and the seconds until the next datagram to that
+//     source, while any of those sessions remains.
 //  5. A client that misses a datagram sends a Heartbeat frame, which ends that session's subscription.
 const (
 	heartbeatPrefix = "OVGH\x01"
 	// HeartbeatDatagramSize is the size that AppendHeartbeatDatagram appends.
-	HeartbeatDatagramSize = len(heartbeatPrefix) + len(Cookie{})
+	HeartbeatDatagramSize = len(heartbeatPrefix) + len(Cookie{}) + 1
+	// DatagramInterval is the longest time between heartbeat datagrams. A verdict takes longer.
+	DatagramInterval = 3 * time.Second
 	// maxSubscribedInterval keeps the client leg in the tables of NATs and load balancers.
 	maxSubscribedInterval = 30 * time.Second
 	// intervalsPerClientTimeout bounds the error of a client timeout, which counts from a Heartbeat frame.
@@ -68,8 +72,19 @@ func (key *CookieKey) VerifyCookie(cookie Cookie) bool {
 }
 
 // AppendHeartbeatDatagram appends the datagram for the subscription with cookie.
-func AppendHeartbeatDatagram(buffer []byte, cookie Cookie) []byte {
-	return append(append(buffer, heartbeatPrefix...), cookie[:]...)
+func AppendHeartbeatDatagram(buffer []byte, cookie Cookie, interval time.Duration) []byte {
+	buffer = append(append(buffer, heartbeatPrefix...), cookie[:]...)
+	return append(buffer, byte(interval/time.Second))
+}
+
+// ParseHeartbeatDatagram returns the time until the next datagram, if datagram belongs to the subscription with cookie.
+func ParseHeartbeatDatagram(datagram []byte, cookie Cookie) (interval time.Duration, ok bool) {
+	payload, hasPrefix := bytes.CutPrefix(datagram, []byte(heartbeatPrefix))
+	if !hasPrefix || len(datagram) != HeartbeatDatagramSize || Cookie(payload) != cookie {
+		return 0, false
+	}
+	interval = time.Duration(payload[len(cookie)]) * time.Second
+	return interval, interval >= HeartbeatInterval && interval <= DatagramInterval
 }
 
 // AppendSubscribe appends a Subscribe frame: cookie, and one byte with the seconds of interval.

@@ -35,14 +35,19 @@ func TestSubscribedIntervalFollowsTheClientTimeout(t *testing.T) {
 	}
 }
 
-func FuzzSubscribeAndStreamQuery(f *testing.F) {
+func FuzzSubscriptionAndStreamQuery(f *testing.F) {
 	answer, _ := EncodeVerdictAnswer(&ovgatev1.VerdictAnswer{Incarnation: 7})
 	f.Add(AppendSubscribe(nil, Cookie{1}, time.Minute)[HeaderSize:])
+	f.Add(AppendHeartbeatDatagram(nil, Cookie{1}, DatagramInterval))
+	f.Add(AppendHeartbeatDatagram(nil, Cookie{2}, DatagramInterval))
 	f.Add(EncodeStreamQuery(7))
 	f.Add(EncodeStreamAnswer(answer))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if cookie, interval, err := ParseSubscribe(input); err == nil && !bytes.Equal(AppendSubscribe(nil, cookie, interval)[HeaderSize:], input) {
 			t.Fatalf("subscribe payload %x does not survive a round trip", input)
+		}
+		if interval, ok := ParseHeartbeatDatagram(input, Cookie{1}); ok && !bytes.Equal(AppendHeartbeatDatagram(nil, Cookie{1}, interval), input) {
+			t.Fatalf("heartbeat %x does not survive a round trip", input)
 		}
 		incarnation, isQuery := ParseStreamQuery(input)
 		if isQuery && !bytes.Equal(EncodeStreamQuery(incarnation), input) {

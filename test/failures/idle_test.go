@@ -135,7 +135,7 @@ func TestHeartbeatsMoveToDatagramsAndBack(t *testing.T) {
 	duplex.RequireClose(t, sessions...)
 	time.Sleep(time.Second)
 	previous := bed.readCounter("heartbeats")
-	time.Sleep(heartbeatInterval + time.Second)
+	time.Sleep(frame.DatagramInterval + time.Second)
 	sockets := bed.requireSuccess(bed.newCommand("client", "ss", "--udp", "--all", "--no-header"))
 	if count := bed.readCounter("heartbeats") - previous; count != 0 || sockets != "" {
 		t.Errorf("after its last session the client has %d heartbeats and the sockets %q, expected none", count, sockets)
@@ -175,7 +175,7 @@ func TestClientTimeoutResetsSubscribedSessions(t *testing.T) {
 	bed := startTestbed(t, "--client-timeout", timeout.String())
 	sessions := bed.openSubscribedSessions(client.Options{ClientTimeout: timeout})
 	start := bed.disconnectClient()
-	if delay := duplex.RequireClientResets(t, sessions, client.CodeClientTimeout, start, timeout+time.Second); delay < timeout-heartbeatInterval-time.Second {
+	if delay := duplex.RequireClientResets(t, sessions, client.CodeClientTimeout, start, timeout+frame.DatagramInterval-heartbeatInterval+time.Second); delay < timeout-heartbeatInterval-time.Second {
 		t.Errorf("first client was reset after %s, expected %s of silence", delay, timeout)
 	}
 	if delay := duplex.RequireGuestResets(t, sessions, start, timeout+frame.GetSubscribedInterval(timeout)+time.Second); delay < timeout {
@@ -200,7 +200,7 @@ func (socket observedSocket) Read(buffer []byte) (int, error) {
 // The clients' heartbeats have different phases, and most of their witnesses cannot learn the verdict.
 func TestLosingSideResetsSubscribedSessions(t *testing.T) {
 	t.Parallel()
-	const clientCount = 8
+	const clientCount = 24
 	fleet := duplex.StartFleet(t, "--gateways", "4")
 	var sessions []*duplex.Session
 	subscribed := make(chan struct{}, clientCount)
@@ -213,7 +213,7 @@ func TestLosingSideResetsSubscribedSessions(t *testing.T) {
 			}
 			return socket, err
 		}}), victim))
-		time.Sleep(heartbeatInterval / clientCount)
+		time.Sleep(frame.DatagramInterval / clientCount)
 	}
 	for count := range clientCount {
 		select {

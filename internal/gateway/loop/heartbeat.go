@@ -39,8 +39,8 @@ type subscriber struct {
 // getSubscriberKey returns a prefix of a verified cookie, which includes its endpoint.
 func getSubscriberKey(cookie frame.Cookie) uint64 { return binary.BigEndian.Uint64(cookie[:]) }
 
-func (loop *Loop) getNextIdleVisit() time.Duration {
-	return (loop.now + frame.HeartbeatInterval).Truncate(idleTimerResolution)
+func (loop *Loop) getNextIdleVisit(interval time.Duration) time.Duration {
+	return (loop.now + interval).Truncate(idleTimerResolution)
 }
 
 func (loop *Loop) acquireSubscriber(cookie frame.Cookie) *subscriber {
@@ -64,10 +64,15 @@ func (s *subscriber) HandleTimer() {
 		delete(loop.subscribers.byKey, getSubscriberKey(s.cookie))
 		return
 	}
-	loop.timers.Schedule(s, loop.getNextIdleVisit())
+	interval := frame.DatagramInterval
+	if loop.config.Gateway.MayBecomeSuspected() {
+		// A partition may have begun up to 1.5 s ago, and the client must learn a verdict within 5 s of that.
+		interval = frame.HeartbeatInterval
+	}
+	loop.timers.Schedule(s, loop.getNextIdleVisit(interval))
 	if !loop.config.Gateway.MayBeSuspected() {
 		datagram := loop.subscribers.sender.Reserve(s.cookie.Endpoint(), frame.HeartbeatDatagramSize)
-		frame.AppendHeartbeatDatagram(datagram[:0], s.cookie)
+		frame.AppendHeartbeatDatagram(datagram[:0], s.cookie, interval)
 		loop.subscribers.hasQueued = true
 	}
 }
@@ -123,7 +128,7 @@ func (s *relay) sendHeartbeat() time.Duration {
 	due := s.client.SendHeartbeat(interval)
 	if s.subscriber != nil {
 		// The heartbeat goes out at the last regular visit before it is due.
-		return s.loop.getNextIdleVisit()
+		return s.loop.getNextIdleVisit(frame.HeartbeatInterval)
 	}
 	return due
 }
