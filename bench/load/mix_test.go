@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -36,6 +37,7 @@ type corruptingConn struct {
 
 func (conn corruptingConn) Write(data []byte) (int, error) {
 	if len(data) >= conn.minSize {
+		data = bytes.Clone(data)
 		data[len(data)-1] ^= 1
 	}
 	return conn.Conn.Write(data)
