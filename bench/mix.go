@@ -15,7 +15,7 @@ import (
 const (
 	// minMixHostCount is one gateway's share of the hosts of storm.yaml.
 	minMixHostCount = 75
-	mixWarmUpTime   = load.MixStartPeriod + time.Second
+	mixWarmUpTime   = load.MixStartPeriod + idleSettleTime
 
 	// The search for the capacity adds capacityStep sessions at a time, while the latency's p99 is within capacityLatencyMillis.
 	capacityStep          = 3750
@@ -28,16 +28,16 @@ func (r *runner) newMixConfig(sessionCount int) testbed.Config {
 }
 
 // startMix returns when sessionCount further sessions with the mix of storm.yaml are in their steady state.
-func startMix(ctx context.Context, d *testbed.Deployment, sessionCount int) (testbed.Worker, error) {
+func startMix(ctx context.Context, d *testbed.Deployment, sessionCount int) ([]testbed.Worker, error) {
 	storm, err := workload.Parse("storm.yaml", workloads.Storm)
 	if err != nil {
-		return testbed.Worker{}, err
+		return nil, err
 	}
-	worker, err := d.StartWorker(load.Spec{Pattern: load.PatternMix, SessionCount: sessionCount, Kinds: storm.Sessions.Kinds})
+	workers, err := d.StartSeparateClients(load.Spec{Pattern: load.PatternMix, SessionCount: sessionCount, Kinds: storm.Sessions.Kinds})
 	if err != nil {
-		return testbed.Worker{}, err
+		return nil, err
 	}
-	return worker, waitFor(ctx, mixWarmUpTime)
+	return workers, waitFor(ctx, mixWarmUpTime)
 }
 
 // measureMix observes the workers for the duration of one run, and returns the p99 of their latencies in ms.
@@ -66,16 +66,16 @@ func (r *runner) measureSessionMix(ctx context.Context) error {
 		return err
 	}
 	return r.useEachSystem(ctx, r.newMixConfig(sessionCount), func(d *testbed.Deployment) error {
-		worker, err := startMix(ctx, d, sessionCount)
+		workers, err := startMix(ctx, d, sessionCount)
 		if err != nil {
 			return err
 		}
-		if err := r.holdLoad(ctx, d, worker); err != nil {
+		if err := r.holdLoad(ctx, d, workers...); err != nil {
 			return err
 		}
 		var rates []float64
 		for range r.runCount {
-			w, p99, err := r.measureMix(ctx, d, worker)
+			w, p99, err := r.measureMix(ctx, d, workers...)
 			if err != nil {
 				return err
 			}
@@ -102,11 +102,11 @@ func (r *runner) measureSessionCapacity(ctx context.Context) error {
 		var workers []testbed.Worker
 		capacities, windows := make([]int, r.runCount), make([]window, r.runCount)
 		for sessionCount, isWithinLimit := capacityStep, true; isWithinLimit && sessionCount <= maxCapacity; sessionCount += capacityStep {
-			worker, err := startMix(ctx, d, capacityStep)
+			added, err := startMix(ctx, d, capacityStep)
 			if err != nil {
 				return err
 			}
-			workers = append(workers, worker)
+			workers = append(workers, added...)
 			isWithinLimit = false
 			var latencies, loads []float64
 			for runIndex := range r.runCount {

@@ -189,7 +189,7 @@ func runMix(w *worker, state *sessionState) error {
 		if err := errors.Join(err, state.session.Close()); err != nil {
 			return err
 		}
-		if state.session, err = w.dialer.openSession(state.endpoint); err != nil {
+		if state.session, err = state.dialer.openSession(state.endpoint); err != nil {
 			return err
 		}
 	}

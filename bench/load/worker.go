@@ -64,6 +64,7 @@ type worker struct {
 type sessionState struct {
 	index    int
 	endpoint Endpoint
+	dialer   *dialer
 	session  session
 	count    atomic.Int64
 	log      messageLog
@@ -107,13 +108,13 @@ func (w *worker) openSessions() error {
 			continue
 		}
 		group.Go(func() (err error) {
-			sessionDialer := w.dialer
+			state.dialer = w.dialer
 			if w.spec.SeparateClients {
-				if sessionDialer, err = w.spec.newDialer(); err != nil {
+				if state.dialer, err = w.spec.newDialer(); err != nil {
 					return err
 				}
 			}
-			if state.session, err = sessionDialer.openSession(state.endpoint); err != nil || w.spec.OpeningBytes == 0 {
+			if state.session, err = state.dialer.openSession(state.endpoint); err != nil || w.spec.OpeningBytes == 0 {
 				return err
 			}
 			offset := newPayload()
