@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -93,7 +94,7 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 	defer framePool.Put(frame)
 	defer handler.EndBatch()
 	for range readBatchSize {
-		size, err := unix.Read(descriptor, frame[:])
+		size, err := readFrame(descriptor, frame)
 		if err != nil {
 			return err
 		}
@@ -103,6 +104,15 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 		}
 	}
 	return nil
+}
+
+// readFrame does not block. An ordinary system call would wake the runtime's monitor thread in an idle process.
+func readFrame(descriptor int, frame *[maxFrameSize]byte) (int, error) {
+	size, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(descriptor), uintptr(unsafe.Pointer(frame)), maxFrameSize)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
 }
 
 // handleFrame processes one frame with its virtio header. It returns a reply, which aliases frame, or nil.
