@@ -59,6 +59,7 @@ type incarnation struct {
 	subscription *feed.Subscription
 	reporter     *feed.Reporter
 	loops        []*monitoredLoop
+	dispatcher   *loop.Dispatcher
 	gate         *gate
 	locations    *locations
 	peers        peerViews
@@ -94,9 +95,7 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	})()
 
 	var loops, workers sync.WaitGroup
-	for _, eventLoop := range inc.loops {
-		loops.Go(eventLoop.Run)
-	}
+	loops.Go(inc.dispatcher.Run)
 	server := inc.newClusterServer()
 	clusterListener := admission.LimitConnections(listeners.cluster, reservedDescriptors/2)
 	workers.Go(func() { _ = server.ServeTLS(clusterListener, "", "") })
@@ -165,7 +164,15 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 }
 
 // createLoops creates one loop for each socket, or none.
-func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, limits *session.Limits) error {
+func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress netip.Addr, limits *session.Limits) (err error) {
+	var created []*loop.Loop
+	defer func() {
+		if err != nil {
+			for _, eventLoop := range created {
+				eventLoop.Discard()
+			}
+		}
+	}()
 	for index, socket := range dataSockets {
 		eventLoop, err := loop.New(loop.Config{
 			Gateway:        inc,
@@ -183,14 +190,13 @@ func (inc *incarnation) createLoops(dataSockets []*tunnel.Socket, ingressAddress
 			StartTime:      inc.startTime,
 		})
 		if err != nil {
-			for _, created := range inc.loops {
-				created.Discard()
-			}
 			return err
 		}
+		created = append(created, eventLoop)
 		inc.loops = append(inc.loops, &monitoredLoop{Loop: eventLoop})
 	}
-	return nil
+	inc.dispatcher, err = loop.NewDispatcher(created)
+	return err
 }
 
 // registerIncarnation retries until the control plane leases an address, refuses for good, or ctx ends.

@@ -1,5 +1,5 @@
-// Package loop is the gateway's data path. Each Loop is one goroutine with an epoll instance and
-// a tunnel socket. It owns its sessions and runs every packet to completion:
+// Package loop is the gateway's data path. Each Loop has an epoll instance and a tunnel socket, and
+// runs on one goroutine at a time. It owns its sessions and runs every packet to completion:
 //
 //	toward the guest:  client leg -> relay -> session.Session -> tcp.Endpoint -> guestLeg.ReservePacket
 //	toward the client: Loop.handleDatagram -> tcp.Endpoint -> relay -> session.Session -> client leg
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,9 +49,6 @@ const (
 	strayResetRate = 20000
 	// timerResolution spreads the heartbeats of many sessions over short iterations.
 	timerResolution = 8 * time.Millisecond
-	// yieldInterval is below the 10 ms after which the runtime preempts a goroutine that has not yielded.
-	// For one in a system call it takes the processor away, and then polls every 20 µs for a while.
-	yieldInterval = 7 * time.Millisecond
 )
 
 // Gateway is what a Loop needs from its incarnation. The methods are called from every loop and must not block.
@@ -111,15 +107,21 @@ type Loop struct {
 	sessionCount                    atomic.Int32
 	// needsIteration and isSleeping let wake skip its system call while the loop runs.
 	needsIteration, isSleeping atomic.Bool
-	probe                      delayProbe
-	overlayCosts               overlayCosts
+	// dispatcher is nil while the loop has its own goroutine.
+	dispatcher   atomic.Pointer[Dispatcher]
+	probe        delayProbe
+	overlayCosts overlayCosts
 
 	mutex    sync.Mutex
 	tasks    []func()
 	isClosed bool
 
-	// The remaining fields belong to the goroutine in Run.
-	now          time.Duration
+	// The remaining fields belong to the goroutine that runs the loop.
+	now time.Duration
+	// deadline is the time at which the next iteration is due, or zero.
+	deadline     time.Duration
+	events       []unix.EpollEvent
+	activity     activity
 	lastTimerRun time.Duration
 	// tunnelReadUntil is a time before which all datagrams have been read: the socket was empty, or an answered probe left.
 	tunnelReadUntil time.Duration
@@ -142,10 +144,11 @@ type Loop struct {
 	closedLegs     closedLegQueues
 }
 
-// New returns a Loop, on which the caller must call Run or Discard.
+// New returns a Loop, which the caller must give to a Dispatcher or Discard.
 func New(config Config) (*Loop, error) {
 	loop := &Loop{
 		config:       config,
+		events:       make([]unix.EpollEvent, maxEventCount),
 		receiver:     config.Socket.NewReceiver(receiveBatchSize),
 		sender:       config.Socket.NewSender(),
 		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
@@ -193,7 +196,12 @@ func (loop *Loop) closeDescriptors() {
 }
 
 func (loop *Loop) wake() {
-	if !loop.needsIteration.Swap(true) && loop.isSleeping.Load() {
+	if loop.needsIteration.Swap(true) {
+		return
+	}
+	if d := loop.dispatcher.Load(); d != nil {
+		loop.wakeDispatcher(d)
+	} else if loop.isSleeping.Load() {
 		loop.signalDescriptor(loop.wakeDescriptor)
 	}
 }
@@ -227,58 +235,48 @@ func (loop *Loop) runTaskAndWait(task func()) {
 	}
 }
 
-// Stop makes Run reset all sessions with gateway_lost and return.
+// Stop ends the loop, which resets all sessions with gateway_lost.
 func (loop *Loop) Stop() { loop.postTask(func() { loop.isStopping = true }) }
 
 // Discard releases a Loop that has never run.
 func (loop *Loop) Discard() { loop.shutDown() }
 
-// Run serves sessions until Stop.
-func (loop *Loop) Run() {
-	events := make([]unix.EpollEvent, maxEventCount)
-	handleDatagram := loop.handleDatagram
-	var deadline, lastYield time.Duration
-	for !loop.isStopping {
-		count := loop.waitForEvents(events, deadline)
-		loop.now = time.Since(loop.config.StartTime)
-		if loop.config.Gateway.IsFenced(loop.now) {
-			break
-		}
-		loop.timers.Advance(loop.now)
-		loop.subscribers.flushDatagrams()
-		loop.runTasks()
-		eventCount, hasDatagrams := loop.handleEvents(events[:count])
-		for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {
-			// Sending first lets the guests work while the loop relays their earlier answers.
-			loop.flushTunnel()
-			loop.now = time.Since(loop.config.StartTime)
-			hasDatagrams = loop.receiver.Poll(handleDatagram)
-		}
-		if !hasDatagrams {
-			loop.tunnelReadUntil = loop.now
-		}
-		// The answer that a timer waits for may be among the unread datagrams. Retransmitting then
-		// would add work faster than an overloaded loop can read the acknowledgments.
-		if loop.now-loop.tunnelReadUntil <= maxTunnelLag || loop.now-loop.lastTimerRun >= maxTimerDelay {
-			loop.lastTimerRun = loop.now
-			loop.stack.RunTimers()
-		}
-		loop.scheduler.RunTimers()
-		deadline = loop.finishIteration(eventCount)
-		switch probe := &loop.probe; {
-		case probe.reachedAt == 0:
-		case probe.precedingEventCount <= 0 && loop.tunnelReadUntil >= probe.reachedAt:
-			probe.recordCompletion(time.Since(loop.config.StartTime))
-		default:
-			// A socket that the last batch has just emptied causes no further event.
-			deadline = loop.now
-		}
-		if loop.now-lastYield >= yieldInterval {
-			lastYield = loop.now
-			runtime.Gosched()
-		}
+// runIteration handles events, the tasks and the timers, and sets the deadline.
+func (loop *Loop) runIteration(events []unix.EpollEvent) {
+	loop.now = time.Since(loop.config.StartTime)
+	if loop.config.Gateway.IsFenced(loop.now) {
+		loop.isStopping = true
+		return
 	}
-	loop.shutDown()
+	loop.timers.Advance(loop.now)
+	loop.subscribers.flushDatagrams()
+	loop.runTasks()
+	eventCount, hasDatagrams := loop.handleEvents(events)
+	for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {
+		// Sending first lets the guests work while the loop relays their earlier answers.
+		loop.flushTunnel()
+		loop.now = time.Since(loop.config.StartTime)
+		hasDatagrams = loop.receiver.Poll(loop.handleDatagram)
+	}
+	if !hasDatagrams {
+		loop.tunnelReadUntil = loop.now
+	}
+	// The answer that a timer waits for may be among the unread datagrams. Retransmitting then
+	// would add work faster than an overloaded loop can read the acknowledgments.
+	if loop.now-loop.tunnelReadUntil <= maxTunnelLag || loop.now-loop.lastTimerRun >= maxTimerDelay {
+		loop.lastTimerRun = loop.now
+		loop.stack.RunTimers()
+	}
+	loop.scheduler.RunTimers()
+	loop.deadline = loop.finishIteration(eventCount)
+	switch probe := &loop.probe; {
+	case probe.reachedAt == 0:
+	case probe.precedingEventCount <= 0 && loop.tunnelReadUntil >= probe.reachedAt:
+		probe.recordCompletion(time.Since(loop.config.StartTime))
+	default:
+		// A socket that the last batch has just emptied causes no further event.
+		loop.deadline = loop.now
+	}
 }
 
 // handleEvents returns the number of events that it has handled, and whether the tunnel socket is readable.
@@ -303,20 +301,17 @@ func (loop *Loop) handleEvents(events []unix.EpollEvent) (handledCount int, hasD
 	return handledCount, hasDatagrams
 }
 
-// waitForEvents blocks until deadline at most. A zero deadline means none.
-func (loop *Loop) waitForEvents(events []unix.EpollEvent, deadline time.Duration) int {
-	timeoutMillis := -1
-	if deadline != 0 {
-		timeoutMillis = int(max(0, deadline-loop.now+time.Millisecond-1) / time.Millisecond)
-	}
+// waitForEvents blocks for timeout at most, rounded up to a millisecond. The result is valid until the next call.
+func (loop *Loop) waitForEvents(timeout time.Duration) []unix.EpollEvent {
+	timeoutMillis := int(max(0, timeout+time.Millisecond-1) / time.Millisecond)
 	loop.isSleeping.Store(true)
 	if loop.needsIteration.Load() {
 		timeoutMillis = 0
 	}
-	count, _ := unix.EpollWait(loop.epollDescriptor, events, timeoutMillis) // EINTR is the only possible error.
+	count, _ := unix.EpollWait(loop.epollDescriptor, loop.events, timeoutMillis) // EINTR is the only possible error.
 	loop.isSleeping.Store(false)
 	loop.needsIteration.Store(false)
-	return max(0, count)
+	return loop.events[:max(0, count)]
 }
 
 func (loop *Loop) runTasks() {
@@ -342,11 +337,14 @@ func (loop *Loop) finishIteration(eventCount int) time.Duration {
 	}
 	loop.counters.publishCounts(loop.config.Metrics)
 	loop.overlayCosts.endIntervalIfDue(loop.now)
-	if len(loop.deferred)+loop.bulk.queue.Len()+loop.eventQueue.Len() > 0 {
+	if len(loop.deferred) > 0 || loop.hasBacklog() {
 		return loop.now
 	}
 	return timerwheel.GetEarlier(deadline, loop.timers.GetDeadline())
 }
+
+// hasBacklog reports whether the loop has more work than one iteration does.
+func (loop *Loop) hasBacklog() bool { return loop.bulk.queue.Len()+loop.eventQueue.Len() > 0 }
 
 func (loop *Loop) shutDown() {
 	loop.mutex.Lock()
