@@ -51,3 +51,7 @@ With all data directories empty, fc94469 created a store in which the deleted fi
 | Both, and a one-time command wherever the marker cannot be written | Chosen. |
 
 A node listens for gateways for 3 s before it agrees to a creation, but no longer than its CA is old, so a simulated cluster starts without a delay. A member that objects reports its replica as damaged, which stops members of the old version too. One case remains: new control machines with fresh credentials while no gateway runs. That is the same sequence of steps as a first installation.
+
+## The gateway's own copy can be the old one
+
+A later review cut a draining gateway off from the control nodes and ran `undrain`. The command succeeded, and the gateway reset all 5 of its sessions at the canceled deadline. An undrain that waits for the gateway would have been truthful, and would have saved no session. A reset cannot be undone and a late one only costs time, so a gateway now enforces a deadline only within 3 s of a contact with the store's quorum. An undrain that it misses in those 3 s is still too late. Late locations do not count, or a migration storm could postpone a drain.

@@ -106,7 +106,12 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 
 // Lag returns the age of the oldest gap or backlog, or of the last contact with the store's quorum.
 func (subscription *Subscription) Lag() time.Duration {
-	return max(subscription.readClock()-time.Duration(subscription.confirmedAt.Load()), time.Duration(subscription.gapAge.Load()))
+	return max(subscription.GetContactAge(), time.Duration(subscription.gapAge.Load()))
+}
+
+// GetContactAge returns the time since the last contact with the store's quorum.
+func (subscription *Subscription) GetContactAge() time.Duration {
+	return subscription.readClock() - time.Duration(subscription.confirmedAt.Load())
 }
 
 // GetControlTime returns the control plane's wall clock: that of the last heartbeat, advanced by the

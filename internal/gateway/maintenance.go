@@ -14,6 +14,8 @@ const (
 	minRefreshInterval = 20 * time.Millisecond
 	// drainResetPeriod is the time before a drain's deadline over which the remaining sessions are reset.
 	drainResetPeriod = 10 * time.Second
+	// maxDeadlineContactAge postpones the resets of a gateway that may have missed an undrain.
+	maxDeadlineContactAge = 3 * time.Second
 )
 
 // runMaintenance does the periodic work that may wait for the loops, until ctx ends.
@@ -28,7 +30,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 			inc.gate.expireTickets(inc.getTime())
 			inc.countStalledSessions()
 			drain := inc.gate.getStatus().drain
-			if drain.GetDraining() && drain.DeadlineUnixMs != 0 {
+			if drain.GetDraining() && drain.DeadlineUnixMs != 0 && inc.subscription.GetContactAge() <= maxDeadlineContactAge {
 				inc.resetFraction(deadline.getResetFraction(drain.DeadlineUnixMs, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))
 			}
 		}
