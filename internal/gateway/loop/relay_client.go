@@ -16,7 +16,7 @@ func (s *relay) OnClientLoss(loss session.Loss) { s.machine.OnClientLoss(loss, s
 func (s *relay) OnClientProgress()              { s.machine.Flush(s.loop.now) }
 
 func (s *relay) ScheduleInput(isBulk bool) {
-	if isBulk {
+	if isBulk && !s.machine.IsInputUnreserved() {
 		s.queueBulkWork()
 	} else {
 		s.deferWork()
@@ -32,6 +32,9 @@ func (s *relay) deferWork() {
 
 func (s *relay) runDeferredWork() {
 	s.isDeferred = false
+	if s.machine.IsInputUnreserved() {
+		s.client.ContinueInput(shortTurnReadSize)
+	}
 	if !s.machine.IsFlushed() && s.machine.ToClient.Queued() > maxSmallSize {
 		s.queueBulkWork()
 	}

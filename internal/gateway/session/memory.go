@@ -19,6 +19,12 @@ const (
 	maxPollInterval = 250 * time.Millisecond
 )
 
+// IsInputUnreserved reports whether memory is short and the client has only its initial credit. The owner then
+// reads the client's socket without waiting for a turn, because the kernel needs up to twice the bytes' size.
+func (s *stream) IsInputUnreserved() bool {
+	return s.ToGuest.window.Size() == frame.InitialCredit && s.account.limits.isUnderPressure()
+}
+
 // consumeWindow is frame.Window.Consume within the account.
 func (s *stream) consumeWindow(window *frame.Window, count, maxSize int, now time.Duration) int {
 	size := window.Size()
