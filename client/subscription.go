@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"math"
-	"strings"
+	"net"
 	"sync"
 	"time"
 
@@ -70,7 +70,7 @@ func (monitor *monitor) requestSubscription(conn *Conn) {
 	case current.cancel == nil && readClock() >= current.retryAt:
 		ctx, cancel := context.WithCancel(context.Background())
 		current.cancel = cancel
-		go monitor.runSubscription(ctx, current, conn.info.GatewayEndpoint, conn.info.Incarnation, strings.Fields(conn.gatewayWitnesses.Value()))
+		go monitor.runSubscription(ctx, current, conn.info.GatewayEndpoint, conn.info.Incarnation)
 	}
 }
 
@@ -93,7 +93,7 @@ func (monitor *monitor) leaveSubscription(conn *Conn) {
 	}
 }
 
-func (monitor *monitor) runSubscription(ctx context.Context, current *subscription, endpoint string, incarnation uint64, witnesses []string) {
+func (monitor *monitor) runSubscription(ctx context.Context, current *subscription, endpoint string, incarnation uint64) {
 	all := &monitor.subscriptions
 	start := readClock()
 	heardAt := start
@@ -105,8 +105,30 @@ func (monitor *monitor) runSubscription(ctx context.Context, current *subscripti
 	defer closeSocket()
 	if cookie := exchangeDatagrams(socket, incarnation).GetHeartbeatCookie(); len(cookie) == len(frame.Cookie{}) {
 		all.startSubscription(current, frame.Cookie(cookie))
-		closeSocket()
-		heardAt = monitor.waitForPush(ctx, endpoint, incarnation, witnesses)
+		heardAt = all.receiveHeartbeats(current, socket, frame.Cookie(cookie))
+	}
+}
+
+// receiveHeartbeats returns the time of the last heartbeat, before silenceThreshold has passed since. A
+// datagram counts as the Heartbeat frame whose successor would be due at the same time as its own.
+func (all *subscriptions) receiveHeartbeats(current *subscription, socket net.Conn, cookie frame.Cookie) time.Duration {
+	buffer := make([]byte, frame.HeartbeatDatagramSize+1)
+	heardAt := readClock()
+	for checkedAt := heardAt; ; {
+		count, err := readDatagram(socket, buffer, heardAt+silenceThreshold-2*recheckDuration)
+		if err != nil {
+			return heardAt
+		}
+		if interval, ok := frame.ParseHeartbeatDatagram(buffer[:count], cookie); ok {
+			heardAt = readClock() + interval - frame.HeartbeatInterval
+		}
+		// Each event loop of the gateway sends its own datagrams.
+		if heardAt-checkedAt >= frame.HeartbeatInterval*3/4 {
+			checkedAt = heardAt
+			if !all.checkSessions(current) {
+				return heardAt
+			}
+		}
 	}
 }
 

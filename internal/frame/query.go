@@ -95,12 +95,3 @@ func ParseVerdictAnswer(datagram []byte) (*ovgatev1.VerdictAnswer, error) {
 	answer := &ovgatev1.VerdictAnswer{}
 	return answer, proto.Unmarshal(payload, answer)
 }
-
-// RequestPush makes the witness that receives the query datagram send the verdict as soon as it has one.
-func RequestPush(datagram []byte) []byte {
-	datagram[streamQuerySize] = 1
-	return datagram
-}
-
-// IsPushRequested requires a valid query.
-func IsPushRequested(datagram []byte) bool { return datagram[streamQuerySize] == 1 }

@@ -81,7 +81,6 @@ type Mesh struct {
 	helloOutput  *rate.Limiter
 	// mayBeSuspected and mayBecomeSuspected copy the monitor's, for readers that must not wait for the mutex.
 	mayBeSuspected, mayBecomeSuspected atomic.Bool
-	pushTargets                        pushTargets
 
 	mutex    sync.RWMutex
 	peers    peerTable

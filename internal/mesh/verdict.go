@@ -91,9 +91,6 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 		stored.signed = signed
 	}
 	mesh.mutex.Unlock()
-	if isNew {
-		go mesh.pushVerdict(incarnation)
-	}
 	if isNew && mesh.callbacks.Verdict != nil {
 		mesh.callbacks.Verdict(verdict, signed)
 	}

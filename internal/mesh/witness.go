@@ -18,9 +18,6 @@ func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.Co
 		if !ok {
 			return
 		}
-		if frame.IsPushRequested(datagram) {
-			mesh.pushTargets.renewTarget(socket, pushTarget{subject, source}, mesh.getTime())
-		}
 		answer := mesh.buildVerdictAnswer(subject)
 		answer.ClientAddress = source.Addr().String()
 		// A client takes the cookie for a heartbeat.
