@@ -28,8 +28,6 @@ require (
 
 require github.com/digitalocean/go-libvirt v0.0.0-20261013170128-efbbdf578ac8
 
-require github.com/cilium/ebpf v0.22.0
-
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/cenkalti/backoff/v5 v5.0.3 // indirect

@@ -115,10 +115,6 @@ func (all *subscriptions) receiveHeartbeats(current *subscription, socket net.Co
 	buffer := make([]byte, frame.HeartbeatDatagramSize+1)
 	heardAt := readClock()
 	for checkedAt := heardAt; ; {
-		time.Sleep(heardAt + frame.HeartbeatInterval - readClock())
-		if _, err := socket.Write(frame.AppendHeartbeatDatagram(buffer[:0], cookie, frame.DatagramInterval)); err != nil {
-			return heardAt
-		}
 		count, err := readDatagram(socket, buffer, heardAt+silenceThreshold-2*recheckDuration)
 		if err != nil {
 			return heardAt

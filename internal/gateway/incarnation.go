@@ -102,7 +102,6 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	workers.Go(func() { inc.acceptClients(listeners.clients) })
 	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries, &inc.cookieKey) })
 	workers.Go(inc.mesh.Serve)
-	workers.Go(func() { inc.runKernelAnswers(ctx) })
 	if inc.public != nil {
 		workers.Go(func() { inc.public.Run(ctx) })
 	}

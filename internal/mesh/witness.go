@@ -14,10 +14,6 @@ import (
 // nil unless the node is a gateway.
 func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.CookieKey) {
 	socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
-		if cookieKey != nil && len(datagram) == frame.HeartbeatDatagramSize && !mesh.MayBeSuspected() {
-			socket.Send(source, datagram) // The kernel does not answer without CAP_BPF and CAP_NET_ADMIN.
-			return
-		}
 		subject, ok := frame.ParseVerdictQuery(datagram)
 		if !ok {
 			return

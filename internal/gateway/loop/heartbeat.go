@@ -51,6 +51,7 @@ func (loop *Loop) acquireSubscriber(cookie frame.Cookie) *subscriber {
 	if found == nil {
 		found = &subscriber{loop: loop, cookie: cookie}
 		loop.subscribers.byKey[getSubscriberKey(cookie)] = found
+		loop.timers.Schedule(found, loop.now)
 	}
 	found.sessionCount++
 	return found
@@ -103,7 +104,6 @@ func (s *relay) OnClientUnsubscribe() {
 func (s *relay) releaseSubscriber() {
 	if s.subscriber != nil {
 		s.subscriber.sessionCount--
-		delete(s.loop.subscribers.byKey, getSubscriberKey(s.subscriber.cookie))
 		s.subscriber = nil
 	}
 }
