@@ -2,16 +2,19 @@ package failures
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -159,6 +162,55 @@ func TestOutageKeepsSubscribedSessions(t *testing.T) {
 	duplex.RequireClose(t, sessions...)
 }
 
+// The heartbeats still arrive.
+func TestSubscribedSessionWarnsIfItsBytesAreDropped(t *testing.T) {
+	t.Parallel()
+	bed, warnings := startTestbed(t), make(lineWriter, 1)
+	sessions := bed.openSubscribedSessions(client.Options{Logger: slog.New(slog.NewTextHandler(warnings, nil))})
+	bed.applyRules("client", "table ip test { chain output { type filter hook output priority 0; drop; }; }")
+	sendIfActive(sessions)
+	select {
+	case line := <-warnings:
+		if !strings.Contains(line, "waiting for the network") {
+			t.Errorf("the client logged %q, expected the warning", line)
+		}
+	case <-time.After(addressChangeLimit):
+		t.Errorf("the client logged nothing within %s, expected the warning", addressChangeLimit)
+	}
+	bed.run("client", "nft delete table ip test")
+	duplex.RequireExchange(t, sessions...)
+}
+
+// lineWriter drops the lines for which it has no room.
+type lineWriter chan string
+
+func (writer lineWriter) Write(line []byte) (int, error) {
+	select {
+	case writer <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+// The release has no subscriptions, and answers over TCP only with TLS.
+func TestReleasedFleetDeliversTheVerdict(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := harness.StartWithSimulator(t, filepath.Join(harness.BuildRelease(t), "ovgate-sim"), "--controls", "1", "--gateways", "1", "--gateway-cores", "2")
+	guest := duplex.CreateGuest(t, c, "web", "host-0")
+	withoutUDP := client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if network == "udp" {
+			return nil, syscall.EPERM
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	sessions := []*duplex.Session{guest.Open(c.NewClient(client.Options{})), guest.Open(c.NewClient(withoutUDP))}
+	time.Sleep(2 * heartbeatInterval)
+	start := time.Now()
+	c.RunSim(gatewayFaults["frozen"]...)
+	requireGatewayLoss(t, sessions, start)
+}
+
 func TestChangedAddressResetsSubscribedSessions(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t)
@@ -174,6 +226,10 @@ func TestClientTimeoutResetsSubscribedSessions(t *testing.T) {
 	const timeout = time.Minute
 	bed := startTestbed(t, "--client-timeout", timeout.String())
 	sessions := bed.openSubscribedSessions(client.Options{ClientTimeout: timeout})
+	time.Sleep(2 * frame.GetSubscribedInterval(timeout))
+	if count := bed.readCounter("queries"); count != 1 {
+		t.Fatalf("the client has sent %d queries, expected only the one for its cookie", count)
+	}
 	start := bed.disconnectClient()
 	if delay := duplex.RequireClientResets(t, sessions, client.CodeClientTimeout, start, timeout+frame.DatagramInterval-heartbeatInterval+time.Second); delay < timeout-heartbeatInterval-time.Second {
 		t.Errorf("first client was reset after %s, expected %s of silence", delay, timeout)

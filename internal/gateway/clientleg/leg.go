@@ -42,7 +42,7 @@ type Leg interface {
 	// SendControl sends an encoded frame that carries no stream state, if the leg has frames.
 	SendControl(encoded []byte)
 	// SendHeartbeat sends one if the leg has frames and has sent nothing for interval. It returns the time of the next call.
-	// A subscription extends interval, and then needs a call in each frame.HeartbeatInterval instead.
+	// A subscription extends interval by the excess of its own over frame.HeartbeatInterval.
 	SendHeartbeat(interval time.Duration) time.Duration
 }
 

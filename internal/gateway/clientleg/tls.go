@@ -162,8 +162,7 @@ func (leg *tlsLeg) ReclaimCredit(size int) bool {
 
 func (leg *tlsLeg) SendHeartbeat(interval time.Duration) time.Duration {
 	now := leg.group.getTime()
-	// The regular interval and the wait for the next call both count toward the subscribed one.
-	interval += max(0, leg.subscribedInterval-2*frame.HeartbeatInterval)
+	interval += max(0, leg.subscribedInterval-frame.HeartbeatInterval)
 	if due := leg.lastSend + interval; now < due {
 		return due
 	}

@@ -127,8 +127,8 @@ func (s *relay) sendHeartbeat() time.Duration {
 	s.sendWitnesses()
 	due := s.client.SendHeartbeat(interval)
 	if s.subscriber != nil {
-		// The heartbeat goes out at the last regular visit before it is due.
-		return s.loop.getNextIdleVisit(frame.HeartbeatInterval)
+		// The session still needs regular visits, for the list of witnesses and for its memory.
+		return s.loop.getNextIdleVisit(min(frame.HeartbeatInterval, due-s.loop.now+idleTimerResolution))
 	}
 	return due
 }
