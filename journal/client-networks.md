@@ -31,6 +31,10 @@ Only the chosen option was built.
 
 A Linux socket reports a reset once, to whichever call comes first, and then reads as EOF. The first idea, an empty write as a poll, would therefore have turned aborts into clean ends. That led to an older fault: when the download's write took the error, the upload read EOF and sent the guest a FIN. `localConn` now checks each EOF. A reset after the peer's FIN (`EPIPE`) is no abort: a program that writes and exits during a pause causes one at the next keepalive, and its bytes must arrive. For the same reason, a connection that is closed in order keeps its session until the resume. The poll runs only while no read is pending, so idle sessions have no timer.
 
+## A login under a running `forward`
+
+`forward` rereads the token. After a login to another tenant, the same local port led to that tenant's VM of the same name. Tokens are opaque, and the old one has often expired by then, so `forward` asks for its tenant at the start, and names that tenant with every later token. A login to another cluster with the same tenant and VM names is still followed, since it looks like a finished replacement of the CA.
+
 ## Port 443
 
 An upgrade starts a second process at a port offset, which such a proxy refuses. Passing the listener between processes would also need the UDP verdict queries and the broker's reachability check to reach the right incarnation, and a rollback to fc94469 could not use it. One address for each process needs no code, and the test runs it behind tinyproxy.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 )
 
@@ -77,6 +78,11 @@ type forwarder struct {
 
 	mutex  sync.Mutex
 	dialer *client.Client
+	token  string
+	// owner describes the first token that a broker has accepted, and is nil until then.
+	owner            *ovgatev1.Token
+	ownerToken       string
+	isAskingForOwner bool
 }
 
 // runForward serves until ctx ends, and then resets the open sessions. It prints nothing unless
@@ -111,6 +117,7 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	for _, mapping := range mappings {
 		dialer.PrepareSessions(mapping.target)
 	}
+	shared.refreshClient(ctx)
 	for listener, target := range targets {
 		shared.running.Go(func() { shared.acceptConnections(ctx, listener, target) })
 	}
@@ -131,7 +138,9 @@ func (shared *forwarder) acceptConnections(ctx context.Context, listener *net.TC
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		dialer := shared.refreshClient()
+		dialer, tenant := shared.refreshClient(ctx)
+		target := target
+		target.Tenant = tenant
 		shared.running.Go(func() {
 			// A local program that resets its own connection needs no message.
 			if err := forwardConnection(ctx, dialer, target, socket); client.GetCode(err) != "" {
@@ -141,14 +150,36 @@ func (shared *forwarder) acceptConnections(ctx context.Context, listener *net.TC
 	}
 }
 
-// refreshClient returns a client with the token and the CA of the configuration file.
-func (shared *forwarder) refreshClient() *client.Client {
+// refreshClient returns a client with the token and the CA of the configuration file, and the tenant
+// of its targets. After a login to another tenant, a port must not lead to that one's VM of the same name.
+func (shared *forwarder) refreshClient(ctx context.Context) (dialer *client.Client, tenant string) {
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
-	config, err := shared.app.loadConfig()
-	if err != nil {
-		return shared.dialer // While the file is being replaced or is invalid, the last valid token stays in use.
+	// While the file is being replaced or is invalid, the last valid token stays in use.
+	if config, err := shared.app.loadConfig(); err == nil {
+		shared.applyConfig(config)
 	}
+	dialer, token := shared.dialer, shared.token
+	if shared.owner == nil && !shared.isAskingForOwner {
+		shared.isAskingForOwner = true
+		shared.running.Go(func() { shared.fetchOwner(ctx, dialer, token) })
+	}
+	if token == shared.ownerToken {
+		return dialer, shared.app.tenant
+	}
+	return dialer, cmp.Or(shared.app.tenant, shared.owner.GetTenant())
+}
+
+func (shared *forwarder) fetchOwner(ctx context.Context, dialer *client.Client, token string) {
+	identity, _ := dialer.Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{}) // The next connection asks again.
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	shared.owner, shared.ownerToken = identity.GetToken(), token
+	shared.isAskingForOwner = false
+}
+
+// applyConfig requires the mutex.
+func (shared *forwarder) applyConfig(config client.Config) {
 	if config.CA != shared.dialer.CA() {
 		if replacement, err := client.New(config, shared.app.getClientOptions()); err == nil {
 			shared.dialer.Close()
@@ -156,7 +187,7 @@ func (shared *forwarder) refreshClient() *client.Client {
 		}
 	}
 	shared.dialer = shared.dialer.WithToken(config.Token)
-	return shared.dialer
+	shared.token = config.Token
 }
 
 // forwardConnection returns context.Canceled if ctx or a reset of socket ended the session.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,4 +98,33 @@ func TestForwardDropsAbortedSessionsOfAPausedVM(t *testing.T) {
 		t.Error("the aborted sessions stayed until the VM resumed")
 	}
 	expectStream(t, halfClosed, request)
+}
+
+func TestForwardStaysInItsTenantAfterALogin(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.RunOvgate("tenant", "create", "production")
+	cluster.RunOvgate("overlay", "create", "default", "--tenant", "production", "--cidr", "10.0.0.0/24")
+	cluster.RunSim("vm", "create", "web", "--tenant", "production")
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	logIn := func(tenant string) {
+		token := cluster.RunOvgate("token", "create", "--tenant", tenant)
+		_, err := runWithInput(cluster, token, "login", "--config", path, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
+		check(t, err)
+	}
+	logIn("demo")
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", "0:79", "--config", path)))[2]
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+
+	logIn("production")
+	var greeting string
+	conn, err := net.Dial("tcp", address)
+	if err == nil {
+		defer conn.Close()
+		greeting, err = bufio.NewReader(conn).ReadString('\n')
+	}
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("read %q with error %v, expected a reset", greeting, err)
+	}
+	logIn("demo")
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
 }
