@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -110,6 +111,21 @@ func (agent followerAgent) NewOffer(identity *ovgatev1.VMIdentity, epoch model.E
 
 func (agent followerAgent) WaitForAcceptance(ctx context.Context, id model.VMID) {
 	agent.waitForAnswers(ctx, id, func(entry placement.Entry) bool { return entry.Accepted })
+}
+
+func (agent followerAgent) GetGuestMAC(id model.VMID) net.HardwareAddr {
+	_, attached := agent.getVM(id)
+	if attached == nil {
+		return nil
+	}
+	attached.deliveryMutex.Lock()
+	defer attached.deliveryMutex.Unlock()
+	device, isConnected := attached.device.(tapDevice)
+	if !isConnected {
+		return nil
+	}
+	mac := device.GetGuestMAC()
+	return mac[:]
 }
 
 func (agent followerAgent) StopVM(ctx context.Context, id model.VMID) error {

@@ -102,7 +102,10 @@ func formatInterface(bridge, mac string) string {
 
 func (v *hypervisor) defineDomain(t *testing.T) {
 	image := v.site.image
-	replacer := strings.NewReplacer("$UUID", domainUUID, "$KERNEL", image.kernel, "$INITRAMFS", image.initramfs, "$INTERFACE", formatInterface("br0", guestMAC))
+	// libvirt would give QEMU every processor, whatever the affinity of the test.
+	_, affinity, _ := strings.Cut(string(readFile(t, "/proc/self/status")), "Cpus_allowed_list:")
+	replacer := strings.NewReplacer("$CPUS", strings.Fields(affinity)[0],
+		"$UUID", domainUUID, "$KERNEL", image.kernel, "$INITRAMFS", image.initramfs, "$INTERFACE", formatInterface("br0", guestMAC))
 	v.runVirsh(t, "define", v.writeXML(t, replacer.Replace(domainTemplate)))
 }
 

@@ -40,6 +40,7 @@ func TestLibvirt(t *testing.T) {
 		{"occupied Geneve port", s.testOccupiedPort},
 		{"adoption", s.testAdoption},
 		{"migrations", s.testMigrations},
+		{"copied definition", s.testCopiedDefinition},
 		{"bandwidth limits", s.testBandwidthLimits},
 		{"replugged interface", s.testRepluggedInterface},
 		{"migrations without a control plane", func(t *testing.T) {
@@ -52,8 +53,10 @@ func TestLibvirt(t *testing.T) {
 		{"no agent on the destination", s.testDestinationWithoutAgent},
 		{"empty disks", s.testEmptyDisks},
 		{"stop without a control plane", s.testStopWithoutControlPlane},
+		{"gateway loss during a migration", s.testGatewayLoss},
 		{"save and restore", s.testSaveAndRestore},
 		{"start on another host", s.testStartOnAnotherHost},
+		{"restart with an old offer", s.testRestartWithOldOffer},
 		{"stop without an agent", s.testStopWithoutAgent},
 	})
 }
@@ -147,6 +150,13 @@ func (s *libvirtScenario) startSlowMigration(t *testing.T, flags ...string) <-ch
 	return result
 }
 
+func (s *libvirtScenario) completeSlowMigration(t *testing.T, result <-chan error) {
+	t.Helper()
+	s.current.runVirsh(t, "migrate-setspeed", domainName, "10000")
+	requireNoError(t, <-result)
+	s.current, s.other = s.other, s.current
+}
+
 func requireFailedMigration(t *testing.T, result <-chan error) {
 	t.Helper()
 	if <-result == nil {
@@ -221,6 +231,17 @@ func (s *libvirtScenario) testCancelledWhileSuspended(t *testing.T) {
 	}
 }
 
+// testCopiedDefinition checks promise P2 for another domain that has this one's metadata.
+func (s *libvirtScenario) testCopiedDefinition(t *testing.T) {
+	s.waitForOffer(t)
+	replacer := strings.NewReplacer(domainName, "copy", domainUUID, "0"+domainUUID[1:])
+	s.other.runVirsh(t, "create", s.other.writeXML(t, replacer.Replace(s.current.runVirsh(t, "dumpxml", domainName))), "--paused")
+	s.other.waitForProblem(t, "ovgate vm import")
+	s.requireOwner(t, s.current.host)
+	s.other.runVirsh(t, "destroy", "copy")
+	s.requireRecovery(t)
+}
+
 func (s *libvirtScenario) testBandwidthLimits(t *testing.T) {
 	const repairMessage = "repairing the filters"
 	for _, limits := range [][]string{{"--outbound", "100000"}, {"--inbound", "100000"}, {"--outbound", "0", "--inbound", "0"}} {
@@ -289,9 +310,7 @@ func (s *libvirtScenario) testAgentsRestartDuringMigration(t *testing.T) {
 		v.startAgent(t)
 	}
 	s.requireRecovery(t)
-	s.current.runVirsh(t, "migrate-setspeed", domainName, "10000")
-	requireNoError(t, <-result)
-	s.current, s.other = s.other, s.current
+	s.completeSlowMigration(t, result)
 	s.requireRecovery(t)
 }
 
@@ -369,6 +388,27 @@ func (s *libvirtScenario) testStopWithoutControlPlane(t *testing.T) {
 	s.requireNewRun(t)
 }
 
+// testGatewayLoss checks promise P3 for an idle connection, of which the destination learns only from the source.
+func (s *libvirtScenario) testGatewayLoss(t *testing.T) {
+	harness.StartProcess(s.owner, s.newSSHCommand("echo started; sleep 1000"))
+	time.Sleep(time.Second) // The delayed ACKs leave before the blackout.
+	if count := s.countGatewayConnections(t); count != "2" {
+		t.Fatalf("the guest has %s connections from gateways, expected 2", count)
+	}
+	result := s.startSlowMigration(t, "--persistent")
+	for _, pid := range s.gatewayPIDs {
+		killProcess(t, pid)
+	}
+	lostAt := time.Now()
+	s.completeSlowMigration(t, result)
+	time.Sleep(max(maxResetDelay-time.Since(lostAt), maxStall))
+	if count := s.countGatewayConnections(t); count != "0" {
+		t.Errorf("the guest has %s connections from gateways that were killed", count)
+	}
+	s.startGateways(t)
+	s.openShell(t)
+}
+
 // testSaveAndRestore starts a domain whose metadata names a VM ID that has ended.
 func (s *libvirtScenario) testSaveAndRestore(t *testing.T) {
 	s.current.runVirsh(t, "managedsave", domainName)
@@ -396,6 +436,18 @@ func (s *libvirtScenario) testStartOnAnotherHost(t *testing.T) {
 	s.waitForListing(t, "stopped")
 	s.current, s.other = s.other, s.current
 	s.runOvgate(t, "vm", "place", "web-1", "--host", s.current.name)
+	s.waitForOffer(t)
+	s.requireNewRun(t)
+}
+
+// testRestartWithOldOffer puts the live metadata into the definition, so that a start looks like a migration.
+func (s *libvirtScenario) testRestartWithOldOffer(t *testing.T) {
+	s.current.runVirsh(t, "define", s.current.writeXML(t, s.current.runVirsh(t, "dumpxml", domainName)))
+	killProcess(t, s.current.agentPID)
+	s.current.runVirsh(t, "destroy", domainName)
+	s.current.runVirsh(t, "start", domainName)
+	s.current.startAgent(t)
+	s.requireReset(t)
 	s.waitForOffer(t)
 	s.requireNewRun(t)
 }

@@ -342,6 +342,10 @@ func (s *scenario) testEmptyDisk(t *testing.T) {
 	s.neighborSession.waitForEcho(t, time.Now())
 }
 
+func (s *site) countGatewayConnections(t *testing.T) string {
+	return strings.TrimSpace(requireSuccess(t, s.newNeighborSSHCommand(`netstat -tn | grep '198\.19\.24.*ESTABLISHED' | wc -l`)))
+}
+
 // testGatewayLoss checks promise P3 at the guest, also for an idle connection that the offer does not list.
 func (s *scenario) testGatewayLoss(t *testing.T) {
 	destination := s.guest.prepareMigration(t, faultNone)
@@ -349,17 +353,14 @@ func (s *scenario) testGatewayLoss(t *testing.T) {
 	time.Sleep(time.Second) // The delayed ACKs leave before the blackout.
 	s.guest.startBlackout(t, destination)
 	s.completeMigration(t, destination)
-	countConnections := func() string {
-		return strings.TrimSpace(requireSuccess(t, s.newNeighborSSHCommand(`netstat -tn | grep '198\.19\.24.*ESTABLISHED' | wc -l`)))
-	}
-	if count := countConnections(); count != "2" {
+	if count := s.countGatewayConnections(t); count != "2" {
 		t.Fatalf("the guest has %s connections from gateways, expected 2", count)
 	}
 	for _, pid := range s.gatewayPIDs {
 		killProcess(t, pid)
 	}
 	time.Sleep(maxResetDelay)
-	if count := countConnections(); count != "0" {
+	if count := s.countGatewayConnections(t); count != "0" {
 		t.Errorf("the guest has %s connections from gateways that were killed %s ago", count, maxResetDelay)
 	}
 	s.startGateways(t)

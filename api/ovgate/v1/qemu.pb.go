@@ -460,7 +460,7 @@ type QEMURecord struct {
 	// The destination and the epoch of the outstanding offer, if there is one.
 	Destination   *HostIdentity `protobuf:"bytes,7,opt,name=destination,proto3" json:"destination,omitempty"`
 	ReservedEpoch uint64        `protobuf:"varint,8,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
-	// Set for a process of libvirt. process then has only the PID, and the file stays after the exit until its cause is known.
+	// Set for a process of libvirt. process then has only pid and mac, and the file stays after the exit until its cause is known.
 	Domain        *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -693,7 +693,10 @@ type DomainOffer struct {
 	KeySeed []byte  `protobuf:"bytes,3,opt,name=key_seed,json=keySeed,proto3" json:"key_seed,omitempty"`
 	RunId   []byte  `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The QEMURecord.process_start on the owner.
-	ProcessStart  string `protobuf:"bytes,5,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
+	ProcessStart string `protobuf:"bytes,5,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
+	Uuid         string `protobuf:"bytes,6,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// The MAC address of the interface that has the VM's IP address.
+	Mac           string `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +766,20 @@ func (x *DomainOffer) GetProcessStart() string {
 	return ""
 }
 
+func (x *DomainOffer) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *DomainOffer) GetMac() string {
+	if x != nil {
+		return x.Mac
+	}
+	return ""
+}
+
 var File_ovgate_v1_qemu_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_qemu_proto_rawDesc = "" +
@@ -810,13 +827,15 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"interfaces\"E\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x01\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xe4\x01\n" +
 	"\vDomainOffer\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +
 	"\bkey_seed\x18\x03 \x01(\fR\akeySeed\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\fR\x05runId\x12#\n" +
-	"\rprocess_start\x18\x05 \x01(\tR\fprocessStart2\xbf\x02\n" +
+	"\rprocess_start\x18\x05 \x01(\tR\fprocessStart\x12\x12\n" +
+	"\x04uuid\x18\x06 \x01(\tR\x04uuid\x12\x10\n" +
+	"\x03mac\x18\a \x01(\tR\x03mac2\xbf\x02\n" +
 	"\vQEMUService\x12I\n" +
 	"\n" +
 	"AttachQEMU\x12\x1c.ovgate.v1.AttachQEMURequest\x1a\x1d.ovgate.v1.AttachQEMUResponse\x12F\n" +

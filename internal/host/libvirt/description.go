@@ -125,6 +125,27 @@ type description struct {
 
 func (described description) hasProcess() bool { return described.processStart != "" }
 
+// ownsOffer reports whether the offer was written for this guest. A definition that was made from a running
+// domain's XML, as by `virsh migrate --persistent`, gives that domain's offer to every guest that starts from it.
+func (described description) ownsOffer(id uuid.UUID) bool {
+	startStatuses := []status{
+		{golibvirt.DomainPaused, int32(golibvirt.DomainPausedStartingUp)},
+		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningBooted)},
+		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningRestored)},
+		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningFromSnapshot)},
+	}
+	isSameProcess := described.offer.GetProcessStart() == described.processStart
+	return described.offer.GetUuid() == id.String() && (isSameProcess || !slices.Contains(startStatuses, described.status))
+}
+
+// getMAC returns the likeliest MAC address for the VM's IP address. The guest's frames correct it.
+func (described description) getMAC() string {
+	if described.offer.GetMac() != "" || len(described.interfaces) == 0 {
+		return described.offer.GetMac()
+	}
+	return net.HardwareAddr(described.interfaces[0].Mac).String()
+}
+
 // newReference returns the argument that selects a domain. The daemon reads only its UUID.
 func newReference(id uuid.UUID) golibvirt.Domain {
 	return golibvirt.Domain{Name: id.String(), UUID: golibvirt.UUID(id)}
@@ -172,6 +193,9 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 		return description{}, errors.New("the domain has changed while it was read")
 	}
 	described.status, err = readStatus(client, id)
+	if !described.ownsOffer(id) {
+		described.offer = nil
+	}
 	return described, err
 }
 

@@ -165,7 +165,7 @@ func (d *domain) updateFollower(follower *qemu.Follower) error {
 
 // followProcess completes record, which has the VM, its epochs and the run, and follows the described process.
 func (d *domain) followProcess(record *ovgatev1.QEMURecord) error {
-	record.Process = &ovgatev1.QEMUProcess{Pid: int32(d.description.pid)}
+	record.Process = &ovgatev1.QEMUProcess{Pid: int32(d.description.pid), Mac: d.description.getMAC()}
 	record.ProcessStart = d.description.processStart
 	record.Domain.Uuid = d.uuid.String()
 	record.Domain.Interfaces = d.description.interfaces

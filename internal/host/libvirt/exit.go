@@ -42,7 +42,7 @@ func getEventCause(detail int32) exitCause {
 func (described description) getExitCause() exitCause {
 	switch {
 	case described.isSettled() && described.offer == nil:
-		return causeStopped // A start discards the live metadata.
+		return causeStopped // Only a migration keeps the offer.
 	case described.state != golibvirt.DomainShutoff:
 		return causeUnknown
 	}

@@ -51,6 +51,8 @@ type Agent interface {
 	qemu.Agent
 	// WaitForAcceptance waits briefly for another node to accept the VM's location, which corrects its generation and epoch.
 	WaitForAcceptance(ctx context.Context, id model.VMID)
+	// GetGuestMAC returns the address to which the agent sends the VM's packets, or nil unless the VM is connected.
+	GetGuestMAC(id model.VMID) net.HardwareAddr
 	// StopVM ends a VM ID whose process has exited. placement.ErrConflict and placement.ErrNotFound are refusals.
 	StopVM(ctx context.Context, id model.VMID) error
 }

@@ -21,6 +21,7 @@ var errJobActive = errors.New("a migration or another job of the domain is in pr
 type offerContent struct {
 	processStart string
 	vm           model.VMID
+	mac          string
 	generation   uint64
 	epochs       qemu.Epochs
 	// signatures are those of the registrations, verdicts and grants.
@@ -31,6 +32,7 @@ type offerContent struct {
 type writtenOffer struct {
 	content offerContent
 	keySeed []byte
+	time    time.Time
 }
 
 // planOffer returns the offer that the metadata should have, without its grant and key.
@@ -48,7 +50,12 @@ func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offe
 	}
 	slices.SortFunc(signatures, bytes.Compare)
 	content := offerContent{processStart: record.ProcessStart, vm: follower.ID, generation: transfer.Generation, epochs: epochs, signatures: string(slices.Concat(signatures...))}
-	return &ovgatev1.DomainOffer{Transfer: transfer, RunId: record.Domain.RunId, ProcessStart: record.ProcessStart}, content, nil
+	content.mac = record.Process.Mac
+	// A guest that keeps changing its address causes one write for each check.
+	if mac := d.manager.Agent.GetGuestMAC(follower.ID); mac != nil && time.Since(d.written.time) >= checkInterval {
+		content.mac = mac.String()
+	}
+	return &ovgatev1.DomainOffer{Transfer: transfer, RunId: record.Domain.RunId, ProcessStart: record.ProcessStart, Uuid: record.Domain.Uuid, Mac: content.mac}, content, nil
 }
 
 // renewOffer replaces an offer that is missing, outdated or known to another host.
@@ -90,10 +97,10 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	if content.epochs.Running > model.Epoch(follower.GetRecord().ReservedEpoch) {
 		d.isOfferDisclosed.Store(false)
 	}
-	if err := follower.CommitStandingOffer(content.epochs); err != nil {
+	if err := follower.CommitStandingOffer(content.epochs, content.mac); err != nil {
 		return err
 	}
-	d.written = writtenOffer{content: content, keySeed: offer.KeySeed}
+	d.written = writtenOffer{content: content, keySeed: offer.KeySeed, time: time.Now()}
 	return nil
 }
 

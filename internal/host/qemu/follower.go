@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -160,7 +161,8 @@ func (f *Follower) activateLocked(trigger string) error {
 	} else if epoch <= entry.Location.Epoch {
 		return nil
 	}
-	port := tap.Config{File: f.link.File, MAC: f.link.GetFirstMAC(), IsRedirected: true}
+	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
+	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {

@@ -93,7 +93,7 @@ func (f *Follower) Withdraw() error {
 			return nil
 		}
 		_, last := f.getEpochsLocked()
-		if err := f.setEpochsLocked(Epochs{Running: last + 1}); err != nil || f.agent.GetEntry(f.ID).Role != placement.RoleRunning {
+		if err := f.changeRecordLocked(Epochs{Running: last + 1}.replaceOffer); err != nil || f.agent.GetEntry(f.ID).Role != placement.RoleRunning {
 			return err
 		}
 		return f.activateLocked("withdraw")
@@ -106,13 +106,11 @@ type Epochs struct {
 	Running, Reserved model.Epoch
 }
 
-func (f *Follower) setEpochsLocked(epochs Epochs) error {
-	return f.changeRecordLocked(func(record *ovgatev1.QEMURecord) {
-		record.Epoch = uint64(epochs.Running)
-		record.ReservedEpoch = uint64(epochs.Reserved)
-		record.ReceivedOffer = nil
-		record.Destination = nil
-	})
+func (epochs Epochs) replaceOffer(record *ovgatev1.QEMURecord) {
+	record.Epoch = uint64(epochs.Running)
+	record.ReservedEpoch = uint64(epochs.Reserved)
+	record.ReceivedOffer = nil
+	record.Destination = nil
 }
 
 // PlanStandingOffer returns the epochs for CommitStandingOffer, and changes nothing. They outrank the
@@ -132,9 +130,12 @@ func (f *Follower) PlanStandingOffer(isDisclosed bool) Epochs {
 }
 
 // CommitStandingOffer withdraws every earlier offer. The caller knows that no migration uses one, and that the guest is here.
-func (f *Follower) CommitStandingOffer(epochs Epochs) error {
+func (f *Follower) CommitStandingOffer(epochs Epochs, guestMAC string) error {
 	return f.runCommand(func() error {
-		if err := f.setEpochsLocked(epochs); err != nil {
+		if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) {
+			epochs.replaceOffer(record)
+			record.Process.Mac = guestMAC
+		}); err != nil {
 			return err
 		}
 		return f.activateLocked("withdraw")

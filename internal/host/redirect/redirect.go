@@ -121,14 +121,6 @@ func (link *Link) Close() error { return errors.Join(link.notifications.Close(),
 // ListInterfaces returns the connected interfaces, which the caller must not modify.
 func (link *Link) ListInterfaces() []Interface { return link.interfaces }
 
-// GetFirstMAC returns the address of the first interface, or nil.
-func (link *Link) GetFirstMAC() net.HardwareAddr {
-	if len(link.interfaces) == 0 {
-		return nil
-	}
-	return link.interfaces[0].MAC[:]
-}
-
 // Connect replaces the connected interfaces. It retains its argument.
 func (link *Link) Connect(interfaces []Interface) error {
 	for _, previous := range link.interfaces {

@@ -47,6 +47,9 @@ func (guest *neighbor) getMAC() [6]byte {
 	return [6]byte(word[:])
 }
 
+// GetGuestMAC returns the address to which the device sends.
+func (device *Device) GetGuestMAC() [6]byte { return device.neighbor.getMAC() }
+
 // confirmMAC takes the source of a frame with the guest's IP address.
 func (guest *neighbor) confirmMAC(mac [6]byte) {
 	if !guest.isConfirmed.Load() || mac != guest.getMAC() {

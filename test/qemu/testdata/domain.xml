@@ -2,6 +2,7 @@
   <name>instance-1</name>
   <uuid>$UUID</uuid>
   <memory unit="MiB">160</memory>
+  <vcpu cpuset="$CPUS">1</vcpu>
   <os>
     <type arch="x86_64" machine="pc">hvm</type>
     <kernel>$KERNEL</kernel>
