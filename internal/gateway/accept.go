@@ -188,7 +188,7 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 		}
 		switch location = inc.locations.applyLocation(location); {
 		case location.State == model.StateDeleted:
-			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was deleted or lost", target.Name))
+			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was stopped, deleted or lost", target.Name))
 		case (location.State == model.StateRunning || ticket.Conditions != nil) && !inc.isHostAnswering(location.Host.Name):
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("host %s does not answer on the gateway's data ports", location.Host.Name))
 			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE

@@ -343,8 +343,13 @@ func (s *libvirtScenario) testEmptyDisks(t *testing.T) {
 		requireNoError(t, os.RemoveAll(v.getPath("")))
 		v.startAgent(t)
 	}
+	// The destination cannot even create the directory of its records.
+	obstacle := s.other.getPath("/qemu")
+	requireNoError(t, os.MkdirAll(s.other.getPath(""), 0o700))
+	requireNoError(t, os.WriteFile(obstacle, nil, 0o600))
 	s.migrateDomain(t, "--live", "--persistent")
 	s.requireRecovery(t)
+	requireNoError(t, os.Remove(obstacle))
 }
 
 func (s *libvirtScenario) requireReset(t *testing.T) {

@@ -97,11 +97,8 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	if content.epochs.Running > model.Epoch(follower.GetRecord().ReservedEpoch) {
 		d.isOfferDisclosed.Store(false)
 	}
-	if err := follower.CommitStandingOffer(content.epochs, content.mac); err != nil {
-		return err
-	}
 	d.written = writtenOffer{content: content, keySeed: offer.KeySeed, time: time.Now()}
-	return nil
+	return follower.CommitStandingOffer(content.epochs, content.mac)
 }
 
 func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {

@@ -30,7 +30,13 @@ func (set *Set) saveRecord(record *ovgatev1.QEMURecord) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(set.getRecordPath(record), encoded, 0o600)
+	err = atomicfile.WriteBytes(set.getRecordPath(record), encoded, 0o600)
+	if err != nil && record.Domain != nil {
+		// libvirt migrates regardless, and the domain's metadata replaces the file.
+		set.Logger.Warn("the record of a libvirt domain was not saved", "vm", record.Vm.GetId(), "error", err)
+		return nil
+	}
+	return err
 }
 
 // RemoveRecord removes the file of a follower that has ended. A Set does that itself, except for a domain.
