@@ -50,3 +50,5 @@ Checked with default flags: ten clients were stopped, their link was taken down 
 | Its VM was deleted | `client_timeout`, and `gateway_lost` after a 70 s outage. Both are wrong. |
 
 The gateway discarded the Reset frame after 30 s. A query for the cause would need a record of ended sessions and a new message. Instead the socket now stays for as long as the idle session would have, and TCP delivers the frame. A drain and `session delete` still close it, so their clients get the generic cause.
+
+A second run of 12 minutes, with that change and with heartbeats by subscription, gave `vm_gone`, and an echo within 20 ms on all nine other sessions. That included the guest that had printed a line 30 s into the outage, probably because a subscribed session's silence starts to count later.
