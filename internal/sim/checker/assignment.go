@@ -127,7 +127,7 @@ func (checker *checker) findCoverageFailure(session *session, gatewayNames map[s
 			continue
 		}
 		for _, dial := range attempt.GatewayDials {
-			isAssigned := !dial.IsFallback || (session.isOpened() && attempt.Gateway == fault.Gateway)
+			isAssigned := !dial.IsFallback || (session.isOpened() && len(attempt.GatewayDials) == 1 && attempt.Gateway == fault.Gateway)
 			if isAssigned && gatewayNames[dial.Endpoint] == fault.Gateway && dial.Time < fault.End {
 				return fmt.Sprintf("the broker offered %s after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
 			}
