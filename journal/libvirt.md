@@ -53,7 +53,7 @@ A stop is final, and the exit of QEMU looks the same after a migration to a host
 | --- | --- |
 | `clsact`, as for QEMU | Fails: libvirt cannot add its `ingress` qdisc |
 | `ingress`, repaired at the netlink notification | Fails in the same way: the agent adds its qdisc between libvirt's two `tc` commands |
-| `ingress`, repaired after one query of the domain, which waits for libvirt's lock | Works. The shell stalls for 171 to 203 ms, about one retransmission timeout. |
+| `ingress`, repaired after one query of the domain, which waits for libvirt's lock | Works. The shell stalls for 10 to 203 ms, until a retransmission. |
 
 The agent redirects all of a domain's TAP devices, and lets ARP find the one with the VM's address. Choosing the first would fail after a replug, which puts the interface last.
 
@@ -69,7 +69,7 @@ The default port stays 6081. A default that depends on `--libvirt` would change 
 
 ## Results
 
-The longest time without an echo in a migration, with the blackout and beside an unpaced transfer, was 89 to 463 ms over 17 migrations. A dial to a stopped VM fails in 10 to 20 ms. Post-copy, gateways of fc94469, and a poweroff while libvirtd is down each passed in one run outside the suite.
+The longest time without an echo in a migration, with the blackout and beside an unpaced transfer, was 89 to 463 ms, and up to 651 ms on two cores with the race detector. A dial to a stopped VM fails in 10 to 20 ms. Post-copy, gateways of fc94469, and a poweroff while libvirtd is down each passed in one run outside the suite.
 
 ## Limits
 

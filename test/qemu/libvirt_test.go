@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -198,6 +199,11 @@ func (s *libvirtScenario) testSuspendedMigration(t *testing.T) {
 	s.migrateDomain(t, "--live", "--suspend")
 	// The guest never runs on this host.
 	s.migrateDomain(t, "--live")
+	result := s.startSlowMigration(t, "--live")
+	s.current.waitForRole(t, "paused")
+	s.current.runVirsh(t, "domjobabort", domainName)
+	requireFailedMigration(t, result)
+	s.current.waitForRole(t, "running")
 	time.Sleep(longBlackout)
 	s.current.runVirsh(t, "resume", domainName)
 	s.requireRecovery(t)
@@ -306,6 +312,8 @@ func (s *libvirtScenario) testLibvirtRestarts(t *testing.T) {
 func (s *libvirtScenario) testAgentsRestartDuringMigration(t *testing.T) {
 	result := s.startSlowMigration(t, "--live")
 	for _, v := range []*hypervisor{s.current, s.other} {
+		endProcess(t, v.agentPID, syscall.SIGTERM)
+		v.startAgent(t)
 		killProcess(t, v.agentPID)
 		v.startAgent(t)
 	}

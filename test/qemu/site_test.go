@@ -96,7 +96,12 @@ func (s *site) startDaemon(t *testing.T, inside namespace, name string, argument
 
 func killProcess(t *testing.T, pid int) {
 	t.Helper()
-	requireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	endProcess(t, pid, syscall.SIGKILL)
+}
+
+func endProcess(t *testing.T, pid int, signal syscall.Signal) {
+	t.Helper()
+	requireNoError(t, syscall.Kill(pid, signal))
 	harness.WaitUntil(t, waitTimeout, func() error {
 		if syscall.Kill(pid, 0) == nil {
 			return fmt.Errorf("process %d still exists", pid)

@@ -60,7 +60,7 @@ func (loop *Loop) connectGuest(s *relay) (*guestLeg, *ovgatev1.Failure) {
 }
 
 func newVMGoneFailure(name string) *ovgatev1.Failure {
-	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, Message: fmt.Sprintf("VM %s was deleted or lost", name)}
+	return &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, Message: fmt.Sprintf("VM %s was stopped, deleted or lost", name)}
 }
 
 func (leg *guestLeg) getIngressEndpoint() netip.AddrPort {
