@@ -109,6 +109,9 @@ func (d *Dispatcher) runRound() time.Duration {
 	d.policy.startRound(now)
 	canDetach := len(d.shared) > 1
 	for index, loop := range d.shared {
+		if loop.dispatcher.Load() == nil {
+			continue
+		}
 		isDue := loop.deadline != 0 && loop.deadline <= now
 		if !isDue && d.descriptors[1+index].Revents == 0 && !loop.needsIteration.Load() {
 			continue
@@ -125,6 +128,20 @@ func (d *Dispatcher) runRound() time.Duration {
 		}
 	}
 	return now
+}
+
+// announceWork precedes work for itemCount events, datagrams or connections. If that would fill a
+// round, the dispatcher's other loops leave now instead of waiting for it.
+func (loop *Loop) announceWork(itemCount int) {
+	d := loop.dispatcher.Load()
+	if itemCount < maxRoundItemCount || d == nil {
+		return
+	}
+	for _, other := range d.loops {
+		if other != loop && other.dispatcher.Load() != nil {
+			d.detachLoop(other)
+		}
+	}
 }
 
 func (d *Dispatcher) detachLoop(loop *Loop) {

@@ -69,6 +69,16 @@ func TestTasksRunWhileLoopsChangeThreads(t *testing.T) {
 	waitUntilClosed(t, done, "move the loops between threads")
 }
 
+func TestAnnouncedWorkDelaysNoOtherLoop(t *testing.T) {
+	loops := startDispatcher(t, 2)
+	done := make(chan struct{})
+	loops[0].postTask(func() {
+		loops[0].announceWork(maxRoundItemCount)
+		loops[1].runTaskAndWait(func() { close(done) })
+	})
+	waitUntilClosed(t, done, "run a task during another loop's iteration")
+}
+
 // runPeriod gives policy one sharedPeriod of equal rounds from start, and begins the next round.
 func runPeriod(policy *sharingPolicy, start time.Duration, load float64, activeCount int) (end time.Duration) {
 	seen := activity{activeCount: activeCount}

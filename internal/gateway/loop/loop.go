@@ -251,8 +251,10 @@ func (loop *Loop) runIteration(events []unix.EpollEvent) {
 	loop.timers.Advance(loop.now)
 	loop.subscribers.flushDatagrams()
 	loop.runTasks()
+	loop.announceWork(len(events))
 	eventCount, hasDatagrams := loop.handleEvents(events)
 	for batch := 0; hasDatagrams && batch < receiveBatchLimit && loop.counters.packetsFromGuests < receivePacketLimit; batch++ {
+		loop.announceWork(batch * receiveBatchSize)
 		// Sending first lets the guests work while the loop relays their earlier answers.
 		loop.flushTunnel()
 		loop.now = time.Since(loop.config.StartTime)

@@ -128,6 +128,7 @@ func (loop *Loop) timeOutRoute(r *route) {
 }
 
 func (loop *Loop) moveRoute(r *route, location model.Location) {
+	loop.announceWork(len(r.legs))
 	previousHost := r.lastHost
 	wasReachable := r.isRunning() && loop.now-r.heardAt < tcp.MaxReachableAge
 	isPreloadDelivered := r.isPaused() && location.State == model.StateRunning && location.Host == r.location.Host

@@ -12,6 +12,8 @@ const (
 	// It returns after a detachedPeriod with a load below minDetachedLoad.
 	detachedPeriod  = 5 * time.Millisecond
 	minDetachedLoad = 0.6
+	// maxRoundItemCount messages take about maxRoundTime.
+	maxRoundItemCount = receiveBatchSize
 
 	// Rounds start at least roundInterval apart, so that their packets share wake-ups and system calls.
 	roundInterval = 500 * time.Microsecond
