@@ -144,7 +144,7 @@ These runs are too short to meet the pacing stall, so they show only the cost: 1
 
 ## Not covered
 
-[guarantees.md](../docs/guarantees.md#guests-whose-clock-runs-during-a-pause) has the conditions that remain; they are reasoned, apart from the saturated CPUs. No guest with a stepped clock, and no other operating system, was tested.
+`docs/guarantees.md` of fc94469 has the conditions that remained; they are reasoned, apart from the saturated CPUs. No guest with a stepped clock, and no other operating system, was tested.
 
 ## A tail loss probe is not a timeout
 
@@ -155,3 +155,70 @@ The late ACK after the freeze was one sample of about 1.8 s. That makes the smoo
 A first retransmission later than 300 ms now counts as a short timeout only if a second follows within 1.4 s. Otherwise the guest gets a window of one segment. The cases "after a freeze" of `TestLinuxGuestIsNotPacedByAPause` reproduce it. In one run with each engine, they stalled for 2.40 to 2.44 s before, and afterwards for 2 ms with CUBIC and 0.43 s with BBR. Our first attempt delayed the guest's data instead of the ACK, which gave the guest no long sample.
 
 Widening the window after a second was rejected by reasoning, since it brings back the stall of idle BBR guests. A review found what the change costs, by arithmetic. A BBR guest with a timeout of over 1.4 s has no protection in a long pause any more, where the small window had cost it that timeout and about 0.5 s. Neither has one that sends no tail loss probe and retransmits only once in a pause of 1.5 to 2.1 s. Those pacing stalls need an unlucky sample and BBR, whereas the small window's stall was certain. A guest without timestamps is not helped.
+
+## Third version: hold only the ACK
+
+Everything above describes the guard of fc94469. It had four faults:
+
+- A VM that left a host after a cut of 3.5, 15 or 60 s stalled for 3, 12 and 48 s. The guest's timer had backed off, and nothing made it retransmit.
+- With messages of 4 KB, 14% of the stalls waited for the 32-byte window.
+- A QEMU guest with a stepped clock got no protection, because its first packet is a tail loss probe with new data, not a retransmission.
+- Guests with a stopped clock lost two round trips on connections with recent bulk data.
+
+We read `tcp_rate.c`, `tcp_bbr.c`, `tcp_input.c` and `tcp_output.c` of Linux 6.1 again, hoping to delete the small window. It stays: the first segment always gives a sample, and a repair through tiny retransmissions needs a trigger that a single segment behind an ICMP filter lacks (reasoned). But the reading gave three facts that the guard had not used.
+
+| Fact | Use |
+| --- | --- |
+| Linux takes the data of a packet with an old acknowledgment number, and no sample. | Only the ACK waits for the probe. Data flows at once, and even [during the pause](resume-preload.md). |
+| A flight that includes the start of a write is application-limited. | The limits apply only if the guest's SND.UNA lies inside a write. The guard had applied them to any full segment. |
+| The probe's answer has the guest's SND.NXT. | A value above RCV.NXT proves a loss, so ICMP errors (RFC 6069) are sent on evidence. A socket with `IP_RECVERR` would report them as an error. |
+
+Two rules became measurements. The small window is chosen if the shortest interval between two of the guest's timers is below the pacing delay that it prevents. And the IP identification tells the guest's retransmissions from the host's copies, which could otherwise confirm a reverted backoff falsely. The result is one state machine inside `internal/tcp` with three phases instead of five. It is not shorter: about 600 lines against 445, with the outage case added.
+
+### Ending a backoff
+
+| Option | Verdict |
+| --- | --- |
+| Duplicate ACKs, D-SACKs or window changes | Reasoned: after a timeout the window is one segment and it is in flight. Nothing marks it lost again. |
+| A false SACK, so that the guest assumes reneging | Reasoned: needs two segments outstanding. |
+| ICMP errors | Chosen. Works after an agent's crash, but only for Linux, and not behind a filter that drops related ICMP. |
+| The agent's copies in the handoff | Chosen. Works for any guest, but only if the agent ran. The destination sends them at the gateway's first packet, so that the ACK is still held. |
+| The copies in a QEMU offer | Rejected: the guest runs on for minutes, so sequence numbers can wrap, and the offer is stored on disk. |
+| The copies through the tunnel at QEMU's stop | Chosen. They wait in the destination's buffer, for at most 1.5 s. |
+
+An idle connection needs a probe, because a guest that sent into a cut looks idle. That is three packets instead of one. It is skipped if the VM was heard in the 200 ms before its pause, which covers every hot VM. Such a connection then needs no ACK either. With 1,500 sessions on a netstack VM and saturated cores, omitting it changed their median stall from 33, 30 and 28 ms to 26, 31 and 21, which is within the noise.
+
+### Results
+
+Times are in ms. The benchmark's rows are the range of three runs. Those with one gateway ran as six clusters at once on 8 cores, and those with sixteen on shared cores at a load average above 100, so all are inflated. fc94469 was not run with sixteen.
+
+| Case | fc94469 | Now | Now, 16 gateways |
+| --- | --- | --- | --- |
+| `cut_off_host_15s`, longest stall of a stream | 11,503-11,728 | 13-51 | 18-44 |
+| `agent_outage_15s`, where the TAP queue keeps the packets | 13-76 | 12-48 | 6-23 |
+| `multi_segment`, p99 over the four guests | 277-458 | 82-282 | 161-615 |
+| Its maximum | 281-459 | 83-286 | 161-649 |
+| QEMU, cut or agent down for 8 s | 5,669; 5,716 | 65-170 | |
+| QEMU, BBR, a window of 4 segments, a step of 8 s; the same without timestamps | 3,683; 3,528 | 602-1,072; 899-1,789 | |
+| gVisor guest, cut of 8.5 s, one run | 5,023 | Below 10 | |
+| The pacing test, with its transfers at once on two CPUs under the race detector: the earlier cases; those with a cut | Up to 12,000 before 10d1c4c | Up to 548; 1,002 | |
+
+**The goal of 50 ms for `multi_segment` is missed.** Runs by themselves had a p99 of 65 to 118 ms. The stall includes the echo of the pause's backlog, 5.4 MB in each direction. In a capture, the slowest session's first data waited 32 ms behind the other sessions' turns, and its ACK then waited behind them again. A session that is caught inside a write still pays for the small window. Without timestamps that now takes about 500 to 660 ms instead of 340, because the guest's timeout is measured first.
+
+### What went wrong
+
+- **Idle time counted as an outage.** After a pause with a stopped clock, a pushed message looked as old as the gap before it, and its ACK waited for the guest's timer. A fifth of `storm.yaml` had maxima of 367 to 599 ms instead of 66 to 129. The outage now starts at the flight's first segment.
+- **Window updates restarted the persist timer** every 500 ms, so some of 1,000 downloads never filled the small window and stalled for 6 to 10 s. Only the ACKs of the first 100 ms are exact now, and a closed window is never reopened as a small one.
+- **The held ACK was up to 32 KiB old.** Netfilter passes a packet whose ACK is over 66,000 bytes behind the guest's SND.NXT, but does not track its data. The guest's answer is then invalid, and so is every ACK for it. The independent check saw a stall of 4 s behind such a firewall. We reproduced the invalid packets, not the stall. Where no safe old number exists, data now waits one round trip.
+- **ICMP alone made BBR worse.** With a lost second flight, the retransmission's ACK was the bad sample, and the reply took 13.6 s. Two retransmissions of 32 bytes come first now, which Linux sends without a timer: 0.16 s.
+- gVisor never cuts a retransmission to the window, which cost it 500 ms. Its IP identification of 0 now excludes it.
+- The QEMU tests first passed on fc94469. The outage ended just at a retransmission, and `cwnd lock` has no effect until a connection to that peer has ended.
+
+### What still breaks the 2 s
+
+| Case | Evidence |
+| --- | --- |
+| No copy reaches the destination (the agent was down under QEMU or with a full TAP queue, or QEMU's stop was missed or lasted over 1.5 s), and the guest drops or ignores ICMP | Measured with a full queue: it waits for its own timer. We found no packet that helps. |
+| BBR, no timestamps, ICMP dropped, a running clock, and one or a few segments of a write's second flight unacknowledged | Staged: 13.8 s after 8 s. Its backoff cannot be reset, so its persist timer cannot be used. |
+| BBR in that flight, with a timeout of seconds from an earlier freeze | Reasoned. Both windows cost more than 2 s. |
+| BBR and a stepped clock, with an ACK that waits in the guest's receive ring at the stop | Reasoned: no node can withdraw it. It probably caused one stall of 2.8 s in a draft of the QEMU test, at a load average of 190. |

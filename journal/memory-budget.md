@@ -26,6 +26,12 @@ That makes a session's share 224 KiB instead of 160. Lowering the capacity would
 
 With that window, and 4 KiB of socket queue without a reservation, a tenant whose account was spent downloaded at about 2 MB/s for each session: every grant waited for the 8 ms timer. The test with 100 sessions took 58 s instead of 20. 48 KiB of queue now need no reservation.
 
+## The kernel's overhead
+
+Later, `memory_budget` peaked at 304 to 388 MiB in six runs. Samples showed a heap of at most 145 MiB, 28 MiB of the binary, and 95 MiB in the receive buffers for 60 MiB of uploads that waited for bulk turns. The kernel's overhead of 60% was not in the budget. Adding it would lower the capacity for 256 MiB to 877 sessions.
+
+Under memory pressure, the loop now reads a client that has only its initial credit at once, without a turn. That credit bounds the read. The peak was 181 to 189 MiB in four runs. The cost to other sessions' latency under such pressure was not measured. The worst case is not bounded strictly: all clients can still fill their sockets while the loop is frozen.
+
 ## Result
 
 Budget of 256 MiB, 1,200 sessions, single runs on a busy machine, resident memory plus sockets:

@@ -82,3 +82,21 @@ Three runs of each `make bench` scenario, alternating on one machine. The new ve
 - **Sixteen gateways on one core.** Each has 6% of it, and its socket held up to 9 MB, so gaps exceed 2 s among 1,000 downloads. The worse runs were those in which the gateways' memory grew, which suggests page faults or garbage collection. That is not confirmed. Neither is the cause of the two rows that got worse there: the p99 with delayed ACKs, and the failed connections.
 - **A fifth of `storm.yaml`, with hot VMs of full size,** gained little. Over both phases of three runs, the p99 went from 2.5-7.8 to 3.4-5.8 ms, and the maximum from 50-107 to 41-79 ms. Paths alone changed neither. Nothing was lost there before, and the simulated guest handles all packets on one goroutine.
 - **CPU time.** In six alternating runs, the medians were 32,000 against 31,300 round trips per CPU-second, 6.7 against 8.9 Gbit/s up, and 5.7 against 5.7 down, with overlapping ranges. Nine earlier runs of an intermediate version had 40,800 against 33,400 round trips, while the commit that added paths had 37,400 against its parent's 36,800. A profile puts 3.7% of a saturated loop in the package, and 0.3% in bulk transfers. In the storm, the gateway took 96 to 100 µs for a message instead of 91 to 95. So the cost is probably a few percent.
+
+## Sixteen gateways on one core, again
+
+These runs used one machine with 32 cores, most of them busy with other work.
+
+**The gaps among 1,000 downloads were one round of turns.** A log of every gap above 1.3 s showed windows at their minimum, so that four updates of 14 KB were outstanding, and answers after 110 to 160 ms. A round of 62 downloads then takes 15 such round trips. A download that has waited over 250 ms now gets a smaller update. In a scripted test the wait falls from 1.71 s to below 1 s. The scenario's longest gap was 873, 963 and 2,116 ms before, and 832, 875 and 719 ms after. The slow state arises only in some runs, so three runs do not prove that it is gone.
+
+**The failed connections are a saturated core.** In profiles, the gateways used 96% of it in both versions, with 9,000 context switches a second and no function that differed much. With nine cores, neither version failed a connection in three runs, nor in one run on a reserved core. Why the new version refuses more in saturation (15,805 against 10,803 in that pair) is not known.
+
+**The p99 with delayed ACKs is still worse.** The core is again at 94 to 96%, where a few percent of CPU time decide the tail. But a log also showed flows waiting for the path's window, which grows only after such a wait, while the scheduler made round trips 10 to 40 ms long. We tried growing it up to 1 MiB whenever a receipt covers half of it. Median and p99 in ms, alternating on reserved cores:
+
+| Version | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| fc94469 | 42.1, 136 | 31.8, 41 | 31.5, 39 |
+| Current | 38.7, 142 | 52.7, 155 | 33.2, 69 |
+| Earlier growth | 44.7, 109 | 33.7, 96 | 32.2, 45 |
+
+It was not kept: the gain is within the spread, and larger windows at a resume were not measured. With nine cores for the gateways, the p99 was 37, 44 and 180 ms for fc94469, and 40, 120 and 37 ms now, each worst run with a generator lag of 38 to 64 ms.
