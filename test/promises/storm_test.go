@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,9 +70,26 @@ func (r *run) createVM(s *slot, host string) error {
 	return nil
 }
 
+// getGuestProgram returns this test program, built without the race detector. A guest runs no code
+// of the product, and its delays would count as stalls.
+var getGuestProgram = sync.OnceValues(func() (string, error) {
+	if info, _ := debug.ReadBuildInfo(); !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return os.Args[0], nil
+	}
+	program, err := filepath.Abs("../../.tools/promises-guest")
+	if err == nil {
+		_, err = harness.Run(exec.Command("go", "test", "-c", "-race=false", "-o", program, "."))
+	}
+	return program, err
+})
+
 // startGuest returns when the guest program listens. The program ends with its VM or the test.
 func (r *run) startGuest(name string) error {
-	command := r.cluster.NewSimCommand("vm", "exec", name, "--", os.Args[0], guestCommand, name)
+	program, err := getGuestProgram()
+	if err != nil {
+		return err
+	}
+	command := r.cluster.NewSimCommand("vm", "exec", name, "--", program, guestCommand, name)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Env = append(command.Env, "GOMAXPROCS=1")
 	var errorOutput bytes.Buffer
