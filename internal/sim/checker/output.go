@@ -90,6 +90,7 @@ func (report *Report) writeDetails(table io.Writer) {
 	}
 	writeDistribution(table, "connect in ramp-up", report.RampUpConnect)
 	writeDistribution(table, "reconnect", report.Reconnect)
+	writeDistribution(table, "attempts' wait for CPU time", report.AttemptCPUWait)
 	writeDistribution(table, "restore overrun", report.RestoreOverrun)
 	writeDistribution(table, "resume delay", report.ResumeDelay)
 	writeDistribution(table, "generator lag, clients", report.ClientGeneratorLag)

@@ -60,15 +60,17 @@ type Report struct {
 	VMLossResetCount    int          `json:"vm_loss_reset_count"`
 	RestoreOverrun      Distribution `json:"restore_overrun"`
 	// ResumeDelay is the time from resume_time until the guest ran. It is part of the stall.
-	ResumeDelay        Distribution       `json:"resume_delay"`
-	ClientGeneratorLag Distribution       `json:"client_generator_lag"`
-	GuestGeneratorLag  Distribution       `json:"guest_generator_lag"`
-	Connect            Distribution       `json:"connect"` // In the phases without faults.
-	RampUpConnect      Distribution       `json:"ramp_up_connect"`
-	Reconnect          Distribution       `json:"reconnect"`
-	Traffic            Totals             `json:"traffic"`
-	FailedAttempts     map[string]int     `json:"failed_attempts"` // By error code.
-	Resources          map[string]float64 `json:"resources"`
+	ResumeDelay        Distribution   `json:"resume_delay"`
+	ClientGeneratorLag Distribution   `json:"client_generator_lag"`
+	GuestGeneratorLag  Distribution   `json:"guest_generator_lag"`
+	Connect            Distribution   `json:"connect"` // In the phases without faults.
+	RampUpConnect      Distribution   `json:"ramp_up_connect"`
+	Reconnect          Distribution   `json:"reconnect"`
+	Traffic            Totals         `json:"traffic"`
+	FailedAttempts     map[string]int `json:"failed_attempts"` // By error code.
+	// AttemptCPUWait is the time from an attempt's scheduled start until it had a processor.
+	AttemptCPUWait Distribution       `json:"attempt_cpu_wait"`
+	Resources      map[string]float64 `json:"resources"`
 
 	// NetworkRoundTrip holds each second's shortest round trip from each machine to the first one.
 	NetworkRoundTrip Distribution `json:"network_round_trip,omitzero"`

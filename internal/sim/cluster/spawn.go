@@ -122,12 +122,6 @@ func (c *Cluster) getCoreCount(role Role) int {
 		}
 		share := machineCoreCount / (len(c.LocalNames(RoleGateway)) * config.getGatewayProcessCount())
 		return cmp.Or(config.GatewayCoreCount, max(share, 2))
-	case RoleControl:
-		if isCrowded {
-			// Admission control scales with the processors. With all of them, a broker would admit
-			// many times the sessions that the rest of the machine can open.
-			return max(machineCoreCount/16, 2)
-		}
 	}
 	return machineCoreCount
 }
