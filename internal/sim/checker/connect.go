@@ -24,12 +24,12 @@ func (checker *checker) getBlackouts(session *session) intervalSet {
 
 func (checker *checker) measureAttempts() {
 	report := checker.report
-	var rampTimes, faultlessTimes, startWaits []int64
+	var rampTimes, faultlessTimes, cpuWaits []int64
 	phaseTimes := make([][]int64, len(report.Phases))
 	for _, session := range checker.sessions {
 		attempt, blackouts, workingTime := session.attempt, checker.getBlackouts(session), session.getWorkingTime()
 		report.Traffic.AttemptCount++
-		startWaits = append(startWaits, max(attempt.StartTime-attempt.ScheduledTime, 0))
+		cpuWaits = append(cpuWaits, attempt.CPUWait)
 		if blackouts.measureOutside(attempt.ScheduledTime, session.openTime) > int64(attemptTimeout) {
 			checker.addCount(countSilentHangs, 1, session, fmt.Sprintf("no result within %s", attemptTimeout))
 		}
@@ -63,7 +63,7 @@ func (checker *checker) measureAttempts() {
 			faultlessTimes = append(faultlessTimes, phaseTimes[index]...)
 		}
 	}
-	report.AttemptCPUWait = summarizeDurations(startWaits)
+	report.AttemptCPUWait = summarizeDurations(cpuWaits)
 	report.RampUpConnect = summarizeDurations(rampTimes)
 	report.Connect = summarizeDurations(faultlessTimes)
 	report.ConnectP99Ms = report.Connect.P99

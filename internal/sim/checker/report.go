@@ -68,7 +68,7 @@ type Report struct {
 	Reconnect          Distribution   `json:"reconnect"`
 	Traffic            Totals         `json:"traffic"`
 	FailedAttempts     map[string]int `json:"failed_attempts"` // By error code.
-	// AttemptCPUWait is the time from an attempt's scheduled start until it had a processor.
+	// AttemptCPUWait is the time for which the steps of an attempt waited for a processor.
 	AttemptCPUWait Distribution       `json:"attempt_cpu_wait"`
 	Resources      map[string]float64 `json:"resources"`
 

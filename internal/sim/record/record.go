@@ -129,6 +129,7 @@ type Attempt struct {
 	IsRetry       bool `json:",omitempty"`
 	ScheduledTime int64
 	StartTime     int64 `json:",omitempty"` // After the generator's own delay.
+	CPUWait       int64 `json:",omitempty"` // In nanoseconds, summed over the attempt's steps.
 	CloseTime     int64 // Scheduled.
 	IsPublished   bool  `json:",omitempty"`
 	Tenant        string

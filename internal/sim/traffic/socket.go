@@ -19,6 +19,8 @@ type directConn struct {
 	*net.TCPConn
 	raw           syscall.RawConn
 	input, output socketCall
+	// attempt is set until the first read, which the TLS key exchange follows.
+	attempt *queuedAttempt
 }
 
 // socketCall holds the arguments and results of a system call, so that a call allocates nothing.
@@ -64,6 +66,10 @@ func (call *socketCall) transferBytes(name string, poll func(func(uintptr) bool)
 
 func (conn *directConn) Read(buffer []byte) (int, error) {
 	count, err := conn.input.transferBytes("recvfrom", conn.raw.Read, buffer)
+	if conn.attempt != nil {
+		conn.attempt.waitForProcessor()
+		conn.attempt = nil
+	}
 	if count == 0 && err == nil && len(buffer) > 0 {
 		err = io.EOF
 	}
