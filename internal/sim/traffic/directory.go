@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/ovgate/ovgate/client"
 )
 
 type vmState uint8
@@ -90,6 +92,8 @@ type target struct {
 	token  string // Empty for the operator's token.
 	// isPublished reaches the service through DNS and plain TCP.
 	isPublished bool
+	// fallbacks stands for the user's state directory.
+	fallbacks *client.FallbackCache
 }
 
 // resolveTarget returns the destination for a session that prefers the VM at index, which may be

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/sim/alarm"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/record"
@@ -24,6 +25,7 @@ type slot struct {
 	lifetimeS workload.Distribution
 
 	attemptCount atomic.Uint32
+	fallbacks    client.FallbackCache
 	generator    generator // Used by one call of startLifetime at a time.
 }
 
@@ -101,6 +103,7 @@ func (current *lifetime) attemptConnection(scheduledTime int64) {
 	ingressType := worker.getKind(slot.Kind).IngressType
 	destination, vm, isAvailable := worker.directory.resolveTarget(current.vm, ingressType.NamesService(), current.generator.getRandom())
 	destination.isPublished = ingressType == workload.IngressPublished
+	destination.fallbacks = &slot.fallbacks
 	if current.vm = vm; !isAvailable {
 		current.scheduleRetry()
 		return
