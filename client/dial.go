@@ -27,6 +27,10 @@ const (
 // resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
 const resultTimeout = 7 * time.Second
 
+// minOpenTimeout is the shortest wait for the answer to a ticket, also beyond resultTimeout. By then the
+// attempt's whole cost has been paid, and the guest may have its connection.
+const minOpenTimeout = 1500 * time.Millisecond
+
 const (
 	// maxRestartCount limits the restarts of one Dial's connect timeout.
 	maxRestartCount           = 3
@@ -122,7 +126,7 @@ func (client *Client) dialWithRetries(ctx context.Context, target Target, peek f
 }
 
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
-// start again. It returns within 7 s, plus the time for which the VM is paused.
+// start again. It returns within 8.5 s, plus the time for which the VM is paused.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
 	conn, failure := client.attemptSession(ctx, target, &dialState{deadline: readClock() + resultTimeout})
 	if failure != nil {
@@ -208,13 +212,16 @@ func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovg
 		buffer := make([]byte, frame.MaxEarlyDataSize)
 		conn.earlyData = buffer[:state.peek(buffer)]
 	}
-	previousDeadline := state.attemptDeadline
-	failure := conn.openSession(ctx, ticket, witnesses, &state.attemptDeadline)
+	initialDeadline := max(state.attemptDeadline, readClock()+minOpenTimeout)
+	deadline := initialDeadline
+	failure := conn.openSession(ctx, ticket, witnesses, &deadline)
 	if failure == nil {
 		client.options.Logger.Debug("session opened", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "vm", conn.info.VM)
 		return nil
 	}
-	state.deadline += state.attemptDeadline - previousDeadline
+	pausedFor := deadline - initialDeadline
+	state.attemptDeadline += pausedFor
+	state.deadline += pausedFor
 	if failure.Code == CodeGatewayLost && len(conn.takeEarlyData()) == 0 {
 		// The caller has no session yet, so another gateway serves as well.
 		failure.Code = CodeIngressUnavailable

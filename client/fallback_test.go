@@ -52,3 +52,18 @@ func TestEarlyDataIsRepeatedOnlyIfDiscarded(t *testing.T) {
 	cluster.acceptTicket().reset()
 	expectCode(t, receive(t, results), CodeGatewayLost)
 }
+
+func TestLateTicketHasTimeForItsAnswer(t *testing.T) {
+	cluster := newFakeCluster(t)
+	client, results := cluster.newClient(Options{}), make(chan *Error, 1)
+	conn, err := client.connectGateway(t.Context(), cluster.offer, gatewayPlan{tickets: cluster.broker.tickets}, nil)
+	check(t, err)
+	defer conn.Abort()
+	go func() {
+		results <- client.presentTicket(t.Context(), conn, cluster.offer.Ticket, nil, &dialState{attemptDeadline: readClock()})
+	}()
+	cluster.acceptTicket().sendMessage(frame.TypeOpened, &ovgatev1.Opened{})
+	if failure := receive(t, results); failure != nil {
+		t.Errorf("a ticket at the attempt's deadline failed: %v", failure)
+	}
+}

@@ -143,3 +143,29 @@ func TestRefusedConnectLeavesStdinUnread(t *testing.T) {
 		input.Close()
 	}
 }
+
+// Released nodes ignore early data, and issue no conditional tickets.
+func TestShortcutsWithReleasedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartWithSimulator(t, filepath.Join(harness.BuildRelease(t), "ovgate-sim"), "--controls", "1", "--gateways", "2", "--hosts", "1")
+	cluster.RunSim("vm", "create", "first")
+	config, err := client.LoadConfig(cluster.ConfigFile)
+	check(t, err)
+	u := &user{Cluster: cluster, t: t, config: config, stateDirectory: t.TempDir()}
+	for _, node := range []string{"control-0", fallbackGateway} {
+		if echo, err := u.Connect("first", harness.EchoPort, "early"); err != nil || echo != "early" {
+			t.Fatalf("before the upgrade of %s, the echo is %q with error %v", node, echo, err)
+		}
+		local, err := net.Dial("tcp", u.StartForward("first", harness.EchoPort))
+		check(t, err)
+		harness.RequireEcho(t, local)
+		local.Close()
+		u.RunSim("node", "kill", node)
+		u.RunSim("node", "start", node)
+	}
+	// Until the old incarnation's verdict, a session may get no fallback ticket.
+	u.waitForFeed(fallbackGateway)
+	u.OpenEchoSession("first", fallbackGateway)
+	u.killGateway(u.openSession(vmTarget))
+	u.expectAttempt(vmTarget, "first", false)
+}
