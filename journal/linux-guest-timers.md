@@ -186,7 +186,7 @@ Two rules became measurements. The small window is chosen if the shortest interv
 | The copies in a QEMU offer | Rejected: the guest runs on for minutes, so sequence numbers can wrap, and the offer is stored on disk. |
 | The copies through the tunnel at QEMU's stop | Chosen. They wait in the destination's buffer, for at most 1.5 s. |
 
-An idle connection needs a probe, because a guest that sent into a cut looks idle. That is three packets instead of one. It is skipped if the VM was heard in the 200 ms before its pause, which covers every hot VM. Such a connection then needs no ACK either. With 1,500 sessions on a netstack VM and saturated cores, omitting it changed their median stall from 33, 30 and 28 ms to 26, 31 and 21, which is within the noise.
+An idle connection needs a probe, because a guest that sent into a cut looks idle. That is three packets instead of one. It is skipped if the VM was heard in the 200 ms before its pause, which covers every hot VM. We also tried to omit its ACK. With 1,500 sessions on a netstack VM and saturated cores, omitting it changed their median stall from 33, 30 and 28 ms to 26, 31 and 21, which is within the noise. It also broke P3 in `qemu.TestGuest`: only that ACK tells the destination of an idle connection that opened after the offer. It was reverted.
 
 ### Results
 

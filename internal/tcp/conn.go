@@ -112,7 +112,7 @@ func (c *Conn) Resume(now time.Duration) {
 		c.send.handleResume()
 	}
 	c.preloadEnd = 0
-	mayLackAck := c.resumeRestart(now)
+	c.resumeRestart(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
 	if c.state == stateSynchronized || c.state == stateTimeWait {
@@ -121,7 +121,8 @@ func (c *Conn) Resume(now time.Duration) {
 		if c.pausedAt-receive.lastData < recentActivityPeriod {
 			receive.repeatAck(shortRepeatCount)
 		}
-		receive.isRepeatDue = receive.isRepeatDue || mayLackAck
+		// The ACK of an idle connection also tells a host without a handoff that it exists.
+		receive.isRepeatDue = true
 		receive.isAckDue = receive.isAckDue || receive.acknowledged != receive.next
 	}
 }

@@ -197,11 +197,11 @@ func (c *Conn) ConfirmReachable() {
 	}
 }
 
-// resumeRestart ends the restart of a connection that needs no repair. It reports whether the guest may lack the last ACK.
-func (c *Conn) resumeRestart(now time.Duration) (mayLackAck bool) {
+// resumeRestart ends the restart of a connection that needs no repair.
+func (c *Conn) resumeRestart(now time.Duration) {
 	r, receive := c.restart, &c.receive
 	if r == nil {
-		return true
+		return
 	}
 	mayBeUnacknowledged := r.idleTime < minGuestTimeout || receive.acknowledged != receive.next
 	isShortPause := now != c.pausedAt && now-c.pausedAt < minGuestTimeout
@@ -213,11 +213,9 @@ func (c *Conn) resumeRestart(now time.Duration) (mayLackAck bool) {
 		receive.isAckDue = true
 	case r.wasReachable:
 		c.restart = nil
-		return r.idleTime < recentActivityPeriod || receive.repeatsLeft > 0
 	default:
 		r.maySkipProbe = true
 	}
-	return true
 }
 
 // isRateSampled reports whether BBR would take the delivery rate of the unacknowledged data for the path's.

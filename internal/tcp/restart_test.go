@@ -269,7 +269,7 @@ func TestIdleTimeBeforeAWriteIsNoOutage(t *testing.T) {
 			s.ConfirmReachable()
 			s.pauseFor(time.Second, 0, 0)
 			s.stoppedTime = time.Second
-			s.expect("")
+			s.expect("A 0+0 ack 1000")
 		},
 		"running clock":     func(s *restartScript) { s.pauseFor(3*time.Second, 0, 0) },
 		"unannounced pause": func(s *restartScript) { s.Resume(s.now) },
@@ -390,13 +390,11 @@ func TestResumeProbesOnlyAfterAPossibleCut(t *testing.T) {
 	s.pauseFor(time.Second, 0, 10, 0) // The network has duplicated the segment.
 	s.expect("A 0+0 ack 10")
 
-	s.expectTimer(20*time.Millisecond, "A 0+0 ack 10")
-	s.expectTimer(40*time.Millisecond, "A 0+0 ack 10")
-	s.now += 30 * time.Second
+	s.now += time.Minute
 	s.Pause(s.now)
 	s.ConfirmReachable()
 	s.pauseFor(time.Second, 0, 0)
-	s.expect("")
+	s.expect("A 0+0 ack 10")
 
 	s.pauseFor(time.Second, 0, 0)
 	if status := s.FlushWithin(Allowance{}, s.now); !status.HasBacklog || len(s.packets) > 0 {
