@@ -24,7 +24,7 @@ const (
 )
 
 func (r *runner) newMixConfig(sessionCount int) testbed.Config {
-	return testbed.Config{HostCount: max(r.hostCount, minMixHostCount), SessionCount: sessionCount, Port: load.MixPort, HAProxySettings: haproxyMessageSettings}
+	return testbed.Config{HostCount: max(r.hostCount, minMixHostCount), SessionCount: sessionCount, Port: load.MixPort, HAProxySettings: haproxyMixSettings}
 }
 
 // startMix returns when sessionCount further sessions with the mix of storm.yaml are in their steady state.
