@@ -9,12 +9,8 @@ import (
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-const (
-	// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
-	suspectHeartbeatInterval = 8 * time.Second
-	// idleTimerResolution lets the visits of subscribers and of their sessions share few iterations.
-	idleTimerResolution = 4 * timerResolution
-)
+// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
+const suspectHeartbeatInterval = 8 * time.Second
 
 var (
 	pausedFrame    = frame.AppendHeader(nil, frame.TypePaused, 0)
@@ -40,7 +36,7 @@ type subscriber struct {
 func getSubscriberKey(cookie frame.Cookie) uint64 { return binary.BigEndian.Uint64(cookie[:]) }
 
 func (loop *Loop) getNextIdleVisit(interval time.Duration) time.Duration {
-	return (loop.now + interval).Truncate(idleTimerResolution)
+	return (loop.now + interval).Truncate(timerResolution)
 }
 
 func (loop *Loop) acquireSubscriber(cookie frame.Cookie) *subscriber {
@@ -128,7 +124,7 @@ func (s *relay) sendHeartbeat() time.Duration {
 	due := s.client.SendHeartbeat(interval)
 	if s.subscriber != nil {
 		// The session still needs regular visits, for the list of witnesses and for its memory.
-		return s.loop.getNextIdleVisit(min(frame.HeartbeatInterval, due-s.loop.now+idleTimerResolution))
+		return s.loop.getNextIdleVisit(min(frame.HeartbeatInterval, due-s.loop.now+timerResolution))
 	}
 	return due
 }
