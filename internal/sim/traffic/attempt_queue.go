@@ -44,18 +44,6 @@ func (queue attemptQueue) provideProcessor() {
 	}
 }
 
-// watchLag counts a late timer as a backlog, for the life of the process. The verdict queries of a lost
-// gateway's users precede their attempts.
-func (queue attemptQueue) watchLag() {
-	for {
-		start := time.Now()
-		time.Sleep(statusInterval)
-		if time.Since(start) >= statusInterval+minBacklogWait {
-			queue.backlogged.Notify()
-		}
-	}
-}
-
 // queuedAttempt is one attempt's use of an attemptQueue.
 type queuedAttempt struct {
 	queue attemptQueue
