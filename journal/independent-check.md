@@ -250,3 +250,21 @@ One deterministic violation was the invariant's own error: it expected a reset a
 Two runs failed at load averages of 140 to 200 on 24 CPUs, with timers up to 1.9 s late. In the first, six clusters stalled within the same 3 s. The second had stalls of 2.0 to 2.8 s besides the finding above. **Two of those are unexplained**, since each met one session while others of its VM and gateway advanced. They did not recur in 3 minutes with the same seed.
 
 On b6fc026 all clusters passed with seed 1 in 122 s. On b7e1082 they passed with seed 5 and `-duration 3m`: 52,077 sessions, 2,758 migrations and 535 faults. Each of the 20 removed safeguards was detected in its last run. Four had at first been missed: two edits no longer removed their safeguard, and two needed the stronger faults above.
+
+### With fallback tickets, and under the race detector
+
+A gateway is now also lost during another's drain and during a control-plane outage. Seeds 6 and 7 passed, the latter with fallback tickets (53a4e6c). A run at a load average of 325 failed with stalls of 2.0 to 2.2 s. It also showed that the rule for a guest's reset lacked a drain's deadline as a cause.
+
+The race detector instruments the recorder, and not the daemons. With it, all three runs of the eight clusters on the loaded machine failed, mostly with stalls in the same seconds. On two reserved CPUs:
+
+| Cluster | Race detector | Runs that passed |
+| --- | --- | --- |
+| `Fleet`, `Guests`, `InterruptedMigrations` | yes | 1 of 1 each |
+| `RestartedAgents` | no | 1 of 1 |
+| `RestartedAgents` | yes, also in the guests | **0 of 2**, with 74 and 254 stalls |
+| `RestartedAgents` | yes, but not in the guests | **1 of 3**, with 7 and 63 stalls and timers 1 s late |
+
+Open:
+
+- On 5163640, one bulk session to a guest with a firewall stalled for 3.3 s, from 0.6 s after a resume. No fault was in effect, no timer was late, and the VM's other sessions advanced.
+- A migration may fail for 0.5 s after an agent's restart, until the hypervisor has attached the VM. Several overloaded runs exceeded that. The rule should use the time of that call instead.

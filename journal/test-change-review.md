@@ -177,3 +177,5 @@ By reading, of every changed or deleted test from fc94469 to 33e3a5e, outside `t
 | A deletion report before a VM's creation no longer prevents the creation. | Intended: a host can no longer write a tombstone for an unknown VM, and repeats its report. |
 | `TestUploadContinuesWithoutFurtherEvents` sends half of its payload. | A plain leg's window has halved. The payload still exceeds one event's read. |
 | The deterministic simulation accepts a delivery by a host that has attached another host's VM ID. | Only under that new fault. It shows that a packet in transit to a former location reaches whatever that host has attached. |
+
+A second pass up to 5163640 found nothing loosened either. `TestVerdictResetsIdleConnections` now gives a restarted agent a feed snapshot, which is narrower on purpose: a state file alone is no evidence. A wait of 1 s in `TestOperatorFindsTheCauseOfAStall` keeps its assertion on the idle time.
