@@ -19,7 +19,7 @@ const (
 // HAProxy's best settings among those in journal/benchmark-method.md.
 var (
 	haproxyMessageSettings   = []string{"expose-experimental-directives", "tune.fd.edge-triggered on"}
-	haproxyMixSettings       = append([]string{"tune.bufsize 65536"}, haproxyMessageSettings...)
+	haproxyMixSettings       = []string{"tune.bufsize 65536"}
 	haproxyBulkSettings      = []string{"tune.bufsize 262144"}
 	haproxyKeystrokeSettings = []string{"tune.bufsize 4096"}
 )

@@ -67,6 +67,21 @@ Earlier measurements with the cap alone had 429 ms and 823 ms on time after 300 
 two cells 2 and 4 times harder for ovgate. The 5 ms minimum wins two cells and loses three. It is not the default,
 because it is far below the delayed ACK of a tenant's guest. With it, ovgate's least advantage is 3.5 times smaller.
 
+### The session mix
+
+| Polling, buffers | HAProxy's µs per message, one figure for each run |
+| --- | --- |
+| Edge-triggered, 16 KiB | 48.6, 50.6, 39.6 |
+| Edge-triggered, 64 KiB | 45.9, 48.6, 45.1, 51.9, 53.4 |
+| Level-triggered, 16 KiB | 31.7 |
+| **Level-triggered, 64 KiB** | 42.1, and 58.3 beside other programs |
+
+Edge-triggered polling was taken over from the saturated loop, which was probably wrong here. In four consecutive runs, the
+processes' own time was 32 and 43 µs without it, and 50 and 48 with it. Most published ratios of this row predate that finding.
+
+The first version had one client for all sessions, which shared one heartbeat datagram. Now each session has its own.
+Messages are sent by a timerfd, because Go's timers would release them in batches each millisecond.
+
 ## Unfairness found and removed
 
 - `crypto/tls` makes one system call for each record, and package `client` one for each write. HAProxy would have received

@@ -1,0 +1,53 @@
+# One thread for lightly loaded loops
+
+## Problem
+
+With one gateway's share of `storm.yaml` (18,750 sessions, 75 hosts, 17,500 messages a second), three loops were each a third
+busy, and made 13,000 to 16,000 iterations a second. Their context switches were 10% of the gateway's profile.
+`--loops 1` is cheaper, but leaves no room for a burst. Filling one loop first does not work either: a session cannot change
+its loop when it becomes busy, and sessions are idle when they open.
+
+## Options
+
+So the loops stay, and only their threads change. The variants were switched inside one running cluster on 8 CPUs, in random
+order, for 14 rounds of 0.3 s. Figures are the median ratio of CPU time to the same round's first variant, with quartiles.
+
+| Variant | Gateway | Hosts | Clients | Iterations a second |
+| --- | --- | --- | --- | --- |
+| A thread for each loop | 1.01 cores | 1.35 cores | 0.92 cores | 15,100 |
+| Shared thread; return after 20 ms | 0.82 (0.78-0.89) | 0.91 | 0.92 | 13,500 |
+| Shared thread; return after 1 ms | 0.80 (0.78-0.84) | 0.92 | 0.93 | 13,300 |
+| Also rounds of 500 µs; return after 20 ms | 0.78 (0.73-0.85) | 0.93 | 0.92 | 5,300 |
+| **Also rounds of 500 µs; return after 5 ms** | 0.76 (0.70-0.80) | 0.91 | 0.92 | 4,900 |
+| Also rounds of 500 µs; return after 1 ms | 0.73 (0.71-0.77) | 0.93 | 0.92 | 4,900 |
+| Rounds of 500 µs, and no loop ever leaves | 0.73 (0.71-0.79) | 0.91 | 0.92 | 4,800 |
+
+- **The shared thread alone** gave 0.75, 0.84 and 0.81 in three series. The hosts and clients gain 8% too, so part of it
+  belongs to a machine on which all share the CPUs.
+- **The rounds alone** gave a further 0.91 to 0.95 here, and 0.97 in a series in which the thread was nearly saturated. Rounds of
+  1 ms gave 0.92 there. In `session_mix` (22 rounds) they gave 0.91 at the gateway, 0.88 at the hosts and 0.92 at the clients.
+  The gateway's quartiles overlap in each series, so its gain rests on their agreement.
+- The first rule returned a loop below a load of 30%. It gained nothing (0.96 to 1.01): each loop took 43% of a core while it
+  had its own thread, and so never came back. With 60%, about 6 loops a second leave.
+- `announceWork` is reasoned, not measured. Without it, a hot VM's resume in one loop delays its resume in the others.
+- Counting events instead of distinct connections was rejected by reasoning: eight closed-loop sessions would enable the
+  rounds, and then make only 1,000 round trips a second each.
+
+## Cost
+
+The rounds raise a message's median latency from 0.2 to 0.6 ms. Whole runs of the share, alternating, with clients that many sessions share:
+
+| | fc94469 | Now |
+| --- | --- | --- |
+| Gateway after the ramp-up, cores | 1.19, 1.07, 1.02 | 0.81, 0.69, 0.80 |
+| Stall p99, ms | 264, 3.4, 2.5 | 15.8, 3.0, 4.1 |
+| Stall maximum, ms | 571, 4.3, 4.3 | 47, 4.7, 5.9 |
+| Latency p99 without a migration, ms | 463, 1.1, 0.9 | 15, 1.5, 2.3 |
+
+Other programs disturbed the first pair. **In one pair at full size, the stall's p99 was worse:** 4.5 and 8.6 ms against 3.0 and
+5.2, with a maximum of 86 against 73 ms. That build also had a client for each user, and sent [heartbeats in bursts](message-cost.md#attempts),
+so the causes are not separated. The next trial is the same pair with `roundInterval` at 0.
+
+One run of the load scenarios met their goals: `hot_vm_10000` 368 ms, `delayed_ack` 31.9 ms, `small_segments` 17 ms and
+`many_downloads` 495 ms. On two saturated CPUs, before `announceWork`, the rate was 1.16 times HAProxy's, against 1.53 without
+the shared thread and 1.26 for fc94469, in one run each; the absolute rates were 58,000, 56,000 and 39,000. Eight CPUs were not measured.
