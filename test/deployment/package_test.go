@@ -161,7 +161,7 @@ func TestHelpAgreesWithDocumentation(t *testing.T) {
 
 func TestEveryBlockOfTheGuideIsUsed(t *testing.T) {
 	t.Parallel()
-	guide, sources := readFile(t, harness.GetRepositoryRoot(t), "docs", "deploy.md"), readFile(t, "site_test.go")+readFile(t, "deployment_test.go")
+	guide, sources := readFile(t, harness.GetRepositoryRoot(t), "docs", "deploy.md"), readFile(t, "site_test.go")+readFile(t, "deployment_test.go")+readFile(t, "laptop_test.go")
 	matches := blockPattern.FindAllStringSubmatch(guide, -1)
 	if count := strings.Count(guide, "```sh"); count != len(matches) {
 		t.Errorf("docs/deploy.md has %d shell blocks, and %d with a title", count, len(matches))
