@@ -162,10 +162,6 @@ func (monitor *monitor) runWatch(watch *watch) {
 		isRoundDue := false
 		select {
 		case <-roundTimer.C:
-			if delay := queries.schedule.postponeRound(readClock(), queries.pendingDatagramCount > 0); delay > 0 {
-				roundTimer.Reset(delay)
-				continue
-			}
 			isRoundDue = true
 		case received := <-queries.answers:
 			wasAnswered := state.answeredAt >= start

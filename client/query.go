@@ -136,9 +136,6 @@ type querier struct {
 	answers  chan answer // never closed
 	// offset is the index, modulo their number, of the next witness.
 	offset int
-	// answeringWitness is empty, or the endpoint of the last answer.
-	answeringWitness     string
-	pendingDatagramCount int
 	// pendingStreams and isAskingBrokers limit the TCP connections to one for each endpoint and one call.
 	pendingStreams  map[string]bool
 	isAskingBrokers bool
@@ -156,10 +153,6 @@ func (q *querier) startRound(ctx context.Context, witnesses []string, answeredAt
 			q.startQuery(ctx, query{transportStream, endpoint})
 		}
 	}
-	if next.repeatsWitness && q.answeringWitness != "" {
-		next.witnessCount--
-		queryEndpoint(q.answeringWitness, true)
-	}
 	for range min(len(witnesses), next.witnessCount) {
 		q.offset++
 		queryEndpoint(witnesses[q.offset%len(witnesses)], true)
@@ -175,9 +168,6 @@ func (q *querier) startRound(ctx context.Context, witnesses []string, answeredAt
 }
 
 func (q *querier) startQuery(ctx context.Context, query query) {
-	if query.transport == transportDatagram {
-		q.pendingDatagramCount++
-	}
 	go func() {
 		select {
 		case q.answers <- q.monitor.runQuery(ctx, query, q.watch.incarnation):
@@ -188,9 +178,6 @@ func (q *querier) startQuery(ctx context.Context, query query) {
 
 // finishQuery takes a value from answers, and reports whether it has a reply about the watched incarnation.
 func (q *querier) finishQuery(received answer) bool {
-	if received.transport == transportDatagram {
-		q.pendingDatagramCount--
-	}
 	if received.transport == transportStream {
 		delete(q.pendingStreams, received.endpoint)
 	}
@@ -200,7 +187,6 @@ func (q *querier) finishQuery(received answer) bool {
 	if received.VerdictAnswer == nil || received.Incarnation != q.watch.incarnation {
 		return false
 	}
-	q.answeringWitness = received.endpoint
 	q.schedule.recordAnswer(readClock(), received.transport, time.Duration(received.SilenceMs)*time.Millisecond)
 	return true
 }

@@ -13,9 +13,6 @@ const (
 	// verdictSilence it normally has the verdict.
 	minWitnessSilence = 400 * time.Millisecond
 	verdictSilence    = 3300 * time.Millisecond
-	// For verdictGracePeriod after that, the rounds stay small while witnesses answer. A busy fleet's
-	// verdict is late, and more queries from all of the gateway's clients would make it later.
-	verdictGracePeriod = 3 * queryInterval
 	// After outageDelay without any answer, the client's own network is down, and outageInterval separates the rounds.
 	outageDelay    = 3 * time.Second
 	outageInterval = 2 * queryInterval
@@ -40,8 +37,6 @@ const (
 // round is the queries to start at one time.
 type round struct {
 	witnessCount int
-	// repeatsWitness selects the last witness that answered, instead of the next one.
-	repeatsWitness bool
 	// asksGateway includes the silent gateway itself, which reports the client's address.
 	asksGateway bool
 	transports  [transportCount]bool
@@ -51,8 +46,6 @@ type round struct {
 type querySchedule struct {
 	isProxied bool
 	roundAt   time.Duration
-	// dueAt is the time of the next round.
-	dueAt time.Duration
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
 	verdictAt time.Duration
 	// isGatewayHeard is set once any answer shows that the gateway ran during the silence. It may then
@@ -77,23 +70,10 @@ func (schedule *querySchedule) recordAnswer(now time.Duration, transport queryTr
 
 // getRoundDelay returns the time from now until the next call of planRound.
 func (schedule *querySchedule) getRoundDelay(now time.Duration) time.Duration {
-	delay := queryInterval
 	if now < schedule.verdictAt {
-		delay = min(schedule.verdictAt-now, queryInterval)
+		return min(schedule.verdictAt-now, queryInterval)
 	}
-	schedule.dueAt = now + delay
-	return delay
-}
-
-// postponeRound returns a delay if the process is behind while a datagram is pending. The answer is then
-// probably in its socket, and more queries would put the process further behind.
-func (schedule *querySchedule) postponeRound(now time.Duration, hasPendingDatagram bool) time.Duration {
-	if !hasPendingDatagram || now-schedule.dueAt < recheckDuration || schedule.unansweredSince[transportDatagram] == 0 {
-		return 0
-	}
-	delay := min(now-schedule.dueAt, queryInterval)
-	schedule.dueAt = now + delay
-	return delay
+	return queryInterval
 }
 
 // planRound returns the queries that are due. answeredAt is the time of the last answer, or the watch's start.
@@ -108,10 +88,6 @@ func (schedule *querySchedule) planRound(now, answeredAt time.Duration, hasPendi
 	case now < schedule.verdictAt:
 		schedule.overdueRoundSize = 0
 		return round{}
-	case schedule.roundAt < schedule.verdictAt:
-		next = round{witnessCount: 1, repeatsWitness: true}
-	case now < schedule.verdictAt+verdictGracePeriod && schedule.verdictAt != 0 && schedule.unansweredSince == [transportCount]time.Duration{}:
-		next = round{witnessCount: minRoundSize}
 	default:
 		schedule.overdueRoundSize = min(schedule.overdueRoundSize+minRoundSize, maxRoundSize)
 		next = round{witnessCount: schedule.overdueRoundSize, asksGateway: schedule.overdueRoundSize == maxRoundSize}

@@ -58,12 +58,12 @@ func TestQuerySchedule(t *testing.T) {
 		expectedTime   time.Duration
 		expectedCounts [transportCount]int
 	}{
-		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{4, 0, 0}},
-		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{4, 0, 0}},
-		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{14, 0, 0}},
+		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
+		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
+		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{30, 0, 0}},
 		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{10, 0, 0}},
-		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 3, 0}},
-		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{6, 3, 0}},
+		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 4, 0}},
+		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{7, 4, 0}},
 		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{9, 6, 1}},
 		"proxy that drops plain TCP": {
 			scheduleScenario{isProxied: true, firstTransport: transportBroker, hasPendingStream: true, silenceTime: 4 * time.Second, verdictTime: usualTime},
@@ -80,21 +80,5 @@ func TestQueriesSlowDownDuringAnOutage(t *testing.T) {
 	duration, counts := scheduleScenario{firstTransport: transportCount, silenceTime: time.Second}.runUntilVerdict()
 	if rate := float64(counts[transportDatagram]) / duration.Seconds(); rate < 5 || rate > 8 {
 		t.Errorf("the client sent %.1f datagrams a second, expected 5 to 8", rate)
-	}
-}
-
-func TestOnlyALateProcessWithAPendingDatagramPostponesARound(t *testing.T) {
-	for _, test := range []struct {
-		lateness           time.Duration
-		hasPendingDatagram bool
-		expectedDelay      time.Duration
-	}{{0, true, 0}, {time.Second, false, 0}, {time.Second, true, queryInterval}} {
-		var schedule querySchedule
-		schedule.planRound(time.Second, time.Second, false)
-		now := time.Second + schedule.getRoundDelay(time.Second) + test.lateness
-		delay := schedule.postponeRound(now, test.hasPendingDatagram)
-		if next := schedule.postponeRound(now+delay, test.hasPendingDatagram); delay != test.expectedDelay || next != 0 {
-			t.Errorf("%+v: the delays are %v and then %v", test, delay, next)
-		}
 	}
 }
