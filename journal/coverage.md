@@ -33,4 +33,25 @@ CPU time of an idle gateway with 4 loops and 200 hosts on loopback, in ms a seco
 | With the probes | 70, 54, 50 |
 | With all hosts probed from the same port in one second | 66, 53, 52 |
 
-The probes double an idle gateway's cost. The guess was that the receipts' wakeups of all loops caused that, but the third version wakes one loop and gained nothing, so it was dropped. A probe costs about as much as a heartbeat. Letting one exchange serve both purposes would recover that, and needs authenticated receipts. It was not tried.
+The probes doubled an idle gateway's cost. The guess was that the receipts' wakeups of all loops caused that, but the third version wakes one loop and gained nothing, so it was dropped.
+
+## One exchange for both purposes
+
+At the customer's size, the probes and their scheduling took 5.4% of a gateway's CPU time, and 11.6% with 4,000 hosts (`fleet-cost.md`). Now the heartbeat request itself leaves from the data ports in turn, and the host answers to its source. Every eighth check adds the control port. That makes 1.125 exchanges a second instead of 2, and removes a goroutine, a table, a probe purpose and the question for older agents.
+
+`TestVerdictInALargeFleet` had not modelled the probes. With them, its hosts that handle 60 messages a second showed that repeats on a timer keep a slow host saturated. Times are until the last node has the verdict, and the limit is 5 s.
+
+| Variant | Four cases with slow hosts |
+| --- | --- |
+| Repeat every 200 ms, as the probes did | 12.6 to 19.9 s |
+| Repeat only after an answer on the control port | 10.1 to 12.7 s |
+| The first check takes one port at a time | 6.8 to 15.4 s. Late answers to earlier checks counted as evidence of loss. |
+| Answers return the check's index | 4.1 to 4.9 s, with too many messages |
+| A pending check replaces the heartbeat of its slot | 3.6 to 4.4 s; three of twelve runs above the test's limits |
+| The first request leaves from a data port (chosen) | 3.5 to 4.1 s |
+
+The price:
+
+- A host that stops answering is uncovered after 2.5 s of running time instead of 2.2 s.
+- A firewall on the control port alone is found after up to 9.5 s instead of 2.5 s. Sessions work without that port, but their migrations wait for the feed.
+- An answer on a data port can overtake more than 64 control messages, which the replay window then drops. Gateways counted none in 430 s of `gentrix.yaml`, 33,904 in a run with lost gateways and cut-off hosts, and 1.4 million on a saturated network. That this is their cause is a guess. The messages are repeated. A larger window was not tried.

@@ -1,6 +1,6 @@
 # The whole fleet on separate machines
 
-All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second, at the end of this file, took 377 and has the current figures.
+All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second took 377. The third, at the end of this file, took 441 and has the current figures.
 
 ## gentrix.yaml
 
@@ -59,7 +59,70 @@ Not diagnosed: the overload never receded. Packets to the control nodes tripled,
 
 ## Second series
 
-`docs/capacity.md` has the figures of the runs that passed.
+"Network" is the round trip of ICMP echoes to the gateway machines. Times are in ms.
+
+### 300,000 sessions, 40,000 VMs, 1,200 hosts
+
+`gentrix.yaml` on 116 machines, twice. Each of the 16 gateway nodes ran three processes on three machines, because one machine's tunnel saturates below a node's 55,000 packets a second. In both runs every count was zero and every promise held. The latency goals were missed: the network's own p99 is above the goal for the stall.
+
+| Phase | Run | Stall p50 | Stall p99 (goal) | Stall maximum (goal) | Network p50, p99, maximum |
+| --- | --- | --- | --- | --- | --- |
+| 200 migrations a minute, 1,006 pauses | 1 | 9 | 55 (20) | 514 (200) | 2.6, 28, 231 |
+| | 2 | 13 | 107 (20) | 952 (200) | 3.8, 46, 1,822 |
+| 2,000 a minute, 2,018 pauses | 1 | 9 | 82 (20) | 1,062 (200) | 2.9, 43, 291 |
+| | 2 | 13 | 112 (20) | 431 (200) | 4.1, 42, 195 |
+| Faults, 543 pauses | 1 | 10 | 105 (100) | 668 (2,000) | 3.1, 40, 309 |
+| | 2 | 13 | 115 (100) | 376 (2,000) | 3.7, 38, 247 |
+
+The maximums of the first phase are of a VM with 2,500 sessions. 16% and 47% of the samples are round trips instead of one-way times, since the clock error exceeded 2 ms.
+
+| | Worse of the two runs |
+| --- | --- |
+| Traffic | 280,000 messages a second, 2.8 Gbit/s |
+| Gateways | 28 cores in all, 21.4 KiB for each session |
+| Control nodes | 1 core each on average |
+| A gateway node with 19,000 sessions is killed | Reset within 0.27 s at clients and 3.6 s at guests. All reconnected 1.9 s after their reset. |
+| Its machines are lost silently | Reset within 3.2 s. All reconnected 2.8 s later. |
+| Restart of all control nodes, until all are ready | 5.4 s |
+| Connect, with two TLS handshakes | 48 ms at the median, 291 ms at p99 |
+
+### 1,000,000 sessions, 130,000 VMs, 4,000 hosts
+
+One run on 156 machines, with 56 gateways on a machine each. The sessions were those of `gentrix.yaml`, but 93% of them idle or silent shells. They opened at 5,900 a second. Every count was zero and every promise held, in 65 s at full size.
+
+| Phase | Pauses | Stall p50, p99, maximum | Network p50, p99, maximum |
+| --- | --- | --- | --- |
+| 200 migrations a minute | 38 | 14, 56, 88 | 5.8, 33, 160 |
+| 2,000 a minute | 738 | 13, 58, 118 | 6.0, 34, 149 |
+| A gateway is killed | 211 | 15, 98, 168 | 5.8, 32, 120 |
+
+Gateways used 17.1 KiB for each session. Each gateway machine used 2 cores, its tunnel included, for 21,000 packets a second each way, of which 4,000 are heartbeats with hosts. The killed gateway's 17,871 sessions were reset within 0.54 s at clients and 3.5 s at guests, and reconnected 1.6 s later. Starting the fleet and registering all overlays, VMs and services took 72 s.
+
+### Startup
+
+1,200 hosts, 40,000 VMs in the store, and 16 gateways with 2 cores each. Times count from the start of the processes.
+
+| Started at once | Runs | Control nodes ready | Gateways ready | All gateways ready and hearing all hosts |
+| --- | --- | --- | --- | --- |
+| 3 gateways | 1 | | 1.1 to 1.6 s | 1.7 s |
+| All gateways | 1 | | 1.0 to 1.6 s | 1.6 s |
+| All control nodes | 1 | 1.8 to 1.9 s | They stay ready. | 2.0 s |
+| Every node | 4 | 1.1 to 2.2 s | 2.3 to 3.9 s | 5.0 to 5.4 s |
+
+The last row **misses** the goal of 2 s. There a gateway first waits for its address lease, 1.4 to 1.7 s, and then for the directory. Two of the three control nodes were timed. In the other rows, the control nodes did not [hold the handshakes of hosts](../docs/control-store.md#disk-use-and-timing) during their start.
+
+### Migration rate
+
+The same fleet with 30,000 sessions and no hot VM, in one run with 15 s at each rate. Every count was zero.
+
+| Migrations a minute | 200 | 2,000 | 8,000 | 16,000 | 32,000 | 64,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stall p50 | 7 | 7 | 8 | 8 | 10 | 38 |
+| Stall p99 | 16 | 25 | 25 | 30 | 73 | 1,053 |
+| Stall maximum | 16 | 33 | 44 | 70 | 825 | 3,422 |
+| Network p99 | 9 | 9 | 9 | 11 | 23 | 46 |
+
+The stall rises between 16,000 and 32,000 a minute, and at 64,000 it breaks the promise of 2 s. Every gateway receives two announcements for each migration, so more gateways do not raise that limit, whereas faster ones should.
 
 ### The network, measured apart from the product
 
@@ -104,3 +167,77 @@ That power cut also emptied the simulator's own `cluster.json`, which it does no
 ### Not fixed
 
 Any enrolled host can report any VM's location. A rule such as "only the previous owner or the named destination" fails when the source dies before its report, and would not cover announcements, which work without the control plane. Only a handoff that its source signs would close this, which is a new protocol. `docs/guarantees.md` states that hosts are trusted.
+
+## Third series
+
+Commit 6be2e93, with path windows, grants, MTU discovery, the new quorums and separate users. Grants close the gap under "Not fixed". The full-size runs had 36 host machines and 40 client machines with 4 cores, and control machines with 8. Each host and client machine sent 50 ICMP echoes a second. Only one run at an eighth of the size preceded them (a5412c3, every fault of `gentrix.yaml`, all counts zero), so **none of the faults below was fixed**. `fleet-cost.md` has the costs that follow the fleet's size.
+
+Not run: 1,000,000 sessions, a sweep of goodput against load at the network's limit, 17 to 31 gateway machines (a node's processes need equal shares), a second `gentrix.yaml`, and packet traces of single resumes.
+
+### 16 gateway machines: collapsed again
+
+The gateways now receive 2.9 and send 2.7 packets for each message, against 3.2. A node thus needs 50,000 and 46,000 a second, and its tunnel carries about 54,000. One gateway machine alone, with 7 peer machines, had carried 56,000 at an ICMP p99 below 20 ms, which misled. With about 90 peers, echoes from hosts took up to 5 s before the first migration, and 18% were lost.
+
+| Phase | A gateway machine's packets a second: in, out, dropped | Output, Mbit/s | Interactive frames a second, delivered at any later time |
+| --- | --- | --- | --- |
+| Needed | 50,000, 46,000, 0 | 211 | 272,000 |
+| Baseline | 54,000, 55,000, 66 | 159 | 261,000 |
+| 200 migrations a minute | 46,000, 57,000, 7,900 | 122 | 202,000 |
+| 2,000 a minute | 39,000, 60,000, 18,000 | 100 | 141,000 |
+| Faults | 40,000, 55,000, 18,000 | 94 | 112,000 |
+
+**Goodput does not hold at the network's limit**: 73 of 194 GB arrived. There were 312,034 silent hangs, of which about 286,000 are attempts without a result, and clients were reset after 84 s or never. Clients' machines saturated too. No session was lost, no byte was misdelivered, no verdict was false, and guests were reset within 4 s.
+
+What the counters show of the cause:
+
+- **Probes of paths** grew from about 190 to 14,300 a second for each machine, a fifth of what it tried to send, and each asks for a receipt. A machine had 7,200 paths (6 loops, 1,200 hosts), and a silent path repeats its probe every 50 to 200 ms without limit. The design assumed that few paths are silent at once. That cost follows the fleet's size.
+- Packets toward guests rose from 16,100 to 17,300 a second, although far less data arrived.
+- A path's window shrinks only for queues in sockets, and each path has too little traffic to fill it. Nothing controls the sum of a gateway's paths, which share its link.
+- Clients that hear nothing ask for verdicts. Control machines went from 2,700 to 100,000 packets a second, and the gateways get such queries too.
+
+Not tried: one probe budget for each loop, a longer backoff while many paths are silent, and a window for the whole gateway that follows the round trip. None would make this load fit, since it needs 93% of the tunnel. For that, guests' packets (1.7 for each one toward them) must become fewer.
+
+### 32 gateway machines: every promise held
+
+`docs/capacity.md` has the table. Gateways used 70 µs for each message and 23.5 KiB for each session. Reconnects took at most 4.1 s.
+
+| Missed goal | At 200 and 2,000 migrations a minute | Cause, as far as known |
+| --- | --- | --- |
+| Stall p99 of 20 ms, and 10 ms without a migration | 56, 53; 32, 33 | The network's p99 is 26 ms. |
+| Stall p99 within 1.25 times that of other frames | 1.74, 1.59 | A sample is the worst of several frames, and 45% of the samples are round trips, since the clocks' error was 3 ms. The other figure is one frame, one way. Half of the samples above 52 ms (243 of 468) come from a frame that was scheduled over 100 ms after the resume. The product's share was not separated. |
+| Hot VMs within 3 times; maximum of 200 ms | 5.9, 8.9; 563, 442 | See below. |
+| Connect p99 of 100 ms | 164 | Not diagnosed. A connect has several round trips on that network. |
+
+The ten worst pauses, from their records and the echoes during each stall. Every guest ran within 13 ms of its resume time.
+
+| Stall, ms | Frame, after the resume | Observed | Conclusion |
+| --- | --- | --- | --- |
+| 563 | Hot database, 2.7 KB answer, 73 ms | Median of that pause 91 ms; echoes to the gateway up to 140 ms | Partly the network. The rest is unexplained. |
+| 442 | Hot database, 5.2 KB answer, 54 ms | Median 96 ms; echoes from the new host up to 87 ms | Probably 2,500 sessions' backlog through one host process with one processor |
+| 404 | Hot frontend's upload, 391 ms | Median 115 ms; echoes up to 62 ms | The probe waits behind 1.6 MB from the blackout. |
+| 396, 323, 300 | Idle shells, at 14.8 s, 11.9 s and 0 | One gateway machine, 0.7 to 1.4 s after another's kill; its echoes took up to 702 ms | The reconnects fill that machine's tunnel. |
+| 264 | Push, 1.3 s | 4 s after a gateway's loss; the tunnel dropped packets, echoes up to 194 ms | The same |
+| 255, 238 | Download at 2.1 s, shell at 0 | 0.2 s after the kill; both ends' median echo was 15 to 28 ms instead of 4 | Probably the same |
+| 194 | Database, 4.3 s | The hypervisor took 1.1 of the host machine's 4 cores | Probably a descheduled host process |
+
+### Two gateway nodes lost at once
+
+At 2,000 migrations a minute, with 37,500 sessions on their four machines. Verdicts came after 3.1 to 3.5 s, and guests were reset within 3.9 s.
+
+| Users in one client process | Clients' reset | Late resets | Stall maximum | Other frames' p99 over 15 s; before | Network p99; before |
+| --- | --- | --- | --- | --- | --- |
+| 3,750 | **9.1 s** | about 1,400 | **5.7 s** | 406; 38 | 78; 29 |
+| 2,540 | 4.1 s | 0 | 969 ms | 327; 35 | 135; 28 |
+
+In the first run, 76 of 80 client processes reset all sessions within 4.8 s. The other four lagged as a whole by 2.2 to 5.7 s, while the second process on each of their machines did not. A process has one processor for its users' verdict queries, and the queries continue while it is late. So the second run had 59 client machines and the same workload. The client's cost of a query is the product's, and was not reduced.
+
+The goal that other sessions' p99 at most doubles is **missed** by far. The handshakes fill the surviving tunnels, whose own p99 rose up to fivefold. Admission limits CPU time, not packets.
+
+### A third of the hosts cut off
+
+The same two runs then lost 12 of 36 host machines, for 13 s and 10 s by their echoes. The checker has no fault type for that. It reports the waiting sessions' stalls, the failed migrations, and 138 and 144 `assignments_without_coverage`, whose listed examples all began in the cut's first 0.2 s. No session was lost and no gateway ended.
+
+- The p99 of frames toward the other hosts was 31 and 28 ms during the cut, and 134 and 157 ms in the 5 s in which it ended, against 30 to 40 before. That **misses** the goal. 100,000 connections resume at once, and tunnels dropped packets.
+- Recovery was not immediate. One traced session's request arrived 3.4 s after the cut's end. Samples of up to 13 s for resumes after the cut are round trips from a request in it: the worst one's answer arrived 0.1 s after its resume. Only that one was traced.
+- The second run left **two guest connections** open, with no session at a gateway. Not diagnosed.
+- In the first run, **two downloads** delivered 11 KB/s for the remaining 40 s, so 7.7 MB never arrived. That reproduces on one machine: 30 downloads of 550 KB/s, 2 ms of delay, two of five hosts cut off for 7 s, and 25% loss for 4 s around the cut's end. A capture shows that the gateway acknowledges each segment at once with a window of 400 KB, and that the gVisor guest sends two segments for each retransmission timeout. 13 and 12 sessions did not finish, 7 with fc94469, and none with RACK disabled in the guest. It was not tried with a Linux guest, and the guests keep RACK.
