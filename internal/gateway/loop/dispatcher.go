@@ -80,11 +80,7 @@ func (d *Dispatcher) collectSharedLoops() (deadline time.Duration) {
 func (d *Dispatcher) waitForWork() {
 	deadline := d.collectSharedLoops()
 	d.isSleeping.Store(true)
-	if nextRound := d.policy.getNextRound(); nextRound > d.getTime() {
-		// No packet wakes the thread here, but a task does.
-		d.pollDescriptors(d.descriptors[:1], nextRound)
-	}
-	d.pollDescriptors(d.descriptors, deadline)
+	d.pollDescriptors(deadline)
 	d.isSleeping.Store(false)
 	if d.descriptors[0].Revents != 0 {
 		var counter [8]byte
@@ -93,14 +89,14 @@ func (d *Dispatcher) waitForWork() {
 }
 
 // pollDescriptors blocks until deadline at most. A zero deadline means none.
-func (d *Dispatcher) pollDescriptors(descriptors []unix.PollFd, deadline time.Duration) {
+func (d *Dispatcher) pollDescriptors(deadline time.Duration) {
 	var timeout *unix.Timespec
 	if d.needsRound.Load() {
 		timeout = &unix.Timespec{}
 	} else if deadline != 0 {
 		timeout = new(unix.NsecToTimespec(int64(max(0, deadline-d.getTime()))))
 	}
-	_, _ = unix.Ppoll(descriptors, timeout, nil) // After an error, the next round polls again.
+	_, _ = unix.Ppoll(d.descriptors, timeout, nil) // After an error, the next round polls again.
 }
 
 // runRound gives one iteration to each loop that has work, and returns the time of its end.
@@ -122,7 +118,7 @@ func (d *Dispatcher) runRound() time.Duration {
 		}
 		loop.runIteration(loop.waitForEvents(0))
 		now = d.getTime()
-		isBusy := d.policy.recordIteration(loop.takeActivity(), now) || loop.hasBacklog()
+		isBusy := d.policy.recordIteration(now) || loop.hasBacklog()
 		if loop.isStopping || (isBusy && canDetach) {
 			d.detachLoop(loop)
 		}
@@ -154,7 +150,6 @@ func (d *Dispatcher) detachLoop(loop *Loop) {
 			loop.shutDown()
 			return
 		}
-		loop.takeActivity()
 		loop.dispatcher.Store(d)
 		loop.wakeDispatcher(d)
 	})

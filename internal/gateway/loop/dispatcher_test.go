@@ -80,61 +80,23 @@ func TestAnnouncedWorkDelaysNoOtherLoop(t *testing.T) {
 }
 
 // runPeriod gives policy one sharedPeriod of equal rounds from start, and begins the next round.
-func runPeriod(policy *sharingPolicy, start time.Duration, load float64, activeCount int) (end time.Duration) {
-	seen := activity{activeCount: activeCount}
+func runPeriod(policy *sharingPolicy, start time.Duration, load float64) (end time.Duration) {
+	const roundInterval = 500 * time.Microsecond
 	for end = start; end < start+sharedPeriod; end += roundInterval {
 		policy.startRound(end)
-		policy.recordIteration(seen, end+time.Duration(load*float64(roundInterval)))
-		seen = activity{}
+		policy.recordIteration(end + time.Duration(load*float64(roundInterval)))
 	}
 	policy.startRound(end)
 	return end
 }
 
-func TestOnlyManyActiveConnectionsAreBatched(t *testing.T) {
-	var policy sharingPolicy
-	var now time.Duration
-	for _, activeCount := range []int{1, minActiveCount, minActiveCount - 1} {
-		now = runPeriod(&policy, now, 0.5, activeCount)
-		var expected time.Duration
-		if activeCount == minActiveCount {
-			expected = now + roundInterval
-		}
-		if nextRound := policy.getNextRound(); nextRound != expected {
-			t.Errorf("with %d active connections the next round is at %s, expected %s", activeCount, nextRound, expected)
-		}
-	}
-}
-
-func TestConnectionCountsOnceInEachPeriod(t *testing.T) {
-	leg := guestLeg{loop: &Loop{}}
-	for leg.loop.now = sharedPeriod; leg.loop.now < 4*sharedPeriod; leg.loop.now += roundInterval {
-		leg.markActive()
-	}
-	if count := leg.loop.takeActivity().activeCount; count != 3 {
-		t.Errorf("one connection counted %d times in 3 periods, expected 3", count)
-	}
-}
-
-func TestResumeSuspendsBatching(t *testing.T) {
-	var policy sharingPolicy
-	resumeTime := runPeriod(&policy, 0, 0.5, minActiveCount)
-	policy.recordIteration(activity{hasResume: true}, resumeTime)
-	for _, age := range []time.Duration{0, resumePeriod - 1, resumePeriod} {
-		policy.startRound(resumeTime + age)
-		if isBatching := policy.getNextRound() != 0; isBatching != (age == resumePeriod) {
-			t.Errorf("batching is %t at %s after a resume", isBatching, age)
-		}
-	}
-}
-
 func TestLoopsLeaveABusyDispatcher(t *testing.T) {
 	var policy sharingPolicy
-	now := runPeriod(&policy, 0, 0.9, 0)
+	now := runPeriod(&policy, 0, 0.9)
 	if policy.shouldDetach(now+maxRoundTime-1) || !policy.shouldDetach(now+maxRoundTime) {
 		t.Errorf("expected a loop to leave exactly when it has waited for %s", maxRoundTime)
 	}
-	now = runPeriod(&policy, now, 1, 0)
+	now = runPeriod(&policy, now, 1)
 	if first, second := policy.shouldDetach(now), policy.shouldDetach(now); !first || second {
 		t.Errorf("after a saturated period the decisions are %t and %t, expected only the first loop to leave", first, second)
 	}

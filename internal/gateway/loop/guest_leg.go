@@ -20,9 +20,7 @@ type guestLeg struct {
 	conn    *tcp.Endpoint // nil once the connection has been aborted or reset
 	flow    path.Flow
 	port    uint16
-	// activePeriod is the wrapped index of the latest loadPeriod with data.
-	activePeriod uint16
-	remote       netip.AddrPort
+	remote  netip.AddrPort
 	// routeIndex is the leg's index in route.legs, or -1.
 	routeIndex int
 	// unansweredSince is the time of the first retransmission timeout since the guest's last packet.
@@ -72,7 +70,6 @@ func (leg *guestLeg) isRelaying() bool { return leg.session != nil }
 
 func (leg *guestLeg) Write(data []byte) {
 	if leg.isRelaying() {
-		leg.markActive()
 		leg.conn.Write(data)
 	}
 }
@@ -123,7 +120,6 @@ func (leg *guestLeg) ReservePacket(size int) []byte {
 func (leg *guestLeg) OnConnected() { leg.session.handleGuestConnected() }
 
 func (leg *guestLeg) OnData(data []byte) {
-	leg.markActive()
 	leg.flow.HandleData()
 	leg.session.handleGuestData(data)
 }

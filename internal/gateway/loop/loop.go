@@ -121,7 +121,6 @@ type Loop struct {
 	// deadline is the time at which the next iteration is due, or zero.
 	deadline     time.Duration
 	events       []unix.EpollEvent
-	activity     activity
 	lastTimerRun time.Duration
 	// tunnelReadUntil is a time before which all datagrams have been read: the socket was empty, or an answered probe left.
 	tunnelReadUntil time.Duration

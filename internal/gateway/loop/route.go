@@ -186,7 +186,6 @@ func failRoute(r *route, newFailure func(*relay) *ovgatev1.Failure) {
 // resumeRoute puts the connections for which a client waits before those that only repeat an ACK.
 // Their packets leave as the path's window allows.
 func (loop *Loop) resumeRoute(r *route) {
-	loop.activity.hasResume = true
 	for _, leg := range r.legs {
 		if leg.hasWaitingClient() {
 			leg.resumedAt = loop.now
