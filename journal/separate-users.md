@@ -48,3 +48,14 @@ Not tried: the clients on their own machines, which would show how much of this 
 
 - The first quarter-size copy had a ramp-up 1.6 times too fast, which saturated the workers before any fault. Runs on shared cores failed likewise. Neither says anything about the product.
 - A second processor whenever a worker is late did not help the queries at quarter size: resets after 6.1 s against 6.6 s.
+
+## Product or load
+
+To separate the two, the whole of `failures.yaml` ran twice on one quiet machine with the same nodes and client package, and the simulator of two commits.
+
+| Simulator | Slowest reset | Longest stall | Silent hangs | Slowest reconnect | Clients' CPU time |
+| --- | --- | --- | --- | --- | --- |
+| Shared clients, paced (the parent of 4c9dada) | 4.0 s | 0.58 s | 0 | 10.3 s | 1,696 s |
+| Separate users (cd25975) | 10.2 s | 5.4 s | 38,004 | 26.5 s | 2,311 s |
+
+In the second, the clients' generator lagged by up to 6.1 s. It also counted 16 assignments without coverage, the first for a gateway that was offered after its partition from the control plane; that is not diagnosed. So the broken promises come with the heavier load. That load stays, because it is what users send.

@@ -51,3 +51,15 @@ so the causes are not separated. The next trial is the same pair with `roundInte
 One run of the load scenarios met their goals: `hot_vm_10000` 368 ms, `delayed_ack` 31.9 ms, `small_segments` 17 ms and
 `many_downloads` 495 ms. On two saturated CPUs, before `announceWork`, the rate was 1.16 times HAProxy's, against 1.53 without
 the shared thread and 1.26 for fc94469, in one run each; the absolute rates were 58,000, 56,000 and 39,000. Eight CPUs were not measured.
+
+## The rounds are removed
+
+That trial ran at full size on a quiet machine, once each, with a client for each user:
+
+| | Rounds of 500 µs (cd25975) | No wait |
+| --- | --- | --- |
+| Gateway µs per message | 73.3 | 72.3 |
+| Stall p99 at 200 and 2,000 migrations a minute, ms | 3.7, 7.4 | 2.8, 8.6 |
+| Latency p99 without a migration at those rates, ms | 2.9, 2.8 | 2.0, 3.0 |
+
+The wait showed no gain there, had none that a single series resolved, and costs each message 0.4 ms. It does not explain the worse p99 at 2,000 a minute. The shared thread and the separate users remain as possible causes.

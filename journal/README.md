@@ -1,0 +1,85 @@
+# Journal
+
+Each entry has one design decision, with the options that were tried and their figures.
+
+| Entry | Subject |
+| --- | --- |
+| [admission.md](admission.md) | Admission control before the TLS handshake |
+| [baseline.md](baseline.md) | The baseline, and the choice of engine |
+| [benchmark-method.md](benchmark-method.md) | Benchmark method |
+| [broker-reads.md](broker-reads.md) | What the broker reads, and when |
+| [certificate-rotation.md](certificate-rotation.md) | Replacing the CA, and removing a node |
+| [client-failover.md](client-failover.md) | Finding a broker and a gateway that answer |
+| [client-leg-credit.md](client-leg-credit.md) | Credit in both directions |
+| [client-networks.md](client-networks.md) | Clients on laptops and behind proxies |
+| [client-stream.md](client-stream.md) | The client's stream |
+| [cold-start.md](cold-start.md) | Starting the whole fleet at once |
+| [control-message-overload.md](control-message-overload.md) | Repeats must not sustain an overload |
+| [control-writes.md](control-writes.md) | How control nodes write to the store |
+| [coverage.md](coverage.md) | When a gateway covers a host |
+| [data-path.md](data-path.md) | Data path |
+| [deterministic-simulation.md](deterministic-simulation.md) | One deterministic simulation for locations, handoffs, verdicts and leases |
+| [directory-feed.md](directory-feed.md) | The directory feed |
+| [event-loop-wait.md](event-loop-wait.md) | How an event loop waits |
+| [failure-tests.md](failure-tests.md) | Testing the outcome table, and what it found |
+| [failures-workload.md](failures-workload.md) | `failures.yaml` on one machine |
+| [fallback-tickets.md](fallback-tickets.md) | Fallback tickets and the first reply |
+| [fault-injection.md](fault-injection.md) | Injecting partitions and machine loss |
+| [fleet-cost.md](fleet-cost.md) | A gateway's costs that follow the fleet's size |
+| [fleet-on-one-machine.md](fleet-on-one-machine.md) | `gentrix.yaml` on one machine |
+| [fleet-scale.md](fleet-scale.md) | The whole fleet on separate machines |
+| [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
+| [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
+| [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
+| [hot-vm-resume.md](hot-vm-resume.md) | The resume of a VM with thousands of sessions |
+| [hypervisor-stand-in.md](hypervisor-stand-in.md) | The hypervisor stand-in |
+| [idle-sessions.md](idle-sessions.md) | What an idle session costs |
+| [independent-check.md](independent-check.md) | The independent check |
+| [isolation-tests.md](isolation-tests.md) | Testing coverage, isolation, clocks and disks on real processes |
+| [large-ring-pool.md](large-ring-pool.md) | Pooling large queue buffers |
+| [libvirt.md](libvirt.md) | Following stock libvirt domains |
+| [linux-guest-timers.md](linux-guest-timers.md) | A Linux guest's own timers after a pause |
+| [liveness.md](liveness.md) | Liveness and control messages |
+| [load-generator.md](load-generator.md) | The load generator and its records |
+| [load-scenarios.md](load-scenarios.md) | Load scenarios in the benchmark |
+| [location-path-tests.md](location-path-tests.md) | Testing each location path alone |
+| [log-queue.md](log-queue.md) | A log that cannot stop its process |
+| [loop-overload.md](loop-overload.md) | Refusing sessions while the event loops are behind |
+| [member-revocation.md](member-revocation.md) | Revoking a running node |
+| [memory-budget.md](memory-budget.md) | A memory budget that holds |
+| [message-cost.md](message-cost.md) | The cost of a message |
+| [migration-schedule.md](migration-schedule.md) | The migration schedule: a list or a state machine |
+| [multi-machine-runs.md](multi-machine-runs.md) | Runs on several machines |
+| [native-tcp.md](native-tcp.md) | Our own TCP for the guest leg |
+| [netstack-guest.md](netstack-guest.md) | The netstack VM: checkpoints and execution model |
+| [one-engine.md](one-engine.md) | One engine |
+| [operator-view.md](operator-view.md) | What an operator and a user are told |
+| [packet-loss.md](packet-loss.md) | Stalls under packet loss |
+| [path-mtu.md](path-mtu.md) | Finding a path's MTU |
+| [path-window.md](path-window.md) | One window and one scheduler for each path |
+| [public-address-takeover.md](public-address-takeover.md) | Resetting clients that have no heartbeat |
+| [published-services.md](published-services.md) | Published services: ports and the plain client leg |
+| [qemu-handoff.md](qemu-handoff.md) | Following a QEMU migration |
+| [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
+| [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
+| [request-limits.md](request-limits.md) | What one caller can make a node hold |
+| [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
+| [resume-preload.md](resume-preload.md) | Taking the last round trip out of a resume |
+| [revocation.md](revocation.md) | Revocations and the login proof |
+| [separate-users.md](separate-users.md) | Separate users, without pacing |
+| [session-end.md](session-end.md) | A session's end as a state machine |
+| [session-setup.md](session-setup.md) | The cost of opening a session |
+| [shared-loop-thread.md](shared-loop-thread.md) | One thread for lightly loaded loops |
+| [silent-guests.md](silent-guests.md) | Guests that lack a connection, and say nothing |
+| [simulator-cost.md](simulator-cost.md) | Hundreds of processes on one machine |
+| [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
+| [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
+| [store-restart.md](store-restart.md) | Restarting a store member whose disk may be old |
+| [store-rollback.md](store-rollback.md) | Decisions across a rollback of the store |
+| [stream-deadlocks.md](stream-deadlocks.md) | Three ways in which a stream stopped |
+| [strict-runner.md](strict-runner.md) | A runner that fails a broken product |
+| [syn-gate.md](syn-gate.md) | Holding a SYN until a backup has its tuple |
+| [test-change-review.md](test-change-review.md) | Review of changed tests |
+| [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
+| [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
+| [vm-ownership.md](vm-ownership.md) | Who may state a VM's location |
