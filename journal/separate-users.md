@@ -59,3 +59,5 @@ To separate the two, the whole of `failures.yaml` ran twice on one quiet machine
 | Separate users (cd25975) | 10.2 s | 5.4 s | 38,004 | 26.5 s | 2,311 s |
 
 In the second, the clients' generator lagged by up to 6.1 s. It also counted 16 assignments without coverage, the first for a gateway that was offered after its partition from the control plane; that is not diagnosed. So the broken promises come with the heavier load. That load stays, because it is what users send.
+
+The published variants kept every promise in one run each. `failures-published.yaml`, with the paced simulator, had a slowest reset of 4.6 s and a longest stall of 779 ms, and missed its latency goals even before the faults (stall p99 53 ms). `storm-published.yaml`, unpaced, missed its goals at 2,000 migrations a minute: the stall's p99 was 17.6 ms, against 6.4 at ddc76f8. Neither miss is diagnosed.
