@@ -1,12 +1,9 @@
 package gateway
 
 import (
-	"fmt"
 	"log/slog"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -50,7 +47,6 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 			inc.gate.setReady()
 			inc.peers.changed.Notify()
 			inc.reporter.Trigger()
-			daemon.NotifyReady()
 		},
 	}
 }
@@ -79,15 +75,4 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 
 		AcceptsConditionalTickets: true,
 	}
-}
-
-// checkReady is /readyz. A draining gateway is ready: it works as the operator asked.
-func (inc *incarnation) checkReady() error {
-	if !inc.gate.getStatus().isReady {
-		return errStarting
-	}
-	if lag := inc.subscription.Lag(); lag > feed.MaxLag {
-		return fmt.Errorf("the directory feed is %s behind", lag.Round(time.Second))
-	}
-	return nil
 }

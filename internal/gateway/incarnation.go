@@ -50,6 +50,8 @@ type incarnation struct {
 	end          context.CancelCauseFunc
 	// lastSupervision is the monotonic time at which the process was last seen running.
 	lastSupervision atomic.Int64
+	// hasCheckedHosts is set when the first checks of the hosts have ended.
+	hasCheckedHosts atomic.Bool
 
 	// clientSocket answers verdict queries, and sends the heartbeats for which cookieKey has issued cookies.
 	clientSocket *tunnel.Socket

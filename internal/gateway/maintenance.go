@@ -21,6 +21,7 @@ const (
 // runMaintenance does the periodic work that may wait for the loops, until ctx ends.
 func (inc *incarnation) runMaintenance(ctx context.Context) {
 	var deadline drainDeadline
+	var firstChecks firstHostChecks
 	for ticks := time.Tick(maintenanceInterval); ; time.Sleep(minRefreshInterval) {
 		select {
 		case <-ctx.Done():
@@ -36,6 +37,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 		}
 		inc.refreshHeardHosts()
 		inc.refreshWitnesses()
+		inc.updateReadiness(&firstChecks)
 	}
 }
 

@@ -136,10 +136,11 @@ func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
 		service.pool.Store(newPool(record, service.pool.Load()))
 		server.services[port] = service
 	}
-	server.requestReview()
+	server.RequestReview()
 }
 
-func (server *Server) requestReview() {
+// RequestReview makes Run open or close the listeners before its next periodic review.
+func (server *Server) RequestReview() {
 	select {
 	case server.reviewRequests <- struct{}{}:
 	default:

@@ -126,7 +126,7 @@ func (server *Server) captureSYNs() {
 			}
 			if !server.replicator.holdSYNs(server.refuseExcessSYNs(server.selectServedSYNs(batch), limiter)) || backlogCount > maxBacklogSYNCount {
 				server.isFlooded.Store(true)
-				server.requestReview()
+				server.RequestReview()
 			}
 			return isBatchFull
 		})
