@@ -18,7 +18,14 @@ func TestSuccessorKeepsAConnectionWithAListedTuple(t *testing.T) {
 	_, endpoints := publishService(t, c, "echo", echoPort, []string{"server"}, 3)
 	// Public addresses descend with the gateway's index.
 	endpoint := endpoints[2]
-	first := dialEndpoint(t, endpoint)
+	// No other socket has this source address, so the port is free again after the reset.
+	source := &net.TCPAddr{IP: endpoints[0].Addr().Prev().AsSlice()}
+	first, err := (&net.Dialer{LocalAddr: source, KeepAlive: -1, Timeout: waitTimeout}).Dial("tcp4", endpoint.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	_ = first.SetDeadline(time.Now().Add(waitTimeout))
 	requireEcho(t, first)
 
 	c.RunSim("node", "kill", "gateway-0")
