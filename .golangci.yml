@@ -85,6 +85,20 @@ linters:
             - {pkg: github.com/ovgate/ovgate/internal/control, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/store, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: daemons meet only over the network}
+        host-parts:
+          files: ["**/internal/host/*/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/host$, desc: the daemon is above its parts}
+        host-datapath:
+          files: ["**/internal/host/{datapath,placement,statefile,conntrack,snoop,tap}/*.go"]
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/host/libvirt, desc: the data path knows no hypervisor}
+            - {pkg: github.com/ovgate/ovgate/internal/host/qemu, desc: the data path knows no hypervisor}
+            - {pkg: github.com/ovgate/ovgate/internal/feed, desc: the control plane is never in the data path}
+        host-hypervisors:
+          files: ["**/internal/host/{libvirt,qemu}/*.go"]
+          deny:
+            - {pkg: github.com/ovgate/ovgate/internal/host/datapath, desc: a hypervisor's events go through the daemon}
         etcd:
           files:
             - "!**/internal/store/**"

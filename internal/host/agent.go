@@ -1,24 +1,20 @@
 // Package host implements the host agent, which connects the VMs of one machine to the gateways and
 // keeps their sessions alive through migrations.
 //
-// Package placement decides where a VM's packets go, and package conntrack which connections to
-// reset. This package owns the socket, the ports, the timers and the state file:
+// This package is the daemon. Package datapath moves the packets, package placement decides where they
+// go, the packages qemu and libvirt derive a hypervisor's events, and package statefile survives a restart.
 //
-//	inbound.go   tunnel to guest, buffer or next host
-//	outbound.go  guest to tunnel
 //	events.go    the hypervisor's events
-//	followers.go the same events, which the packages qemu and libvirt derive
+//	followers.go the same events from the packages qemu and libvirt
 //	location.go  messages to and from gateways
 //	ownership.go what the gateways and the directory say about this host's VMs
 //	directory.go registration and reports to the control plane
 //	gateways.go  registrations and verdicts
-//	reset.go     tickles and resets
 //	evidence.go  whether a connection from a file is dead
-//	retransmit.go retransmission of guests' segments on a lossy path
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions
 //
-// Lock order: the locks of package qemu, Agent.eventMutex, attachment.deliveryMutex, Agent.mutex, attachment.mutex.
+// Lock order: the locks of package qemu, Agent.eventMutex, then as in package datapath, where Agent.mutex is the table's lock.
 package host
 
 import (
@@ -29,15 +25,17 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/libvirt"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/qemu"
@@ -51,12 +49,11 @@ import (
 
 // Agent is a running host agent. Its methods are safe for concurrent use.
 type Agent struct {
-	self model.Host
-	// innerMTU is the size of the largest IP packet inside the tunnel.
-	innerMTU     int
+	self         model.Host
 	logger       *slog.Logger
 	metrics      *metrics
-	socket       *tunnel.Socket
+	registry     *prometheus.Registry
+	plane        *datapath.Plane
 	mesh         *mesh.Mesh
 	controls     *feed.Client
 	subscription *feed.Subscription
@@ -65,17 +62,11 @@ type Agent struct {
 	deletions    deletionFiles
 	followers    *qemu.Set
 	domains      *libvirt.Manager
-	idleSenders  chan *tunnel.Sender
-	resets       chan pendingReset
 
-	announcerSignal, reporterSignal, resetterSignal wait.Signal
-	isRegistered, hasSnapshot                       atomic.Bool
+	announcerSignal, reporterSignal wait.Signal
+	isRegistered, hasSnapshot       atomic.Bool
 	// needsRegistration is set at the start, after each later snapshot of the feed, and for a new certificate.
 	needsRegistration atomic.Bool
-
-	startTime time.Time
-	// lossUntil is the uptime at which the lossPeriod of all guests ends.
-	lossUntil atomic.Int64
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -90,12 +81,9 @@ type Agent struct {
 	// handoffs holds the result of Pause for each paused VM, for a repeated call.
 	handoffs map[model.VMID][]byte
 
-	mutex sync.Mutex
-	table *placement.Table
-	// attachments has an entry for exactly the VMs with placement.RoleRunning.
-	attachments map[model.VMID]*attachment
-	buffers     packetBuffers
-	gateways    gatewayRecords
+	mutex    sync.Mutex
+	table    *placement.Table
+	gateways gatewayRecords
 }
 
 // Start runs an agent until Close or the end of ctx. It does not wait for the control plane.
@@ -105,18 +93,11 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		return nil, err
 	}
 	agent := &Agent{
-		startTime:       time.Now(),
-		innerMTU:        config.MTU - tunnel.Overhead,
 		logger:          cmp.Or(options.Logger, slog.Default()),
-		idleSenders:     make(chan *tunnel.Sender, runtime.GOMAXPROCS(0)+1),
-		resets:          make(chan pendingReset, resetQueueSize),
 		announcerSignal: wait.NewSignal(),
 		reporterSignal:  wait.NewSignal(),
-		resetterSignal:  wait.NewSignal(),
 		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},
 		handoffs:        map[model.VMID][]byte{},
-		attachments:     map[model.VMID]*attachment{},
-		buffers:         packetBuffers{queues: map[model.VMID]*packetQueue{}},
 		gateways:        newGatewayRecords(),
 	}
 	agent.close = sync.OnceValue(agent.shutDown)
@@ -134,21 +115,42 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		return daemon.WrapSettingError("credentials", err)
 	}
 	// The socket comes first: it fails for a second agent, before that one touches the state file.
-	if agent.socket, err = tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: options.TunnelInterceptor}); err != nil {
+	socket, err := tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: options.TunnelInterceptor})
+	if err != nil {
 		if errors.Is(err, syscall.EADDRINUSE) && endpoint.Port() == tunnel.DefaultPort {
 			err = fmt.Errorf("%w; if the kernel's Geneve has that port, as under OVN, choose another, such as %s:%d", err, endpoint.Addr(), tunnel.DefaultPort+1)
 		}
 		return daemon.WrapSettingError("tunnel-listen", err)
 	}
-	agent.closers = append(agent.closers, agent.socket.Close)
-	agent.self = model.Host{Name: credentials.Name, Endpoint: agent.socket.Endpoint()}
+	agent.closers = append(agent.closers, socket.Close)
+	agent.self = model.Host{Name: credentials.Name, Endpoint: socket.Endpoint()}
 	agent.table = placement.NewTable(agent.self, credentials.SignGrant)
 	agent.createFollowers(ctx, config)
-	registry := daemon.NewRegistry(credentials.ExpiresAt)
-	agent.metrics = newMetrics(registry, agent)
-	if err := agent.joinMesh(credentials); err != nil {
+	if err := agent.joinMesh(credentials, socket); err != nil {
 		return err
 	}
+	agent.state = statefile.New(config.DataDirectory)
+	agent.registry = daemon.NewRegistry(credentials.ExpiresAt)
+	registerer := prometheus.WrapRegistererWithPrefix("ovgate_host_", agent.registry)
+	agent.metrics = newMetrics(registerer, agent)
+	if options.getBufferTime == nil {
+		options.getBufferTime = time.Now
+	}
+	agent.plane = datapath.New(datapath.Config{
+		Socket:     socket,
+		Mesh:       agent.mesh,
+		InnerMTU:   config.MTU - tunnel.Overhead,
+		State:      agent.state,
+		Logger:     agent.logger,
+		Registerer: registerer,
+		GetTime:    options.getBufferTime,
+		UpdateTable: func(apply func(*placement.Table, time.Time)) {
+			agent.updateTable(func(now time.Time) { apply(agent.table, now) })
+		},
+		SendUnknownVM: agent.sendUnknownVM,
+		IsDeadAddress: agent.isDeadAddress,
+		NewEvidence:   agent.newResetEvidence,
+	})
 	if err := agent.loadState(config.DataDirectory); err != nil {
 		return err
 	}
@@ -166,7 +168,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	})
 	agent.subscription = feed.NewSubscription(agent.controls, agent.newFeedHandler(), nil)
 
-	monitoring, err := daemon.StartMonitoring(config.MetricsListen, registry, agent.CheckReady)
+	monitoring, err := daemon.StartMonitoring(config.MetricsListen, agent.registry, agent.CheckReady)
 	if err != nil {
 		return err
 	}
@@ -179,17 +181,16 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 			return fmt.Errorf("api-socket: %w", err)
 		}
 	}
-	agent.goroutines.Go(agent.receivePackets)
 	agent.goroutines.Go(func() { agent.followDirectory(ctx) })
 	agent.goroutines.Go(func() { credentials.Watch(ctx, config.Credentials, agent.renewRegistration) })
-	for _, run := range []func(context.Context){agent.mesh.Run, agent.runAnnouncer, agent.runResetter, agent.deliverResets, agent.runSweeper, agent.runStateWriter} {
+	for _, run := range []func(context.Context){agent.plane.Run, agent.mesh.Run, agent.runAnnouncer, agent.runSweeper, agent.runStateWriter} {
 		agent.goroutines.Go(func() { run(ctx) })
 	}
 	agent.logger.Info("host agent started", "name", agent.self.Name, "endpoint", agent.self.Endpoint, "metrics", monitoring.Addr)
 	return nil
 }
 
-func (agent *Agent) joinMesh(credentials *pki.Credentials) error {
+func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket) error {
 	identity, err := mesh.NewIdentity()
 	if err != nil {
 		return err
@@ -202,12 +203,12 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials) error {
 		Identity:     identity,
 		Credentials:  credentials,
 		Registration: registration,
-		Socket:       agent.socket,
+		Socket:       socket,
 		Callbacks: mesh.Callbacks{
 			PeerAdded: agent.handlePeer,
 			Verdict:   agent.handleVerdict,
 			Message:   agent.handleMessage,
-			Dropped:   func(reason string) { agent.metrics.countDrops(reason, 1) },
+			Dropped:   func(reason string) { agent.plane.CountDrops(reason, 1) },
 		},
 	})
 	return err
@@ -219,8 +220,10 @@ func (agent *Agent) Close() error { return agent.close() }
 func (agent *Agent) shutDown() (err error) {
 	agent.eventMutex.Lock()
 	agent.isClosed = true
-	for _, attached := range agent.listAttachments() {
-		attached.disconnectPort()
+	if agent.plane != nil {
+		for _, attached := range agent.plane.ListAttachments() {
+			attached.Disconnect()
+		}
 	}
 	agent.eventMutex.Unlock()
 	agent.stop()

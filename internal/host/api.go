@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -54,14 +55,14 @@ type API interface {
 	GetStatus(ctx context.Context) (Status, error)
 }
 
-// VM is the identity that a host checks in each packet of a VM.
-type VM struct {
-	ID      model.VMID
-	VNI     model.VNI
-	Address netip.Addr
-}
+// The arguments of API.
+type (
+	VM      = datapath.VM
+	Port    = datapath.Port
+	TAPPort = datapath.TAPPort
+)
 
-func (vm VM) validate() error {
+func validateVM(vm VM) error {
 	if vm.ID == (model.VMID{}) || vm.VNI > model.MaxVNI || !vm.Address.Is4() {
 		return fmt.Errorf("VM has ID %s, VNI %d and address %s, expected a nonzero ID, 24 bits and IPv4: %w", vm.ID, vm.VNI, vm.Address, ErrInvalid)
 	}
@@ -79,7 +80,7 @@ func decodeVM(message *ovgatev1.VMIdentity) (VM, error) {
 		return VM{}, fmt.Errorf("%w: %w", err, ErrInvalid)
 	}
 	vm := VM{ID: id, VNI: model.VNI(message.Vni), Address: address}
-	return vm, vm.validate()
+	return vm, validateVM(vm)
 }
 
 // Status describes a host agent.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -88,4 +89,6 @@ type Options struct {
 	// DialContext connects to control nodes.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	Logger      *slog.Logger
+	// getBufferTime lets a test decide when buffered packets expire.
+	getBufferTime func() time.Time
 }

@@ -17,6 +17,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/statefile"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
@@ -68,7 +69,7 @@ func acceptIdleConnections(t *testing.T, dial func() net.Conn, listener net.List
 func waitForConnectionCount(t *testing.T, agent *Agent, vm VM, expected int) {
 	t.Helper()
 	_, attached := agent.getVM(vm.ID)
-	waitUntil(t, "the connection table has the expected size", func() bool { return attached.getConnectionCount() == expected })
+	waitUntil(t, "the connection table has the expected size", func() bool { return attached.GetConnectionCount() == expected })
 }
 
 func TestVerdictResetsIdleConnections(t *testing.T) {
@@ -83,7 +84,7 @@ func TestVerdictResetsIdleConnections(t *testing.T) {
 				gateway.greet(owner)
 				attachVM(t, owner, vm, 1, port)
 				gateway.waitForLocation(vm, 1, model.StateRunning, owner)
-				connections := acceptIdleConnections(t, gateway.newDialer(vm), listener, tickleBurstSize+10)
+				connections := acceptIdleConnections(t, gateway.newDialer(vm), listener, datapath.TickleBurstSize+10)
 
 				switch situation {
 				case "running":
@@ -164,15 +165,15 @@ func TestIdleProbeKeepsLiveConnectionsAndRemovesStaleOnes(t *testing.T) {
 			requireSuccess(t, err)
 			defer accepted.Close()
 
-			_, attached := path.agent.getVM(path.vm.ID)
-			attached.mutex.Lock()
+			keepLocation := func(time.Time) error { return nil }
+			attached, err := path.agent.plane.Remove(path.vm.ID, keepLocation)
+			requireSuccess(t, err)
 			stale := conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: 1, GuestPort: guestPort}
-			saved := conntrack.AppendConnection(attached.connections.Encode(), stale, path.gateway.incarnation)
-			attached.connections = conntrack.Table{}
-			requireSuccess(t, attached.connections.AddUnverified(saved))
-			idle := attached.connections.Sweep()
-			attached.mutex.Unlock()
-			attached.sendTickles(t.Context(), idle)
+			var state datapath.GuestState
+			requireSuccess(t, state.Connections.AddUnverified(conntrack.AppendConnection(attached.EncodeConnections(), stale, path.gateway.incarnation)))
+			_, err = path.agent.plane.Connect(path.vm, port, state, keepLocation)
+			requireSuccess(t, err)
+			path.agent.plane.SweepConnections(t.Context())
 			waitForConnectionCount(t, path.agent, path.vm, 1)
 
 			requireSuccess(t, accepted.SetDeadline(time.Now().Add(testTimeout)))

@@ -6,7 +6,6 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -89,52 +88,4 @@ func TestReusedAddressReceivesNothingOfTheDeletedVM(t *testing.T) {
 	path.gateway.sendSegment(path.agent, successor, 1, 2)
 	guest.expectSequence(t, 2)
 	waitForDrop(t, path.agent, "deleted_vm")
-}
-
-// newEchoPath returns a function that runs one packet through the agent, and the guest's reply back.
-func newEchoPath(t testing.TB) (exchangePackets func()) {
-	var port *MemoryPort
-	replies := [][]byte{newSegment(newTestVM().Address, ingressAddress, 1)}
-	port = NewMemoryPort(func([][]byte) { port.Send(replies) })
-	path := newTestPath(t, port)
-	path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
-	source, batch := path.gateway.data.Endpoint(), path.agent.newInboundBatch()
-	path.gateway.data.Close()
-	// The replies need a bound socket that nothing reads.
-	sink, err := tunnel.Listen(source, tunnel.SocketOptions{})
-	requireSuccess(t, err)
-	t.Cleanup(func() { sink.Close() })
-	datagram := encodeDatagram(path.gateway.newHeader(path.vm, 1), newSegment(ingressAddress, path.vm.Address, 1))
-	return func() {
-		batch.handleDatagram(source, datagram)
-		batch.endBatch()
-	}
-}
-
-func TestDataPathDoesNotAllocate(t *testing.T) {
-	if count := testing.AllocsPerRun(2000, newEchoPath(t)); count != 0 {
-		t.Fatalf("a packet in each direction makes %v allocations, expected 0", count)
-	}
-}
-
-func BenchmarkPacketAndReply(b *testing.B) {
-	exchangePackets := newEchoPath(b)
-	for b.Loop() {
-		exchangePackets()
-	}
-}
-
-func FuzzDataPath(f *testing.F) {
-	path := newTestPath(f, NewMemoryPort(func([][]byte) {}))
-	_, attached := path.agent.getVM(path.vm.ID)
-	inbound, outbound := path.agent.newInboundBatch(), outboundBatch{attached: attached}
-	// The receiving goroutine owns attachment.pending, and no data packet reaches it in this test.
-	f.Add(newSegment(ingressAddress, path.vm.Address, 1), uint16(0))
-	f.Add(newSegment(path.vm.Address, ingressAddress, 1), uint16(1))
-	f.Fuzz(func(_ *testing.T, data []byte, segmentSize uint16) {
-		inbound.handleDatagram(path.gateway.data.Endpoint(), encodeDatagram(path.gateway.newHeader(path.vm, 1), data))
-		inbound.endBatch()
-		outbound.HandlePacket(data, tap.Offload{SegmentSize: int(segmentSize)})
-		outbound.EndBatch()
-	})
 }

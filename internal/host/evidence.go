@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -57,16 +58,16 @@ func (agent *Agent) handleAddressReply(reply *ovgatev1.AddressReply) {
 	}
 }
 
-// resetEvidence implements conntrack.Evidence for one call of ListResets.
+// resetEvidence implements datapath.Evidence.
 type resetEvidence struct {
 	agent *Agent
 	// isUnused caches the results of IsAddressUnused.
 	isUnused map[[4]byte]bool
-	// undecided lists the addresses for sendQueries.
+	// undecided lists the addresses for SendQueries.
 	undecided []netip.Addr
 }
 
-func (agent *Agent) newResetEvidence() *resetEvidence {
+func (agent *Agent) newResetEvidence() datapath.Evidence {
 	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}}
 }
 
@@ -104,7 +105,7 @@ func (evidence *resetEvidence) checkAddress(address netip.Addr) (isUnused bool) 
 	return false
 }
 
-func (evidence *resetEvidence) sendQueries() {
+func (evidence *resetEvidence) SendQueries() {
 	peers := evidence.agent.mesh
 	for _, address := range evidence.undecided {
 		query := &ovgatev1.AddressQuery{IngressAddress: address.AsSlice()}

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -34,7 +32,7 @@ func newRestartedPath(t *testing.T) restartedPath {
 func (path restartedPath) answerTickle(t *testing.T) (isReset bool) {
 	receiveValue(t, path.guest.sequences)
 	path.guest.Send([][]byte{newSegment(path.vm.Address, ingressAddress, 1)})
-	return testutil.ToFloat64(path.agent.metrics.drops.WithLabelValues("dead_gateway")) > 0
+	return getMetric(t, path.agent, "dropped_packets_total", "dead_gateway") > 0
 }
 
 func TestSavedConnectionIsResetOnlyAfterAnAddressReply(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/libvirt"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/qemu"
@@ -64,7 +65,7 @@ func (agent followerAgent) PrepareVM(offer []byte) (conntrack.Table, error) {
 func (agent followerAgent) ConnectVM(eventName string, identity *ovgatev1.VMIdentity, port tap.Config, connections conntrack.Table, event qemu.TableEvent) error {
 	vm, err := decodeVM(identity)
 	if err == nil {
-		_, err = agent.connectVM(eventName, vm, TAPPort(port), connections, nil, func(now time.Time) error { return event(agent.table, now) })
+		_, err = agent.connectVM(eventName, vm, TAPPort(port), datapath.GuestState{Connections: connections}, func(now time.Time) error { return event(agent.table, now) })
 	}
 	return err
 }
@@ -75,7 +76,7 @@ func (agent followerAgent) PauseVM(id model.VMID, destination model.Host) (connt
 	if err != nil || attached == nil {
 		return conntrack.Table{}, err
 	}
-	attached.forwardOverdueSegments(model.Location{VM: id, Epoch: epoch, Host: destination})
+	attached.ForwardOverdueSegments(model.Location{VM: id, Epoch: epoch, Host: destination})
 	paused, err := decodeTransfer(handoff)
 	if err != nil {
 		return conntrack.Table{}, err
@@ -85,7 +86,7 @@ func (agent followerAgent) PauseVM(id model.VMID, destination model.Host) (connt
 
 func (agent followerAgent) ReleaseVM(id model.VMID) error {
 	return agent.runEvent("release", id, func() error {
-		_, err := agent.removeAttachment(id, func(now time.Time) error {
+		_, err := agent.plane.Remove(id, func(now time.Time) error {
 			agent.table.Release(now, id)
 			return nil
 		})
@@ -96,7 +97,7 @@ func (agent followerAgent) ReleaseVM(id model.VMID) error {
 
 func (agent followerAgent) EncodeConnections(id model.VMID) []byte {
 	if _, attached := agent.getVM(id); attached != nil {
-		return attached.encodeConnections()
+		return attached.EncodeConnections()
 	}
 	return nil
 }
@@ -118,14 +119,7 @@ func (agent followerAgent) GetGuestMAC(id model.VMID) net.HardwareAddr {
 	if attached == nil {
 		return nil
 	}
-	attached.deliveryMutex.Lock()
-	defer attached.deliveryMutex.Unlock()
-	device, isConnected := attached.device.(tapDevice)
-	if !isConnected {
-		return nil
-	}
-	mac := device.GetGuestMAC()
-	return mac[:]
+	return attached.GetGuestMAC()
 }
 
 func (agent followerAgent) StopVM(ctx context.Context, id model.VMID) error {

@@ -19,14 +19,12 @@ const (
 
 // gatewayRecords is what the agent knows about gateways beyond the peer table of the mesh.
 type gatewayRecords struct {
-	verdicts     map[model.IncarnationID]verdictRecord
-	verdictCount uint64
+	verdicts map[model.IncarnationID]verdictRecord
 	// listed holds, for each incarnation in the feed, the value of snapshotCount when it last appeared.
 	listed        map[model.IncarnationID]uint64
 	snapshotCount uint64
-	// addressQueries and mtus are safe for use without Agent.mutex.
+	// addressQueries is safe for use without Agent.mutex.
 	addressQueries *addressQueries
-	mtus           *pathMTUs
 }
 
 type verdictRecord struct {
@@ -40,7 +38,6 @@ func newGatewayRecords() gatewayRecords {
 		verdicts:       map[model.IncarnationID]verdictRecord{},
 		listed:         map[model.IncarnationID]uint64{},
 		addressQueries: &addressQueries{byAddress: map[netip.Addr]*addressQuery{}},
-		mtus:           &pathMTUs{},
 	}
 }
 
@@ -65,18 +62,11 @@ func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Si
 	agent.updateTable(func(now time.Time) {
 		agent.table.RemoveGateway(incarnation)
 		agent.gateways.verdicts[incarnation] = verdictRecord{signed: signed, address: address, learnedAt: now}
-		agent.gateways.verdictCount++
 		delete(agent.gateways.listed, incarnation)
 	})
-	agent.resetterSignal.Notify()
+	agent.plane.HandleVerdict()
 	agent.state.MarkGatewaysChanged()
 	agent.logger.Debug("verdict applied", "gateway", verdict.Gateway, "incarnation", incarnation)
-}
-
-func (agent *Agent) getVerdictCount() uint64 {
-	agent.mutex.Lock()
-	defer agent.mutex.Unlock()
-	return agent.gateways.verdictCount
 }
 
 // isDeadAddress reports whether a gateway with a verdict held address. A live one may hold it now.

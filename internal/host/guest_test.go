@@ -22,6 +22,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/testenv"
 )
 
@@ -104,7 +105,7 @@ var guestStarters = map[string]func(testing.TB) (Port, net.Listener){"netstack":
 
 func startNetstackGuest(t testing.TB) (Port, net.Listener) {
 	var tcpStack testStack
-	port := NewMemoryPort(func(packets [][]byte) { tcpStack.injectPackets(packets) })
+	port := datapath.NewMemoryPort(func(packets [][]byte) { tcpStack.injectPackets(packets) })
 	tcpStack = startStack(t, newTestVM().Address, func(data []byte) { port.Send([][]byte{data}) })
 	listener, err := gonet.ListenTCP(tcpStack.Stack, tcpip.FullAddress{Port: guestPort}, ipv4.ProtocolNumber)
 	requireSuccess(t, err)

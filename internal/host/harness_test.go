@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
@@ -65,6 +65,8 @@ func receiveValue[Value any](t testing.TB, channel <-chan Value) (value Value) {
 type testCluster struct {
 	t         testing.TB
 	authority *pki.Authority
+	// bufferTime is the clock of the agents' packet buffers, in nanoseconds. Only a test advances it.
+	bufferTime atomic.Int64
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -93,7 +95,8 @@ func (cluster *testCluster) newConfig(name string) Config {
 
 // startAgent stores the bound endpoint in config, so that a second call restarts the same host.
 func (cluster *testCluster) startAgent(config *Config) *Agent {
-	agent, err := Start(context.Background(), *config, Options{Logger: slog.New(slog.DiscardHandler), DialContext: refuseDial})
+	getBufferTime := func() time.Time { return time.Unix(0, cluster.bufferTime.Load()) }
+	agent, err := Start(context.Background(), *config, Options{Logger: slog.New(slog.DiscardHandler), DialContext: refuseDial, getBufferTime: getBufferTime})
 	requireSuccess(cluster.t, err)
 	cluster.t.Cleanup(func() { requireSuccess(cluster.t, agent.Close()) })
 	config.TunnelListen = agent.Host().Endpoint.String()
@@ -109,9 +112,23 @@ func (cluster *testCluster) startHost(name string) *Agent {
 	return cluster.startAgent(&config)
 }
 
+// getMetric returns a counter or gauge without labels, or the one whose only label has labelValue.
+func getMetric(t testing.TB, agent *Agent, name, labelValue string) float64 {
+	families, err := agent.registry.Gather()
+	requireSuccess(t, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "ovgate_host_"+name && (len(metric.Label) == 0 || metric.Label[0].GetValue() == labelValue) {
+				return metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return 0
+}
+
 func waitForDrop(t testing.TB, agent *Agent, reason string) {
 	t.Helper()
-	waitUntil(t, "a packet is dropped as "+reason, func() bool { return testutil.ToFloat64(agent.metrics.drops.WithLabelValues(reason)) > 0 })
+	waitUntil(t, "a packet is dropped as "+reason, func() bool { return getMetric(t, agent, "dropped_packets_total", reason) > 0 })
 }
 
 type tunnelPacket struct {
@@ -257,13 +274,13 @@ func newTestVM() VM {
 
 // recordingGuest records the sequence numbers of the segments that it receives.
 type recordingGuest struct {
-	*MemoryPort
+	*datapath.MemoryPort
 	sequences chan uint32
 }
 
 func newRecordingGuest() *recordingGuest {
 	guest := &recordingGuest{sequences: make(chan uint32, 1024)}
-	guest.MemoryPort = NewMemoryPort(func(packets [][]byte) {
+	guest.MemoryPort = datapath.NewMemoryPort(func(packets [][]byte) {
 		for _, data := range packets {
 			guest.sequences <- header.TCP(header.IPv4(data).Payload()).SequenceNumber()
 		}

@@ -18,9 +18,7 @@ func (agent *Agent) updateTable(apply func(now time.Time)) {
 	apply(time.Now())
 	updates, hasIssued := agent.table.TakeUpdates(), agent.table.GetIssuedCount() != issuedCount
 	if hasIssued {
-		for id, attached := range agent.attachments {
-			attached.epoch.Store(uint64(agent.table.GetEntry(id).Location.Epoch))
-		}
+		agent.plane.UpdateEpochs(agent.table)
 	}
 	agent.mutex.Unlock()
 	agent.sendUpdates(updates)
@@ -84,7 +82,7 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 			}
 		}
 	}
-	agent.metrics.countDrops("control_unexpected", 1)
+	agent.plane.CountDrops("control_unexpected", 1)
 }
 
 func (agent *Agent) answerProbe(gateway *mesh.Peer, id model.VMID) {

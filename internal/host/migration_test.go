@@ -6,25 +6,16 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// waitForBuffer also keeps the buffer from becoming stale on a slow machine.
-func waitForBuffer(t *testing.T, agent *Agent, vm VM, packetCount int) {
+func waitForBuffer(t *testing.T, agent *Agent, packetCount int) {
 	t.Helper()
-	waitUntil(t, "the packets are buffered", func() bool {
-		agent.mutex.Lock()
-		defer agent.mutex.Unlock()
-		queue := agent.buffers.queues[vm.ID]
-		if queue != nil {
-			queue.createdAt = time.Now().Add(time.Hour)
-		}
-		return queue != nil && len(queue.packets) == packetCount
-	})
+	const bufferedSegmentSize = 120
+	waitUntil(t, "the packets are buffered", func() bool { return int(getMetric(t, agent, "buffered_bytes", "")) == packetCount*bufferedSegmentSize })
 }
 
 func requireError(t *testing.T, err, expected error) {
@@ -42,9 +33,9 @@ func TestMigrationBuffersAndAnnounces(t *testing.T) {
 	handoff, epoch := pauseVM(t, source, destination, vm)
 	gateway.waitForLocation(vm, 2, model.StatePaused, destination)
 	gateway.sendSegment(destination, vm, 2, 1)
-	waitForBuffer(t, destination, vm, 1)
+	waitForBuffer(t, destination, 1)
 	gateway.sendSegment(destination, vm, 2, 2)
-	waitForBuffer(t, destination, vm, 2)
+	waitForBuffer(t, destination, 2)
 
 	oldGuest.Send([][]byte{newSegment(vm.Address, ingressAddress, 1)})
 	if late := receiveValue(t, gateway.packets); late.header != gateway.newHeader(vm, 1) {
@@ -102,7 +93,7 @@ func TestReturnSurvivesLateCleanup(t *testing.T) {
 	gateway.sendSegment(a, vm, 1, 9)
 	waitForDrop(t, a, "buffer_stale")
 	gateway.sendSegment(a, vm, 3, 1)
-	waitForBuffer(t, a, vm, 1)
+	waitForBuffer(t, a, 1)
 	resumeVM(t, a, secondHandoff, guest)
 	guest.expectSequence(t, 1)
 
@@ -126,7 +117,7 @@ func TestAbortAfterPause(t *testing.T) {
 		t.Fatalf("a repeated Pause returned another handoff, or error %v", err)
 	}
 	path.gateway.sendSegment(destination, vm, 2, 1)
-	waitForBuffer(t, destination, vm, 1)
+	waitForBuffer(t, destination, 1)
 	requireSuccess(t, destination.Cancel(t.Context(), vm.ID))
 	waitForDrop(t, destination, "migration_cancelled")
 	_, err = destination.Resume(t.Context(), handoff, guest)
@@ -139,27 +130,6 @@ func TestAbortAfterPause(t *testing.T) {
 	guest.expectSequence(t, 2)
 	if !destination.buildStatus().RebootSafe {
 		t.Fatal("the destination may not reboot after Cancel")
-	}
-}
-
-func TestBufferIsBounded(t *testing.T) {
-	buffers := packetBuffers{queues: map[model.VMID]*packetQueue{}}
-	inbound := inboundPacket{}
-	inbound.Data = newSegment(ingressAddress, newTestVM().Address, 1)
-	inbound.Data = append(inbound.Data, make([]byte, 60000)...)
-	for range 2 * maxHostBufferSize / maxVMBufferSize {
-		id := model.NewVMID()
-		for buffers.add(id, inbound, time.Time{}) {
-		}
-		if size := buffers.queues[id].size; size > maxVMBufferSize || buffers.size > maxHostBufferSize {
-			t.Fatalf("one VM has %d buffered bytes and the host %d", size, buffers.size)
-		}
-	}
-	for id := range buffers.queues {
-		buffers.take(id)
-	}
-	if buffers.size != 0 || buffers.peakSize < maxHostBufferSize-maxVMBufferSize {
-		t.Fatalf("size is %d and peak %d, expected 0 and almost %d", buffers.size, buffers.peakSize, maxHostBufferSize)
 	}
 }
 
@@ -219,7 +189,7 @@ func FuzzDecodeTransfer(f *testing.F) {
 			requireError(t, err, ErrInvalid)
 			return
 		}
-		requireSuccess(t, decoded.vm.validate())
+		requireSuccess(t, validateVM(decoded.vm))
 		path.agent.addPeers(decoded)
 	})
 }

@@ -2,27 +2,24 @@ package host
 
 import (
 	"testing"
-	"time"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // queuedPort is a port whose guest has emitted a packet during the pause, as in a TAP queue.
 type queuedPort struct {
-	memoryDevice
+	datapath.Device
 	queued []byte
 	// checkDrain runs after the packet has been sent.
 	checkDrain func()
 }
 
-func (port queuedPort) open() (device, error) { return port, nil }
+func (port queuedPort) Open() (datapath.Device, error) { return port, nil }
 
-func (port queuedPort) drainQueue(attached *attachment) {
-	batch := outboundBatch{attached: attached}
-	batch.HandlePacket(port.queued, tap.Offload{})
-	batch.EndBatch()
+func (port queuedPort) DrainQueue(attached *datapath.Attachment) {
+	attached.SendPackets([][]byte{port.queued})
 	port.checkDrain()
 }
 
@@ -32,7 +29,7 @@ func pauseWithBufferedSegment(t *testing.T) (path testPath, destination *Agent, 
 	destination = path.cluster.startHost("b")
 	handoff, _ = pauseVM(t, path.agent, destination, path.vm)
 	path.gateway.sendSegment(destination, path.vm, 2, 1)
-	waitForBuffer(t, destination, path.vm, 1)
+	waitForBuffer(t, destination, 1)
 	return path, destination, handoff
 }
 
@@ -44,7 +41,9 @@ func TestResumeSendsTheQueueFirstAndNoForwardedPacket(t *testing.T) {
 	gateway.sendSegment(path.agent, vm, 1, 1)
 	waitForDrop(t, destination, "buffer_stale")
 
-	resumeVM(t, destination, handoff, queuedPort{memoryDevice{guest.MemoryPort}, newSegment(vm.Address, ingressAddress, 1), func() {
+	device, err := guest.Open()
+	requireSuccess(t, err)
+	resumeVM(t, destination, handoff, queuedPort{device, newSegment(vm.Address, ingressAddress, 1), func() {
 		if entry, _ := destination.getVM(vm.ID); entry.Location.State == model.StateRunning {
 			t.Error("the VM's location is running before its queue is sent")
 		}
@@ -60,9 +59,7 @@ func TestResumeDropsAnOldBuffer(t *testing.T) {
 	guest := newRecordingGuest()
 	path, destination, handoff := pauseWithBufferedSegment(t)
 	gateway, vm := path.gateway, path.vm
-	destination.mutex.Lock()
-	destination.buffers.queues[vm.ID].createdAt = time.Now().Add(-tunnel.MaxBufferAge)
-	destination.mutex.Unlock()
+	path.cluster.bufferTime.Add(int64(tunnel.MaxBufferAge) + 1)
 
 	resumeVM(t, destination, handoff, guest.MemoryPort)
 	waitForDrop(t, destination, "buffer_stale")

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -68,7 +69,7 @@ func TestClientReportsRefusals(t *testing.T) {
 	regularFile, err := os.Create(filepath.Join(t.TempDir(), "file"))
 	requireSuccess(t, err)
 	defer regularFile.Close()
-	for _, port := range []Port{TAPPort{File: regularFile}, TAPPort{}, TAPPort{Name: "missing0"}, NewMemoryPort(nil)} {
+	for _, port := range []Port{TAPPort{File: regularFile}, TAPPort{}, TAPPort{Name: "missing0"}, datapath.NewMemoryPort(nil)} {
 		_, err = client.Attach(t.Context(), vm, 1, port)
 		requireError(t, err, ErrInvalid)
 	}

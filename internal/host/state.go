@@ -13,7 +13,6 @@ func (agent *Agent) loadState(directory string) error {
 	if err := atomicfile.CreateDirectory(directory); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
-	agent.state = statefile.New(directory)
 	gateways, err := agent.state.Load()
 	if err != nil {
 		agent.logger.Warn("continuing with the readable part of the state file", "error", err)
@@ -22,19 +21,10 @@ func (agent *Agent) loadState(directory string) error {
 	return nil
 }
 
-// restoreConnections adds the connections that only the state file has.
-func (attached *attachment) restoreConnections() {
-	agent := attached.agent
-	attached.mutex.Lock()
-	defer attached.mutex.Unlock()
-	if err := attached.connections.AddUnverified(agent.state.TakeConnections(attached.vm.ID)); err != nil {
-		agent.logger.Warn("connections in the state file ignored", "vm", attached.vm.ID, "error", err)
-	}
-}
-
 func (agent *Agent) listConnections() (vms []*ovgatev1.VMConnections) {
-	for _, attached := range agent.listAttachments() {
-		vms = append(vms, &ovgatev1.VMConnections{VmId: attached.vm.ID[:], Connections: attached.encodeConnections()})
+	for _, attached := range agent.plane.ListAttachments() {
+		id := attached.VM().ID
+		vms = append(vms, &ovgatev1.VMConnections{VmId: id[:], Connections: attached.EncodeConnections()})
 	}
 	return vms
 }

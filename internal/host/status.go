@@ -36,8 +36,8 @@ func (agent *Agent) buildStatus() Status {
 		case entry.Role == placement.RoleNone && vm.QEMUState == "":
 			continue
 		}
-		if attached := agent.attachments[entry.VM]; attached != nil {
-			vm.ConnectionCount = attached.getConnectionCount()
+		if attached := agent.plane.GetAttachment(entry.VM); attached != nil {
+			vm.ConnectionCount = attached.GetConnectionCount()
 		}
 		status.VMs = append(status.VMs, vm)
 	}

@@ -15,12 +15,7 @@ func (agent *Agent) runSweeper(ctx context.Context) {
 		agent.removeExpiredRecords(time.Now())
 		agent.removeUnlistedGateways()
 		agent.state.RemoveUnclaimed(time.Now())
-		for _, attached := range agent.listAttachments() {
-			attached.mutex.Lock()
-			idle := attached.connections.Sweep()
-			attached.mutex.Unlock()
-			attached.sendTickles(ctx, idle)
-		}
+		agent.plane.SweepConnections(ctx)
 	}
 }
 
@@ -30,11 +25,7 @@ func (agent *Agent) removeExpiredRecords(now time.Time) {
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
 	agent.table.RemoveExpired(now)
-	for id := range agent.buffers.queues {
-		if !agent.table.GetEntry(id).Prepared {
-			agent.metrics.countDrops("migration_cancelled", len(agent.buffers.take(id)))
-		}
-	}
+	agent.plane.DropCancelledBuffers(agent.table)
 	for id := range agent.handoffs {
 		if agent.table.GetEntry(id).Role != placement.RolePaused {
 			delete(agent.handoffs, id)

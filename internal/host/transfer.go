@@ -7,6 +7,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
@@ -24,6 +25,10 @@ type transfer struct {
 	destination model.Host
 	connections conntrack.Table
 	message     *ovgatev1.Transfer
+}
+
+func (received *transfer) getGuestState() datapath.GuestState {
+	return datapath.GuestState{Connections: received.connections, OverdueSegments: received.message.OverdueSegments}
 }
 
 func (agent *Agent) encodeTransfer(vm VM, epoch model.Epoch, destination model.Host, connections []byte) ([]byte, error) {

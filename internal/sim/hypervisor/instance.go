@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/ovgate/ovgate/internal/host"
+	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/sim/guest"
 	"github.com/ovgate/ovgate/internal/sim/linuxvm"
@@ -49,11 +50,11 @@ func createInstance(spec Spec, applications []guest.ApplicationFactory) (instanc
 
 type netstackInstance struct {
 	vm   *guest.VM
-	port *host.MemoryPort
+	port *datapath.MemoryPort
 }
 
 func newNetstackInstance(vm *guest.VM) netstackInstance {
-	return netstackInstance{vm: vm, port: host.NewMemoryPort(vm.Deliver)}
+	return netstackInstance{vm: vm, port: datapath.NewMemoryPort(vm.Deliver)}
 }
 
 func (n netstackInstance) getPort() host.Port              { return n.port }

@@ -1,23 +1,24 @@
-package host
+package datapath
 
 import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/tap"
 )
 
 // Port connects a guest to the agent. It is a *MemoryPort or a TAPPort.
 type Port interface {
-	open() (device, error)
+	Open() (Device, error)
 }
 
-// device is an open Port.
-type device interface {
-	// drainQueue sends what the guest has emitted while it was disconnected.
-	drainQueue(attached *attachment)
-	// startReading passes the guest's packets to attached from now on.
-	startReading(attached *attachment)
+// Device is an open Port.
+type Device interface {
+	// DrainQueue sends what the guest has emitted while it was disconnected.
+	DrainQueue(attached *Attachment)
+	// StartReading passes the guest's packets to attached from now on.
+	StartReading(attached *Attachment)
 	// Write gives packets to the guest and returns how many it refused. Calls are not concurrent.
 	Write(packets [][]byte) (failedCount int)
 	// Close sends what the guest has emitted so far, and releases the device.
@@ -27,7 +28,7 @@ type device interface {
 // MemoryPort exchanges IPv4 packets with complete checksums with a guest in the agent's process.
 type MemoryPort struct {
 	deliver  func(packets [][]byte)
-	attached atomic.Pointer[attachment]
+	attached atomic.Pointer[Attachment]
 }
 
 // NewMemoryPort returns a port that gives packets to deliver, which must not retain them or call
@@ -41,20 +42,16 @@ func NewMemoryPort(deliver func(packets [][]byte)) *MemoryPort {
 // deliver. It still works after Pause, because a late packet is valid data.
 func (port *MemoryPort) Send(packets [][]byte) {
 	if attached := port.attached.Load(); attached != nil {
-		batch := outboundBatch{attached: attached}
-		for _, data := range packets {
-			batch.HandlePacket(data, tap.Offload{})
-		}
-		batch.EndBatch()
+		attached.SendPackets(packets)
 	}
 }
 
-func (port *MemoryPort) open() (device, error) { return memoryDevice{port}, nil }
+func (port *MemoryPort) Open() (Device, error) { return memoryDevice{port}, nil }
 
 type memoryDevice struct{ port *MemoryPort }
 
-func (device memoryDevice) startReading(attached *attachment) { device.port.attached.Store(attached) }
-func (device memoryDevice) drainQueue(*attachment)            {}
+func (device memoryDevice) StartReading(attached *Attachment) { device.port.attached.Store(attached) }
+func (device memoryDevice) DrainQueue(*Attachment)            {}
 func (device memoryDevice) Close() error                      { return nil }
 
 func (device memoryDevice) Write(packets [][]byte) int {
@@ -66,20 +63,20 @@ func (device memoryDevice) Write(packets [][]byte) int {
 // the guest emits after Pause stay in the device's queue, and move with that descriptor.
 type TAPPort tap.Config
 
-func (port TAPPort) open() (device, error) {
+func (port TAPPort) Open() (Device, error) {
 	opened, err := tap.Open(tap.Config(port))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, ErrInvalid)
+		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
 	return tapDevice{opened}, nil
 }
 
 type tapDevice struct{ *tap.Device }
 
-func (device tapDevice) drainQueue(attached *attachment) {
+func (device tapDevice) DrainQueue(attached *Attachment) {
 	device.Drain(&outboundBatch{attached: attached})
 }
 
-func (device tapDevice) startReading(attached *attachment) {
-	device.StartReading(&outboundBatch{attached: attached})
+func (device tapDevice) StartReading(attached *Attachment) {
+	device.Device.StartReading(&outboundBatch{attached: attached})
 }

@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"errors"
@@ -26,26 +26,26 @@ const (
 // inboundBatch processes the datagrams of the tunnel socket, on one goroutine. A batch usually has
 // runs of packets from one gateway to one VM, so it remembers the last lookups until its end.
 type inboundBatch struct {
-	agent    *Agent
+	plane    *Plane
 	receiver *tunnel.Receiver
 	header   tunnel.Header
 	notices  *rate.Limiter
 
 	source  netip.AddrPort
 	gateway *mesh.Peer
-	target  *attachment
+	target  *Attachment
 	// targets lists the attachments with pending packets.
-	targets   []*attachment
+	targets   []*Attachment
 	forwarder *tunnel.Sender
 	receipts  []receipt
 }
 
-func (agent *Agent) newInboundBatch() *inboundBatch {
-	return &inboundBatch{agent: agent, receiver: agent.socket.NewReceiver(receiveBatchSize), notices: rate.NewLimiter(noticeRate, noticeBurst)}
+func (plane *Plane) newInboundBatch() *inboundBatch {
+	return &inboundBatch{plane: plane, receiver: plane.Socket.NewReceiver(receiveBatchSize), notices: rate.NewLimiter(noticeRate, noticeBurst)}
 }
 
-func (agent *Agent) receivePackets() {
-	batch := agent.newInboundBatch()
+func (plane *Plane) receivePackets() {
+	batch := plane.newInboundBatch()
 	batch.receiver.Run(batch.handleDatagram, batch.endBatch)
 }
 
@@ -57,12 +57,12 @@ func (batch *inboundBatch) handleDatagram(source netip.AddrPort, datagram []byte
 		dropReason = batch.handleProbe(source, datagram)
 	case batch.header.Control:
 		batch.gateway = nil // The message may be its verdict.
-		batch.agent.mesh.Handle(source, payload)
+		batch.plane.Mesh.Handle(source, payload)
 	default:
 		dropReason = batch.handlePacket(source, payload)
 	}
 	if dropReason != "" {
-		batch.agent.metrics.countDrops(dropReason, 1)
+		batch.plane.CountDrops(dropReason, 1)
 	}
 }
 
@@ -84,7 +84,10 @@ func (batch *inboundBatch) handlePacket(source netip.AddrPort, payload []byte) (
 		return "wrong_ingress_address"
 	}
 	if batch.target == nil || batch.target.vm.ID != batch.header.VM {
-		if batch.target, dropReason = batch.routePacket(&inbound); batch.target == nil {
+		batch.target = batch.plane.GetAttachment(batch.header.VM)
+	}
+	if batch.target == nil {
+		if batch.target, dropReason = batch.routePacket(inbound); batch.target == nil {
 			return dropReason
 		}
 	}
@@ -107,7 +110,7 @@ func getParseDropReason(err error) string {
 
 // findGateway returns the live gateway with the given id, if source is that gateway or a registered host.
 func (batch *inboundBatch) findGateway(id model.IncarnationID, source netip.AddrPort) (gateway *mesh.Peer, dropReason string) {
-	peers := batch.agent.mesh
+	peers := batch.plane.Mesh
 	gateway = peers.GetPeer(id)
 	switch {
 	case gateway == nil && peers.GetVerdict(id) != nil:
@@ -123,26 +126,21 @@ func (batch *inboundBatch) findGateway(id model.IncarnationID, source netip.Addr
 	return gateway, ""
 }
 
-// routePacket returns the attachment of a VM that runs here. For any other VM it disposes of the packet.
-func (batch *inboundBatch) routePacket(inbound *inboundPacket) (target *attachment, dropReason string) {
-	agent, id := batch.agent, batch.header.VM
-	agent.mutex.Lock()
-	if target = agent.attachments[id]; target != nil {
-		agent.mutex.Unlock()
-		return target, ""
-	}
-	now := time.Now()
-	action, next := agent.table.RoutePacket(now, id, batch.header.Epoch, inbound.gateway)
-	if action == placement.ActionBuffer && inbound.isForwarded {
-		// Its gateway did not know of the pause. Its ACK would enter the pause into the guest's estimates.
-		dropReason = "buffer_stale"
-	} else if action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now) {
-		dropReason = "buffer_full"
-	}
-	updates := agent.table.TakeUpdates()
-	agent.mutex.Unlock()
-	agent.sendUpdates(updates)
-
+// routePacket disposes of a packet whose VM had no attachment, unless it has one by now.
+func (batch *inboundBatch) routePacket(inbound inboundPacket) (target *Attachment, dropReason string) {
+	plane, id := batch.plane, batch.header.VM
+	var action placement.Action
+	var next model.Location
+	plane.UpdateTable(func(table *placement.Table, now time.Time) {
+		target = plane.GetAttachment(id)
+		action, next = table.RoutePacket(now, id, batch.header.Epoch, inbound.gateway)
+		if action == placement.ActionBuffer && inbound.isForwarded {
+			// Its gateway did not know of the pause. Its ACK would enter the pause into the guest's estimates.
+			dropReason = "buffer_stale"
+		} else if action == placement.ActionBuffer && !plane.bufferPacket(id, inbound) {
+			dropReason = "buffer_full"
+		}
+	})
 	switch action {
 	case placement.ActionForward:
 		dropReason = batch.forwardPacket(inbound.Data, next)
@@ -151,10 +149,10 @@ func (batch *inboundBatch) routePacket(inbound *inboundPacket) (target *attachme
 	case placement.ActionUnknown:
 		dropReason = "unknown_vm"
 		if batch.notices.Allow() {
-			agent.sendUnknownVM(batch.gateway, id)
+			plane.SendUnknownVM(batch.gateway, id)
 		}
 	}
-	return nil, dropReason
+	return target, dropReason
 }
 
 func (batch *inboundBatch) forwardPacket(data []byte, next model.Location) (dropReason string) {
@@ -165,18 +163,18 @@ func (batch *inboundBatch) forwardPacket(data []byte, next model.Location) (drop
 	header.HopCount++
 	header.Epoch = next.Epoch
 	if batch.forwarder == nil {
-		batch.forwarder = batch.agent.acquireSender()
+		batch.forwarder = batch.plane.acquireSender()
 	}
 	datagram := batch.forwarder.Reserve(next.Host.Endpoint, tunnel.HeaderSize+len(data))
 	header.Encode(datagram)
 	copy(datagram[tunnel.HeaderSize:], data)
-	batch.agent.metrics.forwarded.countTraffic(1, len(data))
+	batch.plane.metrics.forwarded.countTraffic(1, len(data))
 	return ""
 }
 
 func (batch *inboundBatch) endBatch() {
 	if batch.forwarder != nil {
-		batch.agent.releaseSender(batch.forwarder)
+		batch.plane.releaseSender(batch.forwarder)
 	}
 	for _, target := range batch.targets {
 		target.deliveryMutex.Lock()

@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"context"
@@ -14,20 +14,43 @@ import (
 
 const (
 	// The guest answers each tickle ACK at once. A burst fits in its device's queue and in the reset queue.
-	tickleBurstSize     = 128
+	TickleBurstSize     = 128
 	tickleBurstInterval = 2 * time.Millisecond
 	// A RST that finds the queue full is dropped, and the next tickle ACK causes another.
 	resetQueueSize = 1024
 )
 
+// Evidence decides one round of resets for one VM.
+type Evidence interface {
+	conntrack.Evidence
+	// SendQueries asks the gateways about what the round has left undecided.
+	SendQueries()
+}
+
+// HandleVerdict starts the resets for a verdict that the mesh has.
+func (plane *Plane) HandleVerdict() {
+	plane.verdictCount.Add(1)
+	plane.resetterSignal.Notify()
+}
+
+// SweepConnections removes expired connections and asks the guests about idle ones.
+func (plane *Plane) SweepConnections(ctx context.Context) {
+	for _, attached := range plane.ListAttachments() {
+		attached.mutex.Lock()
+		idle := attached.connections.Sweep()
+		attached.mutex.Unlock()
+		attached.sendTickles(ctx, idle)
+	}
+}
+
 type pendingReset struct {
-	attached *attachment
+	attached *Attachment
 	segment  packet.EmptySegment
 }
 
 // answerWithReset answers a guest's segment on a dead gateway's connection, as a closed TCP port would. Another
 // goroutine delivers the RST, because the guest may be sending from within a delivery.
-func (attached *attachment) answerWithReset(outbound *packet.Packet) {
+func (attached *Attachment) answerWithReset(outbound *packet.Packet) {
 	tcp := outbound.TCP
 	if tcp.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
 		return
@@ -37,32 +60,32 @@ func (attached *attachment) answerWithReset(outbound *packet.Packet) {
 		Sequence: tcp.AckNumber(), Flags: header.TCPFlagRst,
 	}
 	select {
-	case attached.agent.resets <- pendingReset{attached, segment}:
+	case attached.plane.resets <- pendingReset{attached, segment}:
 	default:
-		attached.agent.metrics.countDrops("reset_queue_full", 1)
+		attached.plane.CountDrops("reset_queue_full", 1)
 	}
 }
 
-func (agent *Agent) deliverResets(ctx context.Context) {
+func (plane *Plane) deliverResets(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case reset := <-agent.resets:
+		case reset := <-plane.resets:
 			reset.attached.deliverSegments([]packet.EmptySegment{reset.segment})
-			agent.metrics.resets.Inc()
+			plane.metrics.resets.Inc()
 		}
 	}
 }
 
 // runResetter tickles the connections of dead gateways, after each verdict and each attachment,
 // until the guest has confirmed their reset.
-func (agent *Agent) runResetter(ctx context.Context) {
-	for next := (time.Time{}); agent.resetterSignal.WaitUntil(ctx, next); {
+func (plane *Plane) runResetter(ctx context.Context) {
+	for next := (time.Time{}); plane.resetterSignal.WaitUntil(ctx, next); {
 		next = time.Time{}
 		// The count starts at 1, so that it differs from that of a new attachment.
-		verdictCount := 1 + agent.getVerdictCount()
-		for _, attached := range agent.listAttachments() {
+		verdictCount := 1 + plane.verdictCount.Load()
+		for _, attached := range plane.ListAttachments() {
 			attached.runResetRound(ctx, verdictCount)
 			if !attached.resetAt.IsZero() && (next.IsZero() || attached.resetAt.Before(next)) {
 				next = attached.resetAt
@@ -72,17 +95,17 @@ func (agent *Agent) runResetter(ctx context.Context) {
 }
 
 // runResetRound does nothing unless a round is due or verdictCount has changed.
-func (attached *attachment) runResetRound(ctx context.Context, verdictCount uint64) {
+func (attached *Attachment) runResetRound(ctx context.Context, verdictCount uint64) {
 	isNew := attached.checkedVerdictCount != verdictCount
 	isDue := !attached.resetAt.IsZero() && !time.Now().Before(attached.resetAt)
 	if !isNew && !isDue {
 		return
 	}
-	evidence := attached.agent.newResetEvidence()
+	evidence := attached.plane.NewEvidence()
 	attached.mutex.Lock()
 	tickles, needsRepetition := attached.connections.ListResets(evidence)
 	attached.mutex.Unlock()
-	evidence.sendQueries()
+	evidence.SendQueries()
 	attached.sendTickles(ctx, tickles)
 	attached.checkedVerdictCount = verdictCount
 	attached.resetAt = time.Time{}
@@ -94,9 +117,9 @@ func (attached *attachment) runResetRound(ctx context.Context, verdictCount uint
 
 // sendTickles sends the guest a segment with an unacceptable sequence number for each connection. The
 // guest answers with an ACK that holds its expected sequence number, unless it has no such connection.
-func (attached *attachment) sendTickles(ctx context.Context, tickles []conntrack.Tickle) {
+func (attached *Attachment) sendTickles(ctx context.Context, tickles []conntrack.Tickle) {
 	var segments []packet.EmptySegment
-	for burst := range slices.Chunk(tickles, tickleBurstSize) {
+	for burst := range slices.Chunk(tickles, TickleBurstSize) {
 		if len(segments) > 0 && !wait.Sleep(ctx, tickleBurstInterval) {
 			return
 		}
@@ -109,6 +132,6 @@ func (attached *attachment) sendTickles(ctx context.Context, tickles []conntrack
 			segments = append(segments, segment)
 		}
 		attached.deliverSegments(segments)
-		attached.agent.metrics.tickles.Add(float64(len(segments)))
+		attached.plane.metrics.tickles.Add(float64(len(segments)))
 	}
 }

@@ -1,8 +1,7 @@
-package host
+package datapath
 
 import (
-	"maps"
-	"slices"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +14,9 @@ import (
 	"github.com/ovgate/ovgate/internal/packet"
 )
 
-// attachment is one stay of a running VM on this host, from Attach, Resume or Abort to Pause or Delete.
-type attachment struct {
-	agent   *Agent
+// Attachment is one stay of a running VM on this host, from Attach, Resume or Abort to Pause or Delete.
+type Attachment struct {
+	plane   *Plane
 	vm      VM
 	address packet.Address
 	// epoch stamps outgoing packets.
@@ -32,7 +31,7 @@ type attachment struct {
 
 	// deliveryMutex serializes the writes to device, which is nil after disconnect.
 	deliveryMutex sync.Mutex
-	device        device
+	device        Device
 	output        [][]byte
 
 	mutex         sync.Mutex
@@ -50,10 +49,32 @@ type inboundPacket struct {
 	gateway     model.IncarnationID
 }
 
-func (agent *Agent) listAttachments() []*attachment {
-	agent.mutex.Lock()
-	defer agent.mutex.Unlock()
-	return slices.Collect(maps.Values(agent.attachments))
+// VM returns the identity that each packet is checked against.
+func (attached *Attachment) VM() VM { return attached.vm }
+
+// Epoch returns the epoch of outgoing packets.
+func (attached *Attachment) Epoch() model.Epoch { return model.Epoch(attached.epoch.Load()) }
+
+// GetGuestMAC returns nil unless a TAPPort is connected.
+func (attached *Attachment) GetGuestMAC() net.HardwareAddr {
+	attached.deliveryMutex.Lock()
+	defer attached.deliveryMutex.Unlock()
+	device, isConnected := attached.device.(tapDevice)
+	if !isConnected {
+		return nil
+	}
+	mac := device.GetGuestMAC()
+	return mac[:]
+}
+
+// restoreConnections adds the connections that only the state file has.
+func (attached *Attachment) restoreConnections() {
+	plane := attached.plane
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	if err := attached.connections.AddUnverified(plane.State.TakeConnections(attached.vm.ID)); err != nil {
+		plane.Logger.Warn("connections in the state file ignored", "vm", attached.vm.ID, "error", err)
+	}
 }
 
 // changesConnection reports whether a segment with flags matters to conntrack even when it directly
@@ -64,8 +85,8 @@ func changesConnection(flags header.TCPFlags) bool {
 
 // deliverLocked checks packets against the VM, tracks their connections and gives them to the guest.
 // The caller holds deliveryMutex.
-func (attached *attachment) deliverLocked(packets []inboundPacket) {
-	metrics := attached.agent.metrics
+func (attached *Attachment) deliverLocked(packets []inboundPacket) {
+	plane := attached.plane
 	var (
 		previousKey    conntrack.Key
 		newConnections []byte
@@ -76,20 +97,20 @@ func (attached *attachment) deliverLocked(packets []inboundPacket) {
 		inbound := &packets[index]
 		switch {
 		case inbound.vni != attached.vm.VNI:
-			metrics.countDrops("wrong_vni", 1)
+			plane.CountDrops("wrong_vni", 1)
 			continue
 		case inbound.Destination != attached.address:
-			metrics.countDrops("wrong_address", 1)
+			plane.CountDrops("wrong_address", 1)
 			continue
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
 			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
 				isSYN, sequence := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.SequenceNumber())
 				if isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {
-					metrics.countDrops("old_syn", 1)
+					plane.CountDrops("old_syn", 1)
 					continue
 				}
-				inbound.ClampMSS(attached.agent.innerMTU)
+				inbound.ClampMSS(attached.plane.InnerMTU)
 				if attached.connections.TrackInbound(key, inbound.gateway, flags) {
 					newConnections = conntrack.AppendConnection(newConnections, key, inbound.gateway)
 				}
@@ -104,13 +125,13 @@ func (attached *attachment) deliverLocked(packets []inboundPacket) {
 		byteCount += len(inbound.Data)
 	}
 	attached.mutex.Unlock()
-	attached.agent.state.AddConnections(attached.vm.ID, newConnections)
-	metrics.inbound.countTraffic(len(attached.output), byteCount)
+	attached.plane.State.AddConnections(attached.vm.ID, newConnections)
+	plane.metrics.inbound.countTraffic(len(attached.output), byteCount)
 	attached.writeOutputLocked()
 }
 
 // deliverSegments gives the guest segments that the agent has generated.
-func (attached *attachment) deliverSegments(segments []packet.EmptySegment) {
+func (attached *Attachment) deliverSegments(segments []packet.EmptySegment) {
 	attached.deliveryMutex.Lock()
 	defer attached.deliveryMutex.Unlock()
 	for _, segment := range segments {
@@ -120,19 +141,19 @@ func (attached *attachment) deliverSegments(segments []packet.EmptySegment) {
 	attached.writeOutputLocked()
 }
 
-func (attached *attachment) writeOutputLocked() {
+func (attached *Attachment) writeOutputLocked() {
 	if attached.device == nil {
 		// The gateway retransmits at the resume.
-		attached.agent.metrics.countDrops("port_disconnected", len(attached.output))
+		attached.plane.CountDrops("port_disconnected", len(attached.output))
 	} else if len(attached.output) > 0 {
-		attached.agent.metrics.countDrops("port_refused", attached.device.Write(attached.output))
+		attached.plane.CountDrops("port_refused", attached.device.Write(attached.output))
 	}
 	clear(attached.output)
 	attached.output = attached.output[:0]
 }
 
-// disconnectPort ends the deliveries, and sends what the guest has emitted.
-func (attached *attachment) disconnectPort() {
+// Disconnect ends the deliveries, and sends what the guest has emitted.
+func (attached *Attachment) Disconnect() {
 	attached.deliveryMutex.Lock()
 	device := attached.device
 	attached.device = nil
@@ -141,28 +162,30 @@ func (attached *attachment) disconnectPort() {
 		return
 	}
 	if err := device.Close(); err != nil {
-		attached.agent.logger.Warn("port not closed", "vm", attached.vm.ID, "error", err)
+		attached.plane.Logger.Warn("port not closed", "vm", attached.vm.ID, "error", err)
 	}
 	attached.closeRetransmitter()
 }
 
-// removeClosedConnections keeps a web server's tens of thousands of them out of a handoff. The
+// RemoveClosedConnections keeps a web server's tens of thousands of them out of a handoff. The
 // destination would take them in while the resumes of its other VMs wait.
-func (attached *attachment) removeClosedConnections() {
+func (attached *Attachment) RemoveClosedConnections() {
 	// closingTime covers the retransmissions of a FIN.
 	const closingTime = 2 * time.Second
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
-	attached.connections.RemoveClosed(attached.agent.getUptime() - closingTime)
+	attached.connections.RemoveClosed(attached.plane.getUptime() - closingTime)
 }
 
-func (attached *attachment) encodeConnections() []byte {
+// EncodeConnections returns the connection table for a handoff or the state file.
+func (attached *Attachment) EncodeConnections() []byte {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	return attached.connections.Encode()
 }
 
-func (attached *attachment) getConnectionCount() int {
+// GetConnectionCount includes recently closed connections.
+func (attached *Attachment) GetConnectionCount() int {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	return attached.connections.Len()

@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"net/netip"
@@ -18,7 +18,7 @@ const minSegmentSize = 48
 // outboundBatch sends the packets of one guest, on one goroutine. It implements tap.Handler, and
 // remembers the last lookups until the end of the batch.
 type outboundBatch struct {
-	attached *attachment
+	attached *Attachment
 
 	sender  *tunnel.Sender
 	gateway *mesh.Peer
@@ -36,32 +36,41 @@ type outboundBatch struct {
 }
 
 // acquireSender lends a Sender, whose buffer is too large to keep one for each VM.
-func (agent *Agent) acquireSender() *tunnel.Sender {
+func (plane *Plane) acquireSender() *tunnel.Sender {
 	select {
-	case sender := <-agent.idleSenders:
+	case sender := <-plane.idleSenders:
 		return sender
 	default:
-		return agent.socket.NewSender()
+		return plane.Socket.NewSender()
 	}
 }
 
 // releaseSender flushes sender and takes it back.
-func (agent *Agent) releaseSender(sender *tunnel.Sender) {
+func (plane *Plane) releaseSender(sender *tunnel.Sender) {
 	sender.Flush()
 	select {
-	case agent.idleSenders <- sender:
+	case plane.idleSenders <- sender:
 	default:
 	}
 }
 
+// SendPackets transmits a guest's IPv4 packets, which it may modify and does not retain.
+func (attached *Attachment) SendPackets(packets [][]byte) {
+	batch := outboundBatch{attached: attached}
+	for _, data := range packets {
+		batch.HandlePacket(data, tap.Offload{})
+	}
+	batch.EndBatch()
+}
+
 func (batch *outboundBatch) HandlePacket(data []byte, offload tap.Offload) {
 	if dropReason := batch.sendPacket(data, offload); dropReason != "" {
-		batch.attached.agent.metrics.countDrops(dropReason, 1)
+		batch.attached.plane.CountDrops(dropReason, 1)
 	}
 }
 
 func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropReason string) {
-	attached, agent := batch.attached, batch.attached.agent
+	attached, plane := batch.attached, batch.attached.plane
 	var outbound packet.Packet
 	if err := packet.Parse(data, &outbound); err != nil {
 		return getParseDropReason(err)
@@ -79,7 +88,7 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 	}
 	gatewayPort := outbound.GetDestinationPort()
 	if batch.isRetransmission && tunnel.Overhead+len(outbound.Data) > tunnel.MinMTU {
-		agent.requestMTUCheck(batch.gateway, gatewayPort)
+		plane.requestMTUCheck(batch.gateway, gatewayPort)
 	}
 	batch.isRetransmission = false
 	switch mtu := batch.getInnerMTU(gatewayPort); {
@@ -99,7 +108,7 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 // selectGateway finds the gateway of a packet that has been tracked. Without a live one, the holder
 // of the address gets the packet, and resets a connection that it does not have.
 func (batch *outboundBatch) selectGateway(outbound *packet.Packet) {
-	peers := batch.attached.agent.mesh
+	peers := batch.attached.plane.Mesh
 	if outbound.TCP != nil && batch.liveIncarnation != 0 {
 		if batch.gateway == nil || batch.gateway.Incarnation != batch.liveIncarnation {
 			batch.gateway = peers.GetPeer(batch.liveIncarnation)
@@ -119,7 +128,7 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 		return false
 	}
 	batch.hasPayload = hasPayload
-	outbound.ClampMSS(batch.attached.agent.innerMTU)
+	outbound.ClampMSS(batch.attached.plane.InnerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
 	incarnation, isDead := batch.attached.connections.TrackOutbound(key, flags)
@@ -149,7 +158,7 @@ func (batch *outboundBatch) sendSegments(outbound *packet.Packet, mtu, offeredSi
 func (batch *outboundBatch) reservePacket(gatewayPort uint16, size int) []byte {
 	attached := batch.attached
 	if batch.sender == nil {
-		batch.sender = attached.agent.acquireSender()
+		batch.sender = attached.plane.acquireSender()
 	}
 	datagram := batch.sender.Reserve(batch.gateway.GetDataEndpoint(gatewayPort), tunnel.HeaderSize+size)
 	header := tunnel.Header{VNI: attached.vm.VNI, VM: attached.vm.ID, Epoch: model.Epoch(attached.epoch.Load()), Incarnation: batch.gateway.Incarnation}
@@ -160,21 +169,21 @@ func (batch *outboundBatch) reservePacket(gatewayPort uint16, size int) []byte {
 }
 
 func (batch *outboundBatch) EndBatch() {
-	if agent := batch.attached.agent; batch.sender != nil {
-		agent.releaseSender(batch.sender)
-		agent.metrics.outbound.countTraffic(batch.packetCount, batch.byteCount)
+	if plane := batch.attached.plane; batch.sender != nil {
+		plane.releaseSender(batch.sender)
+		plane.metrics.outbound.countTraffic(batch.packetCount, batch.byteCount)
 	}
 	*batch = outboundBatch{attached: batch.attached}
 }
 
 func (batch *outboundBatch) HandleForeignFrame() {
-	batch.attached.agent.metrics.countDrops("foreign_frame", 1)
+	batch.attached.plane.CountDrops("foreign_frame", 1)
 }
 
 func (batch *outboundBatch) GetGuestAddress() [4]byte { return batch.attached.address }
 
 // IsIngressAddress includes dead gateways, because the guest's answer to a tickle ACK needs their addresses.
 func (batch *outboundBatch) IsIngressAddress(address [4]byte) bool {
-	agent := batch.attached.agent
-	return agent.mesh.GetGatewayByIngress(netip.AddrFrom4(address)) != nil || agent.isDeadAddress(address)
+	plane := batch.attached.plane
+	return plane.Mesh.GetGatewayByIngress(netip.AddrFrom4(address)) != nil || plane.IsDeadAddress(address)
 }

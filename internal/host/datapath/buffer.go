@@ -1,9 +1,10 @@
-package host
+package datapath
 
 import (
 	"bytes"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/tunnel"
@@ -68,13 +69,31 @@ func (buffers *packetBuffers) take(id model.VMID) []inboundPacket {
 	return queue.packets
 }
 
-// takeBufferLocked removes the buffer of a VM that resumes. It returns the packets for the guest, and
-// the guest's own from forwardOverdueSegments. The caller holds Agent.mutex.
-func (agent *Agent) takeBufferLocked(id model.VMID, now time.Time) (inbound []inboundPacket, overdueSegments [][]byte) {
-	if agent.buffers.isStale(id, now) {
-		agent.metrics.countDrops("buffer_stale", len(agent.buffers.take(id)))
+// bufferPacket reports whether the buffer of the VM id had room for inbound.
+func (plane *Plane) bufferPacket(id model.VMID, inbound inboundPacket) bool {
+	plane.mutex.Lock()
+	defer plane.mutex.Unlock()
+	return plane.buffers.add(id, inbound, plane.GetTime())
+}
+
+// DropCancelledBuffers discards the packets of the VMs that table does not expect.
+func (plane *Plane) DropCancelledBuffers(table *placement.Table) {
+	plane.mutex.Lock()
+	defer plane.mutex.Unlock()
+	for id := range plane.buffers.queues {
+		if !table.GetEntry(id).Prepared {
+			plane.CountDrops("migration_cancelled", len(plane.buffers.take(id)))
+		}
 	}
-	buffered := agent.buffers.take(id)
+}
+
+// takeBufferLocked removes the buffer of a VM that resumes. It returns the packets for the guest, and
+// the guest's own from ForwardOverdueSegments. The caller holds Plane.mutex.
+func (plane *Plane) takeBufferLocked(id model.VMID) (inbound []inboundPacket, overdueSegments [][]byte) {
+	if plane.buffers.isStale(id, plane.GetTime()) {
+		plane.CountDrops("buffer_stale", len(plane.buffers.take(id)))
+	}
+	buffered := plane.buffers.take(id)
 	inbound = buffered[:0]
 	for _, held := range buffered {
 		if held.isFromGuest {

@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/snoop"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
@@ -20,7 +21,7 @@ const (
 	minGuestTimeout = 150 * time.Millisecond
 )
 
-// retransmitter runs the snoop.Cache of an attachment. attachment.mutex guards it.
+// retransmitter runs the snoop.Cache of an attachment. Attachment.mutex guards it.
 type retransmitter struct {
 	cache snoop.Cache
 	// lossUntil ends the guest's own lossPeriod.
@@ -33,13 +34,13 @@ type retransmitter struct {
 	overdue [][]byte
 }
 
-func (agent *Agent) getUptime() time.Duration { return time.Since(agent.startTime) }
+func (plane *Plane) getUptime() time.Duration { return time.Since(plane.startTime) }
 
 // shouldCacheLocked takes the first segment of a run from one connection, and reports whether to copy
 // the run, and whether the guest has sent that segment before.
-func (attached *attachment) shouldCacheLocked(key conntrack.Key, outbound *packet.Packet) (shouldCache, isRetransmission bool) {
+func (attached *Attachment) shouldCacheLocked(key conntrack.Key, outbound *packet.Packet) (shouldCache, isRetransmission bool) {
 	start, end := outbound.GetSequenceRange()
-	r, now := &attached.retransmitter, attached.agent.getUptime()
+	r, now := &attached.retransmitter, attached.plane.getUptime()
 	if outbound.TCP.Flags().Contains(header.TCPFlagRst) {
 		r.cache.Remove(key)
 	}
@@ -48,58 +49,58 @@ func (attached *attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	if retransmissionDelay >= minGuestTimeout {
 		r.lossUntil = now + lossPeriod
 	}
-	return isTracked && now < max(r.lossUntil, time.Duration(attached.agent.lossUntil.Load())), retransmissionDelay > 0
+	return isTracked && now < max(r.lossUntil, time.Duration(attached.plane.lossUntil.Load())), retransmissionDelay > 0
 }
 
 // cacheSegment takes a packet of the connection key as it enters the tunnel.
-func (attached *attachment) cacheSegment(key conntrack.Key, data []byte) {
+func (attached *Attachment) cacheSegment(key conntrack.Key, data []byte) {
 	var outbound packet.Packet
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	if r := &attached.retransmitter; !r.isClosed && packet.Parse(data, &outbound) == nil {
-		attached.scheduleRetransmissionLocked(r.cache.Store(key, &outbound, attached.agent.getUptime()))
+		attached.scheduleRetransmissionLocked(r.cache.Store(key, &outbound, attached.plane.getUptime()))
 	}
 }
 
 // inspectAckLocked takes each TCP packet that the guest is about to receive.
-func (attached *attachment) inspectAckLocked(key conntrack.Key, inbound *packet.Packet) {
-	agent := attached.agent
+func (attached *Attachment) inspectAckLocked(key conntrack.Key, inbound *packet.Packet) {
+	plane := attached.plane
 	if len(inbound.ListSACKBlocks()) > 0 {
-		agent.lossUntil.Store(int64(agent.getUptime() + lossPeriod))
-		if gateway := agent.mesh.GetPeer(attached.connections.GetIncarnation(key)); gateway != nil {
-			agent.requestMTUCheck(gateway, key.GatewayPort)
+		plane.lossUntil.Store(int64(plane.getUptime() + lossPeriod))
+		if gateway := plane.Mesh.GetPeer(attached.connections.GetIncarnation(key)); gateway != nil {
+			plane.requestMTUCheck(gateway, key.GatewayPort)
 		}
 	}
 	if cache := &attached.retransmitter.cache; !cache.IsEmpty() {
 		batch := outboundBatch{attached: attached}
 		cache.SendImported(key, inbound, batch.queueCopyLocked)
 		batch.sendCopies()
-		attached.scheduleRetransmissionLocked(cache.Acknowledge(key, inbound, agent.getUptime()))
+		attached.scheduleRetransmissionLocked(cache.Acknowledge(key, inbound, plane.getUptime()))
 	}
 }
 
-func (attached *attachment) scheduleRetransmissionLocked(deadline time.Duration) {
+func (attached *Attachment) scheduleRetransmissionLocked(deadline time.Duration) {
 	r := &attached.retransmitter
 	if deadline == 0 || r.deadline != 0 && r.deadline <= deadline {
 		return
 	}
 	r.deadline = deadline
-	if delay := deadline - attached.agent.getUptime(); r.timer == nil {
+	if delay := deadline - attached.plane.getUptime(); r.timer == nil {
 		r.timer = time.AfterFunc(delay, attached.handleRetransmissionTimer)
 	} else {
 		r.timer.Reset(delay)
 	}
 }
 
-func (attached *attachment) handleRetransmissionTimer() {
+func (attached *Attachment) handleRetransmissionTimer() {
 	attached.retransmitSegments(func(r *retransmitter, send snoop.SendFunc) {
 		r.deadline = 0
-		attached.scheduleRetransmissionLocked(r.cache.Retransmit(attached.agent.getUptime(), send))
+		attached.scheduleRetransmissionLocked(r.cache.Retransmit(attached.plane.getUptime(), send))
 	})
 }
 
 // closeRetransmitter retransmits a last time.
-func (attached *attachment) closeRetransmitter() {
+func (attached *Attachment) closeRetransmitter() {
 	attached.retransmitSegments(func(r *retransmitter, send snoop.SendFunc) {
 		r.overdue = r.cache.Flush(send)
 		r.isClosed = true
@@ -109,18 +110,18 @@ func (attached *attachment) closeRetransmitter() {
 	})
 }
 
-// getOverdueSegments returns the packets for the handoff of a disconnected VM. After a cut of this
+// GetOverdueSegments returns the packets for the handoff of a disconnected VM. After a cut of this
 // host, the guest itself would retransmit them only after its backed-off timeout.
-func (attached *attachment) getOverdueSegments() [][]byte {
+func (attached *Attachment) GetOverdueSegments() [][]byte {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	return attached.retransmitter.overdue
 }
 
-// forwardOverdueSegments sends those packets to the host of next, for a hypervisor that carries no handoff.
-func (attached *attachment) forwardOverdueSegments(next model.Location) {
-	sender := attached.agent.acquireSender()
-	defer attached.agent.releaseSender(sender)
+// ForwardOverdueSegments sends those packets to the host of next, for a hypervisor that carries no handoff.
+func (attached *Attachment) ForwardOverdueSegments(next model.Location) {
+	sender := attached.plane.acquireSender()
+	defer attached.plane.releaseSender(sender)
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	header := tunnel.Header{VNI: attached.vm.VNI, VM: next.VM, Epoch: next.Epoch, HopCount: 1}
@@ -131,24 +132,24 @@ func (attached *attachment) forwardOverdueSegments(next model.Location) {
 			datagram := sender.Reserve(next.Host.Endpoint, tunnel.HeaderSize+len(data))
 			header.Encode(datagram)
 			copy(datagram[tunnel.HeaderSize:], data)
-			attached.agent.metrics.forwarded.countTraffic(1, len(data))
+			attached.plane.metrics.forwarded.countTraffic(1, len(data))
 		}
 	}
 }
 
-// bufferOverdueSegment takes a packet from forwardOverdueSegments.
+// bufferOverdueSegment takes a packet from ForwardOverdueSegments.
 func (batch *inboundBatch) bufferOverdueSegment(segment inboundPacket) (dropReason string) {
-	agent, id := batch.agent, batch.header.VM
+	plane, id := batch.plane, batch.header.VM
 	segment.isFromGuest = true
-	agent.mutex.Lock()
-	defer agent.mutex.Unlock()
-	switch {
-	case !agent.table.GetEntry(id).Prepared:
-		return "unknown_vm"
-	case !agent.buffers.add(id, segment, time.Now()):
-		return "buffer_full"
-	}
-	return ""
+	plane.UpdateTable(func(table *placement.Table, _ time.Time) {
+		switch {
+		case !table.GetEntry(id).Prepared:
+			dropReason = "unknown_vm"
+		case !plane.bufferPacket(id, segment):
+			dropReason = "buffer_full"
+		}
+	})
+	return dropReason
 }
 
 func getOutboundKey(outbound *packet.Packet) conntrack.Key {
@@ -156,22 +157,22 @@ func getOutboundKey(outbound *packet.Packet) conntrack.Key {
 }
 
 // importSegments takes the previous host's overdue segments.
-func (attached *attachment) importSegments(segments [][]byte) {
+func (attached *Attachment) importSegments(segments [][]byte) {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
 	for _, data := range segments {
 		var outbound packet.Packet
 		if packet.Parse(data, &outbound) != nil || outbound.TCP == nil || outbound.Source != attached.address {
-			attached.agent.metrics.countDrops("malformed_packet", 1)
+			attached.plane.CountDrops("malformed_packet", 1)
 			continue
 		}
 		key := getOutboundKey(&outbound)
-		attached.scheduleRetransmissionLocked(attached.retransmitter.cache.Import(key, &outbound, attached.agent.getUptime()))
+		attached.scheduleRetransmissionLocked(attached.retransmitter.cache.Import(key, &outbound, attached.plane.getUptime()))
 	}
 }
 
-// retransmitSegments calls run under attachment.mutex, and sends the packets whose gateway is alive.
-func (attached *attachment) retransmitSegments(run func(*retransmitter, snoop.SendFunc)) {
+// retransmitSegments calls run under Attachment.mutex, and sends the packets whose gateway is alive.
+func (attached *Attachment) retransmitSegments(run func(*retransmitter, snoop.SendFunc)) {
 	batch := outboundBatch{attached: attached}
 	attached.mutex.Lock()
 	run(&attached.retransmitter, batch.queueCopyLocked)
@@ -179,14 +180,14 @@ func (attached *attachment) retransmitSegments(run func(*retransmitter, snoop.Se
 	batch.sendCopies()
 }
 
-// queueCopyLocked is a snoop.SendFunc for a caller that holds attachment.mutex.
+// queueCopyLocked is a snoop.SendFunc for a caller that holds Attachment.mutex.
 func (batch *outboundBatch) queueCopyLocked(key conntrack.Key, data []byte) {
 	attached := batch.attached
-	batch.gateway = attached.agent.mesh.GetPeer(attached.connections.GetIncarnation(key))
+	batch.gateway = attached.plane.Mesh.GetPeer(attached.connections.GetIncarnation(key))
 	var outbound packet.Packet
 	if batch.gateway != nil && packet.Parse(data, &outbound) == nil {
 		if tunnel.Overhead+len(data) > tunnel.MinMTU {
-			attached.agent.requestMTUCheck(batch.gateway, key.GatewayPort)
+			attached.plane.requestMTUCheck(batch.gateway, key.GatewayPort)
 		}
 		outbound.WriteWithin(batch.getInnerMTU(key.GatewayPort), func(size int) []byte { return batch.reservePacket(key.GatewayPort, size) })
 	}
@@ -194,7 +195,7 @@ func (batch *outboundBatch) queueCopyLocked(key conntrack.Key, data []byte) {
 
 func (batch *outboundBatch) sendCopies() {
 	if batch.packetCount > 0 {
-		batch.attached.agent.metrics.retransmissions.Add(float64(batch.packetCount))
+		batch.attached.plane.metrics.retransmissions.Add(float64(batch.packetCount))
 		batch.EndBatch()
 	}
 }

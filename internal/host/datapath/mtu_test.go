@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"testing"
@@ -10,20 +10,21 @@ import (
 )
 
 func TestGuestSegmentsAreCutToTheStatedMTU(t *testing.T) {
-	guest := newRecordingGuest()
-	path := newTestPath(t, guest)
+	path, sent := newRecordedPath(t)
 	for _, step := range []struct {
 		mtu           uint16
 		reducedCount  int
 		expectedSizes []int
 	}{{1000, 1, []int{924, 456}}, {9000, 0, []int{1340}}} {
-		probe, datagram := tunnel.Probe{Incarnation: path.gateway.incarnation, Size: tunnel.ProbeSize, PathMTU: step.mtu}, make([]byte, tunnel.ProbeSize)
+		probe, datagram := tunnel.Probe{Incarnation: path.gateway.Incarnation, Size: tunnel.ProbeSize, PathMTU: step.mtu}, make([]byte, tunnel.ProbeSize)
 		probe.Encode(datagram)
-		path.gateway.data.Send(path.agent.Host().Endpoint, datagram)
-		waitUntil(t, "the agent has the path's MTU", func() bool { return path.agent.countReducedPaths() == step.reducedCount })
-		guest.Send([][]byte{newLargeSegment(path.vm)})
+		path.receiveDatagram(datagram)
+		if count := path.plane.countReducedPaths(); count != step.reducedCount {
+			t.Fatalf("with MTU %d, %d paths are reduced, expected %d", step.mtu, count, step.reducedCount)
+		}
+		path.attached.SendPackets([][]byte{newLargeSegment(testVM)})
 		for _, expected := range step.expectedSizes {
-			if size := len(receiveValue(t, path.gateway.packets).data); size != expected {
+			if size := len(receiveValue(t, sent.packets).data); size != expected {
 				t.Fatalf("with MTU %d a packet has %d bytes, expected %d", step.mtu, size, expected)
 			}
 		}
@@ -40,18 +41,13 @@ func TestEachPathGetsOneMTUCheckInAPeriod(t *testing.T) {
 }
 
 func TestAgentsOwnRetransmissionRequestsAnMTUCheck(t *testing.T) {
-	guest := newRecordingGuest()
-	path := newTestPath(t, guest)
-	path.gateway.sendSegment(path.agent, path.vm, 1, 1)
-	guest.expectSequence(t, 1)
-	path.agent.lossUntil.Store(int64(time.Hour))
-	guest.Send([][]byte{newLargeSegment(path.vm)})
-	mtus := path.agent.gateways.mtus
-	waitUntil(t, "the agent has requested a check", func() bool {
-		mtus.mutex.Lock()
-		defer mtus.mutex.Unlock()
-		return len(mtus.requested) > 0
-	})
+	path, sent := newRecordedPath(t)
+	path.receiveDatagram(path.encodeDatagram(newSegment(ingressAddress, testVM.Address, 1)))
+	path.plane.lossUntil.Store(int64(time.Hour))
+	path.attached.SendPackets([][]byte{newLargeSegment(testVM)})
+	if request := receiveValue(t, sent.probes); request.Purpose != tunnel.PurposeMTUCheck {
+		t.Fatalf("the agent sent %+v, expected a request for an MTU check", request)
+	}
 }
 
 // newLargeSegment returns a segment from vm with 1,300 bytes of payload.

@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"maps"
@@ -21,7 +21,7 @@ type pathKey struct {
 	dataPort    uint16
 }
 
-// pathMTUs holds the inner MTU of each path for which that is below Agent.innerMTU. The gateway
+// pathMTUs holds the inner MTU of each path for which that is below Config.InnerMTU. The gateway
 // discovers it for both directions, and states it in every probe.
 type pathMTUs struct {
 	// reduced is immutable. The goroutine that receives from the tunnel replaces it.
@@ -47,10 +47,10 @@ func (mtus *pathMTUs) allowCheck(key pathKey, now time.Duration) bool {
 }
 
 // countReducedPaths omits those of dead gateways, which leave the table only at its next change.
-func (agent *Agent) countReducedPaths() (count int) {
-	if reduced := agent.gateways.mtus.reduced.Load(); reduced != nil {
+func (plane *Plane) countReducedPaths() (count int) {
+	if reduced := plane.mtus.reduced.Load(); reduced != nil {
 		for key := range *reduced {
-			if agent.mesh.GetPeer(key.incarnation) != nil {
+			if plane.Mesh.GetPeer(key.incarnation) != nil {
 				count++
 			}
 		}
@@ -58,47 +58,47 @@ func (agent *Agent) countReducedPaths() (count int) {
 	return count
 }
 
-func (agent *Agent) getInnerMTU(key pathKey) int {
-	if reduced := agent.gateways.mtus.reduced.Load(); reduced != nil {
+func (plane *Plane) getInnerMTU(key pathKey) int {
+	if reduced := plane.mtus.reduced.Load(); reduced != nil {
 		if mtu, found := (*reduced)[key]; found {
 			return mtu
 		}
 	}
-	return agent.innerMTU
+	return plane.InnerMTU
 }
 
 // applyPathMTU takes a probe from the data endpoint source.
-func (agent *Agent) applyPathMTU(source netip.AddrPort, probe *tunnel.Probe) {
+func (plane *Plane) applyPathMTU(source netip.AddrPort, probe *tunnel.Probe) {
 	key := pathKey{probe.Incarnation, source.Port()}
-	mtu := min(int(probe.PathMTU)-tunnel.Overhead, agent.innerMTU)
-	if probe.PathMTU < tunnel.MinMTU || mtu == agent.getInnerMTU(key) {
+	mtu := min(int(probe.PathMTU)-tunnel.Overhead, plane.InnerMTU)
+	if probe.PathMTU < tunnel.MinMTU || mtu == plane.getInnerMTU(key) {
 		return
 	}
 	reduced := map[pathKey]int{}
-	if previous := agent.gateways.mtus.reduced.Load(); previous != nil {
+	if previous := plane.mtus.reduced.Load(); previous != nil {
 		maps.Copy(reduced, *previous)
 	}
 	reduced[key] = mtu
 	maps.DeleteFunc(reduced, func(key pathKey, mtu int) bool {
-		return mtu == agent.innerMTU || agent.mesh.GetPeer(key.incarnation) == nil
+		return mtu == plane.InnerMTU || plane.Mesh.GetPeer(key.incarnation) == nil
 	})
-	agent.gateways.mtus.reduced.Store(&reduced)
+	plane.mtus.reduced.Store(&reduced)
 }
 
 // getInnerMTU returns the size of the largest packet for a TCP port of the current gateway.
 func (batch *outboundBatch) getInnerMTU(gatewayPort uint16) int {
-	return batch.attached.agent.getInnerMTU(pathKey{batch.gateway.Incarnation, batch.gateway.GetDataEndpoint(gatewayPort).Port()})
+	return batch.attached.plane.getInnerMTU(pathKey{batch.gateway.Incarnation, batch.gateway.GetDataEndpoint(gatewayPort).Port()})
 }
 
 // requestMTUCheck follows each sign that a large segment was lost: a gateway's SACK, or a retransmission
 // by the guest or the agent. The guest's own timer may be seconds away, and the gateway has none for them.
-func (agent *Agent) requestMTUCheck(gateway *mesh.Peer, gatewayPort uint16) {
+func (plane *Plane) requestMTUCheck(gateway *mesh.Peer, gatewayPort uint16) {
 	endpoint := gateway.GetDataEndpoint(gatewayPort)
-	if !agent.gateways.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, agent.getUptime()) {
+	if !plane.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, plane.getUptime()) {
 		return
 	}
 	request := tunnel.Probe{IsReceipt: true, Purpose: tunnel.PurposeMTUCheck, Incarnation: gateway.Incarnation, Size: tunnel.ProbeSize}
 	datagram := make([]byte, tunnel.ProbeSize)
 	request.Encode(datagram)
-	agent.socket.Send(endpoint, datagram)
+	plane.Socket.Send(endpoint, datagram)
 }

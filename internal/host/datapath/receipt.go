@@ -1,4 +1,4 @@
-package host
+package datapath
 
 import (
 	"net/netip"
@@ -26,8 +26,8 @@ func (batch *inboundBatch) handleProbe(source netip.AddrPort, datagram []byte) (
 	if !slices.Contains(gateway.DataEndpoints, source) {
 		return "unregistered_endpoint" // Hosts forward data packets, but no probes.
 	}
-	batch.agent.applyPathMTU(source, &probe)
-	if int(probe.Size) > tunnel.HeaderSize+batch.agent.innerMTU {
+	batch.plane.applyPathMTU(source, &probe)
+	if int(probe.Size) > tunnel.HeaderSize+batch.plane.InnerMTU {
 		return "too_large"
 	}
 	probe.IsReceipt = true
@@ -39,11 +39,11 @@ func (batch *inboundBatch) sendReceipts() {
 	if len(batch.receipts) == 0 {
 		return
 	}
-	sender := batch.agent.acquireSender()
+	sender := batch.plane.acquireSender()
 	for _, pending := range batch.receipts {
 		pending.BusyTime = batch.receiver.GetBusyTime()
 		sender.QueueProbe(pending.destination, &pending.Probe)
 	}
-	batch.agent.releaseSender(sender)
+	batch.plane.releaseSender(sender)
 	batch.receipts = batch.receipts[:0]
 }
