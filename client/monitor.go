@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -158,8 +157,7 @@ func (monitor *monitor) runWatch(watch *watch) {
 	state := evidence{answeredAt: start - silenceThreshold}
 	roundTimer := time.NewTimer(0)
 	defer roundTimer.Stop()
-	for hasWarned := false; ; {
-		isRoundDue := false
+	for hasWarned, isRoundDue := false, false; ; {
 		select {
 		case <-roundTimer.C:
 			isRoundDue = true
@@ -168,24 +166,25 @@ func (monitor *monitor) runWatch(watch *watch) {
 			if received.query == (query{transportDatagram, watch.endpoint}) {
 				state.localAddress = cmp.Or(received.localAddress, state.localAddress)
 			}
-			if !queries.finishQuery(received) || state.isDead {
-				continue
-			}
-			monitor.recordAnswer(&state, received)
 			// Only a verdict and the first answer allow an action before the next round.
-			if wasAnswered && !state.isDead {
+			allowsAction := false
+			if queries.finishQuery(received) && !state.isDead {
+				monitor.recordAnswer(&state, received)
+				allowsAction = state.isDead || !wasAnswered
+			}
+			if !allowsAction && !isRoundDue {
 				continue
 			}
 		}
-		witnesses, ok := monitor.applyEvidence(watch, state)
-		if !ok {
+		if !monitor.applyEvidence(watch, state) {
 			return
 		}
-		if !isRoundDue {
+		if !isRoundDue || queries.datagramCount > 0 {
 			continue
 		}
+		isRoundDue = false
 		if !state.isDead {
-			queries.startRound(ctx, witnesses, max(start, state.answeredAt))
+			queries.startRound(ctx, max(start, state.answeredAt))
 		}
 		roundTimer.Reset(queries.schedule.getRoundDelay(readClock()))
 		if !hasWarned && readClock()-state.answeredAt >= warningDelay {
@@ -216,9 +215,8 @@ func (monitor *monitor) isVerdictValid(signed *ovgatev1.Signed, incarnation uint
 	return err == nil && verdict.Incarnation == incarnation
 }
 
-// applyEvidence probes or resets the silent sessions, and returns whom to ask next. It ends the
-// watch and returns false if no session is silent.
-func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses []string, ok bool) {
+// applyEvidence probes or resets the silent sessions. It ends the watch and returns false if there is none.
+func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 	now := readClock()
 	actions := map[*Conn]action{}
 	monitor.mutex.Lock()
@@ -233,7 +231,6 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 			actions[conn] = next
 		}
 	}
-	lists := watch.witnesses
 	monitor.mutex.Unlock()
 
 	// Closing a socket waits for its reader. In turn, each reset would also wait for the reconnect
@@ -243,12 +240,20 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (witnesses [
 		group.Go(func() { monitor.applyAction(conn, next, watch.gateway) })
 	}
 	group.Wait()
-	endpoints := map[string]bool{}
-	for endpoint := range strings.FieldsSeq(lists[0] + " " + lists[1]) {
-		endpoints[endpoint] = true
+	return ok
+}
+
+// listWitnesses returns sorted endpoints. They include the watched gateway's only if there is no other.
+func (monitor *monitor) listWitnesses(watch *watch) []string {
+	monitor.mutex.Lock()
+	lists := watch.witnesses
+	monitor.mutex.Unlock()
+	endpoints := slices.DeleteFunc(strings.Fields(lists[0]+" "+lists[1]), func(endpoint string) bool { return endpoint == watch.endpoint })
+	if len(endpoints) == 0 {
+		return []string{watch.endpoint}
 	}
-	delete(endpoints, watch.endpoint)
-	return slices.Sorted(maps.Keys(endpoints)), ok
+	slices.Sort(endpoints)
+	return slices.Compact(endpoints)
 }
 
 func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {

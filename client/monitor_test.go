@@ -157,20 +157,26 @@ func (conn *delayedConn) Read(buffer []byte) (int, error) {
 	return conn.Conn.Read(buffer)
 }
 
-func TestLateClientStillReadsTheVerdict(t *testing.T) {
+func TestLateClientReadsTheVerdictOfItsOnlyQuery(t *testing.T) {
 	t.Parallel()
 	cluster, witness := newFakeCluster(t), startWitness(t)
 	witness.verdict.Store(signVerdict(t, cluster.gateway, testIncarnation))
+	var dialCount atomic.Int32
 	conn, leg := cluster.openSession(cluster.newClient(Options{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		dialCount.Add(1)
 		socket, err := net.Dial(network, address)
 		if network == "udp" && err == nil {
 			return &delayedConn{Conn: socket}, nil
 		}
 		return socket, err
 	}}))
+	dialCount.Store(0)
 	leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
 	receive(t, conn.Done())
 	expectCode(t, conn.Err(), CodeGatewayLost)
+	if count := dialCount.Load(); count != 1 {
+		t.Errorf("the client opened %d sockets for verdict queries, expected 1", count)
+	}
 }
 
 // slowCloseConn finishes Close only when release is closed.

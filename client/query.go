@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -12,6 +13,9 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 )
+
+// answerTimeout, with the recheck that follows it, ends before the next round.
+const answerTimeout = queryInterval - recheckDuration - timerSlack
 
 // query names whom to ask for a verdict, and how. endpoint is empty for transportBroker.
 type query struct {
@@ -25,32 +29,48 @@ type answer struct {
 	*ovgatev1.VerdictAnswer
 	// localAddress is the source of a datagram.
 	localAddress string
+	startedAt    time.Duration // a value of readClock
+	// isLate marks the second result of a datagram, whose first had no reply.
+	isLate bool
 }
 
-// runQuery uses a new socket, so that the query leaves from the machine's current address.
-func (monitor *monitor) runQuery(ctx context.Context, query query, incarnation uint64) answer {
-	result := answer{query: query}
-	switch query.transport {
-	case transportDatagram:
-		if socket, closeSocket, err := monitor.dialQuerySocket(ctx, query); err == nil {
-			defer closeSocket()
-			result.localAddress = getLocalAddress(socket)
-			result.VerdictAnswer = exchangeDatagrams(socket, incarnation)
-		}
-	case transportStream:
-		if socket, closeSocket, err := monitor.dialQuerySocket(ctx, query); err == nil {
-			defer closeSocket()
-			result.VerdictAnswer = exchangeOnStream(socket, incarnation)
-		}
-	default:
+// runQuery passes one result to report, and a second one for a late reply. It uses a new socket, so
+// that the query leaves from the machine's current address.
+func (monitor *monitor) runQuery(ctx context.Context, query query, incarnation uint64, report func(answer)) {
+	result := answer{query: query, startedAt: readClock()}
+	if query.transport == transportBroker {
 		result.VerdictAnswer = monitor.queryBrokers(ctx, incarnation)
+		report(result)
+		return
 	}
-	return result
+	dialTimeout := attemptTimeout
+	if query.transport == transportDatagram {
+		dialTimeout = answerTimeout // The next round waits for this result, and must not wait for a DNS lookup.
+	}
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query, dialTimeout)
+	if err != nil {
+		report(result)
+		return
+	}
+	defer closeSocket()
+	if query.transport == transportStream {
+		result.VerdictAnswer = exchangeOnStream(socket, incarnation)
+		report(result)
+		return
+	}
+	result.localAddress = getLocalAddress(socket)
+	result.VerdictAnswer, err = exchangeDatagrams(socket, incarnation, answerTimeout)
+	report(result)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		result.isLate = true
+		result.VerdictAnswer, _ = readAnswer(socket, make([]byte, frame.QuerySize), queryTimeout-answerTimeout)
+		report(result)
+	}
 }
 
 // dialQuerySocket returns a socket that closeSocket or the end of ctx closes.
-func (monitor *monitor) dialQuerySocket(ctx context.Context, query query) (socket net.Conn, closeSocket func(), err error) {
-	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+func (monitor *monitor) dialQuerySocket(ctx context.Context, query query, timeout time.Duration) (socket net.Conn, closeSocket func(), err error) {
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if query.transport == transportDatagram {
 		socket, err = monitor.options.DialContext(dialCtx, "udp", query.endpoint)
@@ -67,21 +87,25 @@ func (monitor *monitor) dialQuerySocket(ctx context.Context, query query) (socke
 	}, nil
 }
 
-// exchangeDatagrams returns nil if no answer arrives within queryTimeout.
-func exchangeDatagrams(socket net.Conn, incarnation uint64) *ovgatev1.VerdictAnswer {
+func exchangeDatagrams(socket net.Conn, incarnation uint64, timeout time.Duration) (*ovgatev1.VerdictAnswer, error) {
 	datagram := frame.EncodeVerdictQuery(model.IncarnationID(incarnation))
 	if _, err := socket.Write(datagram); err != nil {
-		return nil
+		return nil, err
 	}
-	count, err := readDatagram(socket, datagram, readClock()+queryTimeout)
+	return readAnswer(socket, datagram, timeout)
+}
+
+// readAnswer returns no answer with an error.
+func readAnswer(socket net.Conn, buffer []byte, timeout time.Duration) (*ovgatev1.VerdictAnswer, error) {
+	count, err := readDatagram(socket, buffer, readClock()+timeout)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	reply, err := frame.ParseVerdictAnswer(datagram[:count])
+	reply, err := frame.ParseVerdictAnswer(buffer[:count])
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return reply
+	return reply, nil
 }
 
 // readDatagram waits until deadline, a value of readClock, and then for recheckDuration: a deadline
@@ -136,57 +160,73 @@ type querier struct {
 	answers  chan answer // never closed
 	// offset is the index, modulo their number, of the next witness.
 	offset int
+	// lastWitness is the endpoint that answered last.
+	lastWitness string
+	// datagramCount is the number of datagrams without a result. The next round waits for them.
+	datagramCount int
 	// pendingStreams and isAskingBrokers limit the TCP connections to one for each endpoint and one call.
 	pendingStreams  map[string]bool
 	isAskingBrokers bool
 }
 
 // startRound starts the queries that are due. They end with ctx.
-func (q *querier) startRound(ctx context.Context, witnesses []string, answeredAt time.Duration) {
+func (q *querier) startRound(ctx context.Context, answeredAt time.Duration) {
 	next := q.schedule.planRound(readClock(), answeredAt, len(q.pendingStreams) > 0)
-	queryEndpoint := func(endpoint string, allowsStream bool) {
-		if next.transports[transportDatagram] {
+	if next == (round{}) {
+		return
+	}
+	datagramCount, streamCount := next.queryCounts[transportDatagram], next.queryCounts[transportStream]
+	queryEndpoint := func(endpoint string, usesStream bool) {
+		if datagramCount > 0 {
+			q.datagramCount++
 			q.startQuery(ctx, query{transportDatagram, endpoint})
 		}
-		if allowsStream && next.transports[transportStream] && !q.pendingStreams[endpoint] {
+		if usesStream && !q.pendingStreams[endpoint] {
 			q.pendingStreams[endpoint] = true
 			q.startQuery(ctx, query{transportStream, endpoint})
 		}
 	}
-	for range min(len(witnesses), next.witnessCount) {
+	witnesses := q.monitor.listWitnesses(q.watch)
+	if index := slices.Index(witnesses, q.lastWitness); next.repeatsWitness && index >= 0 {
+		q.offset = index
+	}
+	for index := range min(len(witnesses), max(datagramCount, streamCount)) {
+		queryEndpoint(witnesses[q.offset%len(witnesses)], index < streamCount)
 		q.offset++
-		queryEndpoint(witnesses[q.offset%len(witnesses)], true)
 	}
 	if next.asksGateway {
 		// The gateway has probably failed, so a connection to it is the last resort.
-		queryEndpoint(q.watch.endpoint, next.witnessCount == maxRoundSize)
+		queryEndpoint(q.watch.endpoint, streamCount == maxRoundSize)
 	}
-	if next.transports[transportBroker] && !q.isAskingBrokers {
+	if next.queryCounts[transportBroker] > 0 && !q.isAskingBrokers {
 		q.isAskingBrokers = true
 		q.startQuery(ctx, query{transport: transportBroker})
 	}
 }
 
 func (q *querier) startQuery(ctx context.Context, query query) {
-	go func() {
+	go q.monitor.runQuery(ctx, query, q.watch.incarnation, func(result answer) {
 		select {
-		case q.answers <- q.monitor.runQuery(ctx, query, q.watch.incarnation):
+		case q.answers <- result:
 		case <-ctx.Done():
 		}
-	}()
+	})
 }
 
 // finishQuery takes a value from answers, and reports whether it has a reply about the watched incarnation.
 func (q *querier) finishQuery(received answer) bool {
-	if received.transport == transportStream {
+	isAnswered := received.VerdictAnswer != nil && received.Incarnation == q.watch.incarnation
+	switch {
+	case received.transport == transportStream:
 		delete(q.pendingStreams, received.endpoint)
-	}
-	if received.transport == transportBroker {
+	case received.transport == transportBroker:
 		q.isAskingBrokers = false
+	case !received.isLate:
+		q.datagramCount--
 	}
-	if received.VerdictAnswer == nil || received.Incarnation != q.watch.incarnation {
-		return false
+	if isAnswered {
+		q.lastWitness = received.endpoint
+		q.schedule.recordAnswer(received.startedAt, received.transport, time.Duration(received.SilenceMs)*time.Millisecond)
 	}
-	q.schedule.recordAnswer(readClock(), received.transport, time.Duration(received.SilenceMs)*time.Millisecond)
-	return true
+	return isAnswered
 }

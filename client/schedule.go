@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// A round asks from minRoundSize to maxRoundSize witnesses. The rounds rotate through all of them.
-	minRoundSize = 2
-	maxRoundSize = 6
+	// A round asks from one to maxRoundSize witnesses. The rounds rotate through all of them.
+	maxRoundSize    = 8
+	outageRoundSize = 2
 	// A witness with at least minWitnessSilence has missed a heartbeat of the gateway, and at
 	// verdictSilence it normally has the verdict.
 	minWitnessSilence = 400 * time.Millisecond
@@ -16,10 +16,10 @@ const (
 	// After outageDelay without any answer, the client's own network is down, and outageInterval separates the rounds.
 	outageDelay    = 3 * time.Second
 	outageInterval = 2 * queryInterval
-	// The times without an answer after which the next transport is used too. Rounds are not exactly periodic.
-	streamDelay = queryInterval - timerSlack
+	// brokerDelay is the time for which a TCP connection may be pending before a broker is asked too.
 	brokerDelay = 2*queryInterval - timerSlack
-	timerSlack  = 20 * time.Millisecond
+	// timerSlack allows for rounds that are not exactly periodic.
+	timerSlack = 20 * time.Millisecond
 )
 
 // queryTransport is a way to ask for a verdict. The values are in the order of their cost for the witness.
@@ -36,35 +36,48 @@ const (
 
 // round is the queries to start at one time.
 type round struct {
-	witnessCount int
+	// queryCounts has the number of witnesses to ask over each transport. One call covers all brokers.
+	queryCounts [transportCount]int
+	// repeatsWitness starts with the witness that answered last, instead of the next one.
+	repeatsWitness bool
 	// asksGateway includes the silent gateway itself, which reports the client's address.
 	asksGateway bool
-	transports  [transportCount]bool
 }
 
 // querySchedule decides, without I/O, when a watch asks how many witnesses. All times are values of readClock.
+//
+// Only the results of queries make a round larger or add TCP. The passing of time does not, so a process
+// that is short of CPU time sends no more queries than any other (journal/verdict-queries.md).
 type querySchedule struct {
 	isProxied bool
 	roundAt   time.Duration
+	// roundSize is the number of witnesses in the round at roundAt.
+	roundSize int
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
 	verdictAt time.Duration
 	// isGatewayHeard is set once any answer shows that the gateway ran during the silence. It may then
 	// be on the losing side of a partition, and only some witnesses learn its verdict.
 	isGatewayHeard bool
-	// overdueRoundSize grows with each round for which an answer or the verdict is overdue.
-	overdueRoundSize int
-	// unansweredSince is 0, or the time of a transport's first query since its last answer.
-	unansweredSince [transportCount]time.Duration
+	// unansweredCount is the number of datagrams to witnesses in the rounds since the last answer to one.
+	unansweredCount int
+	// streamedAt is 0, or the time of the first query over TCP since the last answer that needed no broker.
+	streamedAt time.Duration
 }
 
-// recordAnswer takes an answer without a verdict, from a witness that has not heard the gateway for witnessSilence.
-func (schedule *querySchedule) recordAnswer(now time.Duration, transport queryTransport, witnessSilence time.Duration) {
-	clear(schedule.unansweredSince[transport:])
+// recordAnswer takes an answer without a verdict, from a witness that has not heard the gateway for
+// witnessSilence. That counts from the query's start, since the answer may have waited in the socket.
+func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport queryTransport, witnessSilence time.Duration) {
+	if transport == transportDatagram {
+		schedule.unansweredCount = 0
+	}
+	if transport != transportBroker {
+		schedule.streamedAt = 0
+	}
 	if witnessSilence < minWitnessSilence {
 		schedule.isGatewayHeard = true
 		return
 	}
-	expectedAt := now + max(0, verdictSilence-witnessSilence)
+	expectedAt := startedAt + max(0, verdictSilence-witnessSilence)
 	schedule.verdictAt = min(cmp.Or(schedule.verdictAt, expectedAt), expectedAt)
 }
 
@@ -76,38 +89,39 @@ func (schedule *querySchedule) getRoundDelay(now time.Duration) time.Duration {
 	return queryInterval
 }
 
-// planRound returns the queries that are due. answeredAt is the time of the last answer, or the watch's start.
+// planRound returns the queries that are due. answeredAt is the time of the last answer, or the watch's
+// start. The caller has read the answer to each datagram of the previous round, or found its socket empty.
 func (schedule *querySchedule) planRound(now, answeredAt time.Duration, hasPendingStream bool) (next round) {
-	switch isOutage := now-answeredAt >= outageDelay; {
+	isOutage := now-answeredAt >= outageDelay && schedule.streamedAt != 0
+	switch {
 	case isOutage && now-schedule.roundAt < outageInterval-timerSlack:
 		return round{}
-	case isOutage || schedule.roundAt == 0:
-		next = round{witnessCount: minRoundSize, asksGateway: true}
+	case isOutage:
+		schedule.roundSize = outageRoundSize
 	case schedule.isGatewayHeard:
-		next = round{witnessCount: maxRoundSize, asksGateway: true}
+		schedule.roundSize = maxRoundSize
 	case now < schedule.verdictAt:
-		schedule.overdueRoundSize = 0
 		return round{}
+	case schedule.roundAt < schedule.verdictAt:
+		schedule.roundSize = 1
+		next.repeatsWitness = true
 	default:
-		schedule.overdueRoundSize = min(schedule.overdueRoundSize+minRoundSize, maxRoundSize)
-		next = round{witnessCount: schedule.overdueRoundSize, asksGateway: schedule.overdueRoundSize == maxRoundSize}
+		schedule.roundSize = min(max(2*schedule.roundSize, 1), maxRoundSize)
 	}
 	schedule.roundAt = now
-	isUnanswered := func(transport queryTransport, delay time.Duration) bool {
-		since := schedule.unansweredSince[transport]
-		return since != 0 && now-since >= delay
+	next.asksGateway = isOutage || schedule.roundSize == maxRoundSize
+	if schedule.isProxied {
+		next.queryCounts[transportStream] = schedule.roundSize
+	} else {
+		next.queryCounts[transportDatagram] = schedule.roundSize
+		next.queryCounts[transportStream] = min(schedule.unansweredCount, schedule.roundSize)
+		schedule.unansweredCount += schedule.roundSize
 	}
-	streamTimeout := time.Duration(0)
-	if hasPendingStream {
-		streamTimeout = brokerDelay
+	if schedule.streamedAt != 0 && (!hasPendingStream || now-schedule.streamedAt >= brokerDelay) {
+		next.queryCounts[transportBroker] = 1
 	}
-	next.transports[transportDatagram] = !schedule.isProxied
-	next.transports[transportStream] = schedule.isProxied || isUnanswered(transportDatagram, streamDelay)
-	next.transports[transportBroker] = isUnanswered(transportStream, streamTimeout)
-	for transport, isUsed := range next.transports {
-		if isUsed {
-			schedule.unansweredSince[transport] = cmp.Or(schedule.unansweredSince[transport], now)
-		}
+	if next.queryCounts[transportStream] > 0 {
+		schedule.streamedAt = cmp.Or(schedule.streamedAt, now)
 	}
 	return next
 }

@@ -14,6 +14,8 @@ type scheduleScenario struct {
 	// losingCount witnesses, which the client asks first, still hear the gateway and never get the verdict.
 	losingCount              int
 	silenceTime, verdictTime time.Duration
+	// clientDelay is added to the wait before each round, as in a process that is short of CPU time.
+	clientDelay time.Duration
 }
 
 // runUntilVerdict returns the time at which the client has the verdict, and its queries of each transport.
@@ -21,23 +23,21 @@ func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [t
 	const witnessCount = 8
 	schedule := querySchedule{isProxied: scenario.isProxied}
 	answeredAt, askedCount := scenario.silenceTime, 0
-	for now = scenario.silenceTime; now < time.Minute; now += schedule.getRoundDelay(now) {
+	for now = scenario.silenceTime; now < time.Minute; now += schedule.getRoundDelay(now) + scenario.clientDelay {
 		next := schedule.planRound(now, answeredAt, scenario.hasPendingStream)
-		sizes := [transportCount]int{next.witnessCount, next.witnessCount, 1}
-		if next.asksGateway {
-			sizes[transportDatagram]++
+		for transport, count := range next.queryCounts {
+			counts[transport] += count
 		}
-		for transport, isUsed := range next.transports {
-			if isUsed {
-				counts[transport] += sizes[transport]
-			}
+		if next.asksGateway && !scenario.isProxied {
+			counts[transportDatagram]++
 		}
-		for range next.witnessCount {
+		if scenario.firstTransport == transportCount {
+			continue
+		}
+		for range next.queryCounts[scenario.firstTransport] {
 			isLosing := askedCount%witnessCount < scenario.losingCount
 			askedCount++
 			switch {
-			case scenario.firstTransport == transportCount || !next.transports[scenario.firstTransport]:
-				continue
 			case isLosing:
 				schedule.recordAnswer(now, scenario.firstTransport, 0)
 			case now >= scenario.verdictTime:
@@ -58,16 +58,17 @@ func TestQuerySchedule(t *testing.T) {
 		expectedTime   time.Duration
 		expectedCounts [transportCount]int
 	}{
-		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
-		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 0, 0}},
-		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{30, 0, 0}},
+		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{2, 0, 0}},
+		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{2, 0, 0}},
+		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{26, 0, 0}},
+		"late client":            {scheduleScenario{silenceTime: time.Second, verdictTime: usualTime, clientDelay: 4 * time.Second}, 5250 * millisecond, [...]int{2, 0, 0}},
 		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{10, 0, 0}},
-		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 4, 0}},
-		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{7, 4, 0}},
-		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{9, 6, 1}},
+		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 2, 0}},
+		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{4, 2, 0}},
+		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{7, 4, 1}},
 		"proxy that drops plain TCP": {
 			scheduleScenario{isProxied: true, firstTransport: transportBroker, hasPendingStream: true, silenceTime: 4 * time.Second, verdictTime: usualTime},
-			4500 * millisecond, [...]int{0, 8, 1},
+			4500 * millisecond, [...]int{0, 7, 1},
 		},
 	} {
 		if actualTime, counts := test.scenario.runUntilVerdict(); actualTime != test.expectedTime || counts != test.expectedCounts {

@@ -98,12 +98,13 @@ func (monitor *monitor) runSubscription(ctx context.Context, current *subscripti
 	start := readClock()
 	heardAt := start
 	defer func() { all.endSubscription(current, heardAt, heardAt-start) }()
-	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query{transportDatagram, endpoint})
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query{transportDatagram, endpoint}, attemptTimeout)
 	if err != nil {
 		return
 	}
 	defer closeSocket()
-	if cookie := exchangeDatagrams(socket, incarnation).GetHeartbeatCookie(); len(cookie) == len(frame.Cookie{}) {
+	reply, _ := exchangeDatagrams(socket, incarnation, queryTimeout) // Without a reply, the frames continue.
+	if cookie := reply.GetHeartbeatCookie(); len(cookie) == len(frame.Cookie{}) {
 		all.startSubscription(current, frame.Cookie(cookie))
 		heardAt = all.receiveHeartbeats(current, socket, frame.Cookie(cookie))
 	}
