@@ -1,11 +1,17 @@
 package traffic
 
 import (
-	"container/list"
+	"cmp"
+	"fmt"
+	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/wait"
@@ -17,65 +23,79 @@ const (
 	processorHoldTime = time.Second
 )
 
-// attemptQueue is the run queue of a worker's connection attempts. It stands in for threads of their
-// own, which Go cannot reserve: a worker is thousands of machines, and one user's handshakes must not
-// be ahead of another's frames.
+// attemptQueue is the run queue of a worker's connection attempts. It stands in for threads with a lower
+// priority, which Go does not have: a worker is thousands of machines, and one user's key exchanges must
+// not be ahead of another's frames.
 //
-// It limits neither the rate nor the number of attempts. One step is always in the runtime's queue, so no
-// processor is idle while any waits. Attempts that a server has answered go first, and of the others the
-// newest: on a saturated machine, equal progress would make all of them time out half done.
+// It has no timer, and limits neither the rate nor the number of attempts. Whenever a processor runs out
+// of goroutines, the runtime polls the network, finds the queue's eventfd ready, and runs one step. So no
+// processor is idle while a step waits. The step of the earliest scheduled attempt goes first, and an
+// attempt's timeouts start with its first step, so the queue drops none before it has reached a server.
 type attemptQueue struct {
+	descriptor int
 	backlogged wait.Signal
 
 	mutex sync.Mutex
-	// isBusy is set while a step is in the runtime's queue.
-	isBusy bool
-	// Both hold a channel for each waiting step, which is closed when the step may run.
-	steps, firstDials list.List
+	steps []queuedStep // sorted by scheduledTime
 }
 
-func newAttemptQueue() *attemptQueue { return &attemptQueue{backlogged: wait.NewSignal()} }
+type queuedStep struct {
+	scheduledTime int64
+	// turn is closed when the step may run.
+	turn chan struct{}
+}
 
-// waitForTurn returns when the step has a processor, or when cancelled is closed.
-func (queue *attemptQueue) waitForTurn(isFirstDial bool, cancelled <-chan struct{}) {
-	turn := make(chan struct{})
-	queue.mutex.Lock()
-	var element *list.Element
-	if isFirstDial {
-		element = queue.firstDials.PushFront(turn)
-	} else {
-		element = queue.steps.PushBack(turn)
+// newAttemptQueue returns a queue that lives as long as the process.
+func newAttemptQueue() (*attemptQueue, error) {
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create the attempt queue's eventfd: %w", err)
 	}
-	if !queue.isBusy {
-		queue.startNextLocked()
+	raw, err := os.NewFile(uintptr(descriptor), "eventfd").SyscallConn()
+	if err != nil {
+		return nil, err
 	}
-	queue.mutex.Unlock()
-	select {
-	case <-turn:
-		runtime.Gosched()
-	case <-cancelled:
-	}
+	queue := &attemptQueue{descriptor: descriptor, backlogged: wait.NewSignal()}
+	go func() {
+		// The poller is edge-triggered, so each write causes a call, and the counter needs no read.
+		err := raw.Read(func(uintptr) bool {
+			queue.startStep()
+			return false
+		})
+		panic(fmt.Errorf("wait for the attempt queue's eventfd: %w", err))
+	}()
+	return queue, nil
+}
+
+func (queue *attemptQueue) signalPoller() {
+	increment := uint64(1)
+	// The call fails only after 2^64 writes. It is raw for the reason that those of directConn are.
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(queue.descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
+func (queue *attemptQueue) startStep() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	select {
-	case <-turn:
-		queue.startNextLocked()
-	default:
-		// Remove ignores an element of another list.
-		queue.steps.Remove(element)
-		queue.firstDials.Remove(element)
+	if len(queue.steps) == 0 {
+		return
+	}
+	close(queue.steps[0].turn)
+	queue.steps = queue.steps[1:]
+	if len(queue.steps) > 0 {
+		queue.signalPoller()
 	}
 }
 
-func (queue *attemptQueue) startNextLocked() {
-	waiting := &queue.steps
-	if waiting.Len() == 0 {
-		waiting = &queue.firstDials
+func (queue *attemptQueue) addStep(scheduledTime int64) (turn <-chan struct{}) {
+	step := queuedStep{scheduledTime: scheduledTime, turn: make(chan struct{})}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(queue.steps, step, func(a, b queuedStep) int { return cmp.Compare(a.scheduledTime, b.scheduledTime) })
+	queue.steps = slices.Insert(queue.steps, index, step)
+	if len(queue.steps) == 1 {
+		queue.signalPoller()
 	}
-	queue.isBusy = waiting.Len() > 0
-	if queue.isBusy {
-		close(waiting.Remove(waiting.Front()).(chan struct{}))
-	}
+	return step.turn
 }
 
 // provideProcessor adds a processor while the queue has a backlog, for the life of the process. A
@@ -93,17 +113,16 @@ func (queue *attemptQueue) provideProcessor() {
 
 // queuedAttempt is one attempt's use of an attemptQueue.
 type queuedAttempt struct {
-	queue *attemptQueue
-	// hasAnswer is set if the latest TLS handshake got an answer.
-	hasAnswer atomic.Bool
+	queue         *attemptQueue
+	scheduledTime int64
 	// waitTime is the sum over all steps, in nanoseconds.
 	waitTime atomic.Int64
 }
 
-// waitForProcessor precedes each costly step: the start, each dial and each key exchange.
-func (attempt *queuedAttempt) waitForProcessor(isFirstDial bool, cancelled <-chan struct{}) {
+// waitForProcessor precedes each costly step: the start, and both halves of each key exchange.
+func (attempt *queuedAttempt) waitForProcessor() {
 	start := monotime.Now()
-	attempt.queue.waitForTurn(isFirstDial, cancelled)
+	<-attempt.queue.addStep(attempt.scheduledTime)
 	waitTime := monotime.Now() - start
 	attempt.waitTime.Add(waitTime)
 	if waitTime >= int64(minBacklogWait) {

@@ -67,8 +67,7 @@ func (call *socketCall) transferBytes(name string, poll func(func(uintptr) bool)
 func (conn *directConn) Read(buffer []byte) (int, error) {
 	count, err := conn.input.transferBytes("recvfrom", conn.raw.Read, buffer)
 	if conn.attempt != nil {
-		conn.attempt.hasAnswer.Store(err == nil)
-		conn.attempt.waitForProcessor(false, nil)
+		conn.attempt.waitForProcessor()
 		conn.attempt = nil
 	}
 	if count == 0 && err == nil && len(buffer) > 0 {
