@@ -22,9 +22,13 @@ func (checker *checker) checkAssignments() {
 			gatewayNames[session.attempt.GatewayEndpoint] = session.attempt.Gateway
 		}
 	}
+	acceptTimes := map[string]int64{} // By session ID.
+	for _, assignment := range checker.Assignments {
+		acceptTimes[assignment.SessionID] = assignment.Time
+	}
 	failedAssignments := checker.findFailedAssignments()
 	for _, session := range checker.sessions {
-		if reason := cmp.Or(checker.explainFailedAssignment(session, failedAssignments), checker.findCoverageFailure(session, gatewayNames)); reason != "" {
+		if reason := cmp.Or(checker.explainFailedAssignment(session, failedAssignments), checker.findCoverageFailure(session, gatewayNames, acceptTimes[session.attempt.ProductID])); reason != "" {
 			checker.addCount(countAssignmentsWithoutCoverage, 1, session, reason)
 		}
 		for _, fault := range checker.Faults {
@@ -119,17 +123,21 @@ func (fault Fault) exemptsAttempt(attempt *record.Attempt) bool {
 
 // findCoverageFailure counts every gateway that an attempt connected to, also if the attempt then
 // succeeded through another one: the broker routed it through a gateway without coverage. A fallback
-// ticket can be older than the fault, so it counts only if that gateway accepted it.
-func (checker *checker) findCoverageFailure(session *session, gatewayNames map[string]string) (reason string) {
+// ticket can be older than the fault, so it counts only if that gateway accepted it before the fault's
+// end. acceptTime is 0 without the gateway's record.
+func (checker *checker) findCoverageFailure(session *session, gatewayNames map[string]string, acceptTime int64) (reason string) {
 	attempt := session.attempt
 	for _, fault := range checker.Faults {
 		if !fault.endsCoverage() || fault.exemptsAttempt(attempt) {
 			continue
 		}
 		for _, dial := range attempt.GatewayDials {
-			isAssigned := !dial.IsFallback || (session.isOpened() && len(attempt.GatewayDials) == 1 && attempt.Gateway == fault.Gateway)
-			if isAssigned && gatewayNames[dial.Endpoint] == fault.Gateway && dial.Time < fault.End {
+			switch {
+			case gatewayNames[dial.Endpoint] != fault.Gateway || dial.Time >= fault.End:
+			case !dial.IsFallback:
 				return fmt.Sprintf("the broker offered %s after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
+			case session.isOpened() && len(attempt.GatewayDials) == 1 && attempt.Gateway == fault.Gateway && acceptTime < fault.End:
+				return fmt.Sprintf("%s accepted a fallback ticket after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
 			}
 		}
 	}

@@ -226,3 +226,17 @@ func TestFallbackDialCountsOnlyIfAccepted(t *testing.T) {
 		s.check(map[string]int64{countAssignmentsWithoutCoverage: expectedCount})
 	}
 }
+
+func TestFallbackTicketCountsAtTheGatewaysTime(t *testing.T) {
+	for acceptTime, expectedCount := range map[int64]int64{toTime(15999): 1, toTime(16200): 0} {
+		s := newScenario(t)
+		s.addFault(workload.FaultGatewayControlPartition, 10000, 16000)
+		s.openSession(interactive, 0).closeInVerification()
+		s.attemptSession(s.newSlot(), 15900, 16300, func(attempt *record.Attempt) {
+			attempt.GatewayDials[0].IsFallback = true
+			attempt.ProductID = "id"
+		}).closeInVerification()
+		s.input.Assignments = []Assignment{{Gateway: "gateway-0", SessionID: "id", Time: acceptTime}}
+		s.check(map[string]int64{countAssignmentsWithoutCoverage: expectedCount})
+	}
+}

@@ -108,6 +108,8 @@ type Assignment struct {
 	SessionID      string
 	ClientEndpoint string
 	Tenant, Target string
+	// Time is at most 1 ms before the gateway accepted the attempt.
+	Time int64
 }
 
 // AddressLease states that a gateway incarnation held an ingress address at a time.

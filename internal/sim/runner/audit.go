@@ -1,11 +1,14 @@
 package runner
 
 import (
+	"log/slog"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
+	"github.com/ovgate/ovgate/internal/sim/monotime"
 )
 
 // readAssignments returns the attempts that this machine's gateways have accepted. It needs their
@@ -32,11 +35,20 @@ func appendAssignments(assignments []checker.Assignment, gateway, log string) []
 		if getLogField(line, "event") == "session_attempt" && getLogField(line, "result") == "accepted" {
 			assignments = append(assignments, checker.Assignment{
 				Gateway: gateway, SessionID: getLogField(line, "session"), ClientEndpoint: getLogField(line, "client"),
-				Tenant: getLogField(line, "tenant"), Target: getLogField(line, "target"),
+				Tenant: getLogField(line, "tenant"), Target: getLogField(line, "target"), Time: getLogTime(line),
 			})
 		}
 	}
 	return assignments
+}
+
+// getLogTime returns the time of a line of slog.TextHandler on the run's clock, or 0.
+func getLogTime(line string) int64 {
+	loggedAt, err := time.Parse(time.RFC3339, getLogField(" "+line, slog.TimeKey))
+	if err != nil {
+		return 0
+	}
+	return monotime.Now() - int64(time.Since(loggedAt))
 }
 
 // getLogField returns a value without spaces from a line of slog.TextHandler, or "".
