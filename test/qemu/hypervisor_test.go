@@ -37,6 +37,9 @@ type hypervisor struct {
 // printOuterPID prints the shell's PID in the test's namespace, whose /proc is still mounted, and runs the arguments.
 const printOuterPID = `read -r pid _ </proc/self/stat && echo $pid && exec "$@" >>"$0.log" 2>&1`
 
+// logExitStatus runs the arguments, and appends their exit status to the log. A signal's status is 128 plus its number.
+const logExitStatus = `"$@"; echo "exit status $?" >>"$0.log"`
+
 func startHypervisor(t *testing.T, h *host) *hypervisor {
 	testenv.RequireProgram(t, "virsh")
 	requireNoError(t, os.Mkdir(h.getPath("-libvirt"), 0o700))
@@ -59,7 +62,11 @@ func (v *hypervisor) startProcess(t *testing.T, arguments ...string) int {
 
 func (v *hypervisor) startDaemon(t *testing.T, logName string, arguments ...string) int {
 	enter := []string{"nsenter", "--target", fmt.Sprint(v.initPID)}
-	return v.startProcess(t, slices.Concat(enter, []string{"--pid", "sh", "-c", printOuterPID, logName}, enter, []string{"--mount", "--uts", "--wdns=" + v.site.directory}, arguments)...)
+	return v.startProcess(t, slices.Concat(
+		[]string{"sh", "-c", logExitStatus, logName},
+		enter, []string{"--pid", "sh", "-c", printOuterPID, logName},
+		enter, []string{"--mount", "--uts", "--wdns=" + v.site.directory},
+		arguments)...)
 }
 
 func (v *hypervisor) startLibvirt(t *testing.T) {

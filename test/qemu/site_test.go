@@ -29,7 +29,8 @@ const (
 	waitTimeout = 90 * time.Second
 )
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+// crashPattern matches the Go runtime's reports, and the exit of a hypervisor's daemon by SIGILL, SIGTRAP, SIGABRT, SIGBUS or SIGSEGV.
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|exit status 13[23459]$)`)
 
 // site is a provider's network, in namespaces:
 //
@@ -114,9 +115,13 @@ func (s *site) checkLogs() {
 	paths, _ := filepath.Glob(filepath.Join(s.directory, "*.log"))
 	for _, path := range paths {
 		content, _ := os.ReadFile(path)
-		if crashPattern.Match(content) {
-			s.owner.Errorf("%s reports a crash", filepath.Base(path))
+		if location := crashPattern.FindIndex(content); location != nil {
+			report := content[max(location[0]-1000, 0):min(location[1]+3000, len(content))]
+			s.owner.Errorf("%s reports a crash:\n%s", filepath.Base(path), report)
 		}
+	}
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
 		if s.owner.Failed() && len(content) > 0 {
 			s.owner.Logf("end of %s:\n%s", filepath.Base(path), content[max(len(content)-3000, 0):])
 		}

@@ -26,7 +26,6 @@ import (
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
-	"github.com/digitalocean/go-libvirt/socket/dialers"
 	"github.com/google/uuid"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -151,38 +150,14 @@ func (manager *Manager) getClient() (*golibvirt.Libvirt, error) {
 
 // followConnection handles the events of one connection, and returns the error that ends it.
 func (manager *Manager) followConnection() error {
-	connection, err := (&net.Dialer{}).DialContext(manager.ctx, "unix", manager.SocketPath)
+	opened, err := openConnection(manager.ctx, manager.SocketPath, manager.handleEvent)
 	if err != nil {
 		return err
 	}
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, cancel := context.WithCancel(manager.ctx)
-	defer cancel()
-	// That also ends the calls in progress.
-	context.AfterFunc(ctx, func() { connection.Close() })
-	client := golibvirt.NewWithDialer(dialers.NewAlreadyConnected(connection))
-	if err := client.ConnectToURI(golibvirt.QEMUSystem); err != nil {
-		return fmt.Errorf("open %s: %w", golibvirt.QEMUSystem, err)
-	}
-	for _, eventID := range []golibvirt.DomainEventID{
-		golibvirt.DomainEventIDLifecycle, golibvirt.DomainEventIDDeviceAdded, golibvirt.DomainEventIDDeviceRemoved,
-		golibvirt.DomainEventIDMetadataChange, golibvirt.DomainEventIDMigrationIteration,
-	} {
-		events, err := client.SubscribeEvents(ctx, eventID, nil)
-		if err != nil {
-			return fmt.Errorf("subscribe to event %d: %w", eventID, err)
-		}
-		readers.Go(func() {
-			defer cancel()
-			for event := range events {
-				manager.handleEvent(event)
-			}
-		})
-	}
-	manager.setConnection(client, nil)
+	defer opened.close()
+	manager.setConnection(opened.client, nil)
 	// The listing follows the subscriptions, so that no change falls between them.
-	listed, _, err := client.ConnectListAllDomains(1, 0)
+	listed, _, err := opened.client.ConnectListAllDomains(1, 0)
 	if err != nil {
 		return fmt.Errorf("list domains: %w", err)
 	}
@@ -193,7 +168,7 @@ func (manager *Manager) followConnection() error {
 		d.markChanged()
 	}
 	manager.Logger.Info("libvirt is connected", "domain_count", len(listed))
-	<-ctx.Done()
+	opened.waitForEnd(manager.ctx)
 	return errors.New("the daemon has closed the connection")
 }
 
