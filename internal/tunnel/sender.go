@@ -135,6 +135,18 @@ func (sender *Sender) Reserve(destination netip.AddrPort, size int) []byte {
 	return sender.arena[start : start+size : start+size]
 }
 
+// CancelLast removes the datagram of the last call of Reserve, which had size bytes. No Flush may lie between them.
+func (sender *Sender) CancelLast(size int) {
+	last := &sender.pending[len(sender.pending)-1]
+	last.end -= size
+	last.segmentCount--
+	last.endsWithShortTail = false
+	sender.arena = sender.arena[:last.end]
+	if last.segmentCount == 0 {
+		sender.pending = sender.pending[:len(sender.pending)-1]
+	}
+}
+
 func (sender *Sender) extendLastMessage(destination netip.AddrPort, size int) bool {
 	if len(sender.pending) == 0 {
 		return false

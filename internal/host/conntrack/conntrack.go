@@ -58,6 +58,8 @@ type entry struct {
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
 	guestNext   seqnum.Value
 	guestSentAt time.Duration
+	// guestAck is the last number that TrackGuestAck has seen on this host, or 0.
+	guestAck seqnum.Value
 }
 
 func (value entry) isDead() bool { return value.flags&flagDead != 0 }
@@ -87,6 +89,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
 		next.initialSequence = previous.initialSequence
+		next.guestAck = previous.guestAck
 	}
 	switch {
 	case flags.Contains(header.TCPFlagRst) && isNew:
@@ -159,6 +162,19 @@ func (table *Table) TrackGuestSequence(key Key, start, end seqnum.Value, now tim
 	value.guestNext, value.guestSentAt = end, now
 	table.entries[key] = value
 	return true, 0
+}
+
+// TrackGuestAck records the acknowledgment number of a segment from the guest, and reports whether
+// it is known to be above that of the previous one.
+func (table *Table) TrackGuestAck(key Key, ack seqnum.Value) (hasAdvanced bool) {
+	value, isTracked := table.entries[key]
+	if !isTracked || value.guestAck == ack {
+		return false
+	}
+	hasAdvanced = value.guestAck != 0 && value.guestAck.LessThan(ack)
+	value.guestAck = ack
+	table.entries[key] = value
+	return hasAdvanced
 }
 
 // GetIncarnation returns the gateway of a connection, or 0 if the Table does not have it.

@@ -3,6 +3,9 @@ package datapath
 import (
 	"net/netip"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/mesh"
@@ -26,13 +29,24 @@ type outboundBatch struct {
 	liveKey conntrack.Key
 	// liveIncarnation is the gateway of liveKey, or 0 if the connection is not tracked.
 	liveIncarnation model.IncarnationID
-	// hasPayload describes the last tracked segment. Only the first one with payload in a run is tracked.
+	// hasPayload and ack describe the last tracked segment. Of a run with one acknowledgment
+	// number, only the first segment with payload is tracked.
 	hasPayload bool
+	ack        seqnum.Value
+	// bareAck describes the previous packet if that acknowledged new data and said nothing else.
+	bareAck bareAck
 	// isCaching is set if the segments of liveKey are copied for retransmission.
 	isCaching bool
-	// isRetransmission is set from the tracking of a retransmitted segment until it is sent.
-	isRetransmission       bool
-	packetCount, byteCount int
+	// isRetransmission and isAckNew describe a segment from its tracking until it is sent.
+	isRetransmission, isAckNew bool
+	packetCount, byteCount     int
+}
+
+// bareAck is a queued segment without payload. Its size is 0 if there is none.
+type bareAck struct {
+	key           conntrack.Key
+	sequence, ack uint32
+	size          int
 }
 
 // acquireSender lends a Sender, whose buffer is too large to keep one for each VM.
@@ -71,6 +85,9 @@ func (batch *outboundBatch) HandlePacket(data []byte, offload tap.Offload) {
 
 func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropReason string) {
 	attached, plane := batch.attached, batch.attached.plane
+	previous := batch.bareAck
+	batch.bareAck = bareAck{}
+	batch.isAckNew = false
 	var outbound packet.Packet
 	if err := packet.Parse(data, &outbound); err != nil {
 		return getParseDropReason(err)
@@ -91,6 +108,9 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 		plane.requestMTUCheck(batch.gateway, gatewayPort)
 	}
 	batch.isRetransmission = false
+	if outbound.TCP != nil {
+		batch.mergeAck(previous, &outbound)
+	}
 	switch mtu := batch.getInnerMTU(gatewayPort); {
 	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > mtu):
 		batch.sendSegments(&outbound, mtu, offload.SegmentSize)
@@ -103,6 +123,25 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 		}
 	}
 	return ""
+}
+
+// mergeAck takes back the previous packet if outbound repeats all that it says, as a guest's answer does
+// after the ACK of the request. A duplicate ACK is a signal of its own, and stays.
+func (batch *outboundBatch) mergeAck(previous bareAck, outbound *packet.Packet) {
+	tcp := outbound.TCP
+	current := bareAck{key: batch.liveKey, sequence: tcp.SequenceNumber(), ack: tcp.AckNumber(), size: previous.size}
+	switch {
+	case tcp.Flags()&^header.TCPFlagPsh != header.TCPFlagAck:
+	case len(tcp.Payload()) == 0:
+		if batch.isAckNew && len(outbound.ListSACKBlocks()) == 0 {
+			current.size = len(outbound.Data)
+			batch.bareAck = current
+		}
+	case previous.size > 0 && current == previous:
+		batch.sender.CancelLast(tunnel.HeaderSize + previous.size)
+		batch.packetCount--
+		batch.byteCount -= previous.size
+	}
 }
 
 // selectGateway finds the gateway of a packet that has been tracked. Without a live one, the holder
@@ -124,10 +163,12 @@ func (batch *outboundBatch) selectGateway(outbound *packet.Packet) {
 func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) {
 	key := getOutboundKey(outbound)
 	flags, hasPayload := outbound.TCP.Flags(), len(outbound.TCP.Payload()) > 0
-	if key == batch.liveKey && !changesConnection(flags) && (batch.hasPayload || !hasPayload) {
+	ack := seqnum.Value(outbound.TCP.AckNumber())
+	if key == batch.liveKey && ack == batch.ack && !changesConnection(flags) && (batch.hasPayload || !hasPayload) {
 		return false
 	}
 	batch.hasPayload = hasPayload
+	batch.ack = ack
 	outbound.ClampMSS(batch.attached.plane.InnerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
@@ -135,6 +176,7 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	if !isDead {
 		batch.liveIncarnation = incarnation
 		batch.liveKey = key
+		batch.isAckNew = batch.attached.connections.TrackGuestAck(key, ack)
 		batch.isCaching, batch.isRetransmission = batch.attached.shouldCacheLocked(key, outbound)
 	}
 	return isDead
