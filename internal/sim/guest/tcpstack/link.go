@@ -15,17 +15,21 @@ type link struct {
 }
 
 func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
-	if l.output == nil {
-		return packets.Len(), nil
-	}
 	for _, packet := range packets.AsSlice() {
-		if reader := newPacketReader(packet); packet.GSOOptions.Type == stack.GSONone {
-			reader.read(l.output.AllocatePacket(packet.Size()))
-		} else {
-			l.writeSegments(&reader, packet)
-		}
+		l.writePacket(packet)
 	}
 	return packets.Len(), nil
+}
+
+func (l *link) writePacket(packet *stack.PacketBuffer) {
+	if l.output == nil {
+		return
+	}
+	if reader := newPacketReader(packet); packet.GSOOptions.Type == stack.GSONone {
+		reader.read(l.output.AllocatePacket(packet.Size()))
+	} else {
+		l.writeSegments(&reader, packet)
+	}
 }
 
 // writeSegments does a network card's segmentation and checksum offload for one TCP packet.

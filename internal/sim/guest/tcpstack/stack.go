@@ -63,7 +63,7 @@ func New(address netip.Addr, mtu uint32, output Output) (*Stack, error) {
 	}
 	s := &Stack{Clock: newClock(), link: link{mtu: mtu, output: output}, listeners: map[uint16]Socket{}, connections: map[uint64]*tcp.Endpoint{}}
 	s.stack = stack.New(stack.Options{
-		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		NetworkProtocols:   []stack.NetworkProtocolFactory{s.newNetworkProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol},
 		Clock:              s.Clock,
 	})
