@@ -85,6 +85,7 @@ type Client struct {
 	monitor        *monitor
 	credential     credential
 	gatewayLatency *latencyEstimate
+	dials          *dialGate
 	fallbacks      fallbackStore
 	standbys       *standbyPool
 }
@@ -121,6 +122,7 @@ func New(config Config, options Options) (*Client, error) {
 		monitor:        newMonitor(options, verifier, brokers),
 		credential:     newCredential(config.Token),
 		gatewayLatency: &latencyEstimate{},
+		dials:          newDialGate(),
 		fallbacks:      options.newFallbackStore(),
 		standbys:       &standbyPool{groups: map[string]*standbyGroup{}},
 	}

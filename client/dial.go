@@ -77,8 +77,8 @@ type gatewayPlan struct {
 // Dial opens a session. It retries CodeIngressUnavailable and CodeResourceExhausted with jitter
 // until Options.ConnectTimeout, and then returns the last failure. Once a gateway has accepted
 // the ticket, Dial waits for the guest beyond that timeout, and for as long as the VM is paused.
-// A pause does not count toward the timeout, and the loss of that gateway restarts it, up to three
-// times. The error is an *Error, or wraps the error of ctx.
+// Neither a pause nor the wait behind the Client's other dials counts toward the timeout, and
+// the loss of that gateway restarts it, up to three times. The error is an *Error, or wraps the error of ctx.
 func (client *Client) Dial(ctx context.Context, target Target) (*Conn, error) {
 	return client.dialWithRetries(ctx, target, nil)
 }
@@ -126,7 +126,7 @@ func (client *Client) dialWithRetries(ctx context.Context, target Target, peek f
 }
 
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
-// start again. It returns within 8.5 s, plus the time for which the VM is paused.
+// start again. It returns within 8.5 s, plus a pause and the wait behind other dials.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
 	conn, failure := client.attemptSession(ctx, target, &dialState{deadline: readClock() + resultTimeout})
 	if failure != nil {
@@ -169,6 +169,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		return nil, failure
 	}
 	brokerLatency := readClock() - start
+	client.dials.waitForTurn(ctx, state)
 	plan := gatewayPlan{target: target, tickets: tickets}
 
 	failure = &Error{Code: CodeIngressUnavailable, Step: StepBroker, Message: "the broker offered no gateway"}

@@ -191,6 +191,9 @@ func isGuestResult(failure *Error) bool {
 
 // attemptSession tries a standby connection, a fallback ticket and a broker, in that order.
 func (client *Client) attemptSession(ctx context.Context, target Target, state *dialState) (*Conn, *Error) {
+	client.dials.attemptCount.Add(1)
+	defer client.dials.attemptCount.Add(-1)
+	client.dials.waitForTurn(ctx, state)
 	state.attemptDeadline = readClock() + resultTimeout
 	key := client.computeTicketKey(target)
 	if ready := client.standbys.takeStandby(key); ready != nil {
