@@ -210,15 +210,22 @@ func (h *Hypervisor) deleteVM(id model.VMID) (VMStatus, error) {
 	return status, nil
 }
 
-// reattachMachines connects the running VMs to a new agent process.
+// reattachMachines connects the running VMs to a new agent process. The calls are concurrent, because
+// each may wait for the other nodes' answers, while the VMs after it would have no network.
 func (h *Hypervisor) reattachMachines() {
+	var calls sync.WaitGroup
 	for _, m := range h.listMachines() {
-		m.attachment.Lock()
-		if m.attached {
-			_, err := h.config.Agent.Attach(h.ctx, m.getAgentVM(), m.epoch, m.instance.getPort())
-			h.logFailure("attach VM to the restarted agent", m.spec, err)
-		}
-		m.attachment.Unlock()
+		calls.Go(func() { h.reattachMachine(m) })
+	}
+	calls.Wait()
+}
+
+func (h *Hypervisor) reattachMachine(m *machine) {
+	m.attachment.Lock()
+	defer m.attachment.Unlock()
+	if m.attached {
+		_, err := h.config.Agent.Attach(h.ctx, m.getAgentVM(), m.epoch, m.instance.getPort())
+		h.logFailure("attach VM to the restarted agent", m.spec, err)
 	}
 }
 

@@ -115,6 +115,11 @@ func (out *outgoingMigration) prepareDestination() {
 	if err == nil {
 		offer, err = h.config.Agent.Offer(ctx, out.request.VM)
 	}
+	if errors.Is(err, host.ErrNotFound) {
+		// The agent has restarted, and reattachMachines has not reached the VM yet.
+		h.reattachMachine(out.machine)
+		offer, err = h.config.Agent.Offer(ctx, out.request.VM)
+	}
 	if err == nil {
 		out.destination, err = callRPC[model.Host](ctx, out.connection, migrationServiceName+".Prepare", offer)
 	}
