@@ -103,7 +103,7 @@ func (inc *incarnation) refreshHeardHosts() {
 		inc.peers.heardHosts.Store(&heardHosts{version: previous.version + 1, names: names, message: &ovgatev1.HeardHosts{Names: slices.Collect(maps.Keys(names))}})
 		inc.reporter.Trigger()
 	}
-	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.UpdateHosts(heard, now) })
+	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { table.SetHeardHosts(heard) })
 }
 
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is

@@ -7,7 +7,7 @@
 // data center and the owner decides when to give up:
 //
 //   - There is no passive or simultaneous open, and urgent data is ordinary data.
-//   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout.
+//   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout, unless Owner.GetMinTimeout is longer.
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (restart.go).
@@ -176,7 +176,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}
-	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferProbe(now) && c.send.handleTimer(now) {
+	if c.send.timerAt != 0 && c.send.timerAt <= now && !c.deferRetransmission(now) && !c.deferProbe(now) && c.send.handleTimer(now) {
 		c.owner.OnTimeout()
 	}
 }

@@ -26,24 +26,26 @@ const (
 // script acts as the guest, one packet at a time. Its sequence numbers are stream offsets.
 type script struct {
 	Conn
-	t        testing.TB
-	now      time.Duration
-	window   uint16
-	packets  [][]byte
-	events   []string
-	received []byte
-	isBusy   bool
+	t          testing.TB
+	now        time.Duration
+	window     uint16
+	packets    [][]byte
+	events     []string
+	received   []byte
+	isBusy     bool
+	minTimeout time.Duration
 	// identification is that in the IP header of the last injected packet.
 	identification uint8
 }
 
-func (s *script) OnConnected()             { s.events = append(s.events, "connected") }
-func (s *script) OnData(data []byte)       { s.received = append(s.received, data...) }
-func (s *script) OnFin()                   { s.events = append(s.events, "fin") }
-func (s *script) OnAcknowledged(count int) { s.events = append(s.events, fmt.Sprint("acked ", count)) }
-func (s *script) AllowProbe() bool         { return !s.isBusy }
-func (s *script) OnTimeout()               { s.events = append(s.events, "timeout") }
-func (s *script) OnClosed(err error)       { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
+func (s *script) OnConnected()                 { s.events = append(s.events, "connected") }
+func (s *script) OnData(data []byte)           { s.received = append(s.received, data...) }
+func (s *script) OnFin()                       { s.events = append(s.events, "fin") }
+func (s *script) OnAcknowledged(count int)     { s.events = append(s.events, fmt.Sprint("acked ", count)) }
+func (s *script) GetMinTimeout() time.Duration { return s.minTimeout }
+func (s *script) AllowProbe() bool             { return !s.isBusy }
+func (s *script) OnTimeout()                   { s.events = append(s.events, "timeout") }
+func (s *script) OnClosed(err error)           { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
 
 func (s *script) ReservePacket(size int) []byte {
 	s.packets = append(s.packets, make([]byte, size))
@@ -398,4 +400,18 @@ func TestBareAckBeyondTheWindowIsProcessed(t *testing.T) {
 	s.expect("A 0+1 ack 0")
 	s.inject(ack, InitialWindow+testMSS, 1, nil, nil)
 	s.expect("acked 1")
+}
+
+func TestCongestionPostponesRetransmissionsUntilItEnds(t *testing.T) {
+	s := connect(t, mssOption...)
+	s.minTimeout = time.Minute
+	s.Write(make([]byte, 10))
+	s.expect("A 0+10 ack 0")
+	for range 10 {
+		s.now = s.GetDeadline()
+		s.RunTimers(s.now)
+		s.expect("")
+	}
+	s.minTimeout = 0
+	s.expectTimer(minRetransmissionTimeout, "A 0+10 ack 0")
 }

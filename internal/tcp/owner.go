@@ -49,6 +49,9 @@ type Owner interface {
 	// AllowProbe is asked before each tail loss probe. If it reports false, the guest is
 	// probably busy with other connections, and the Conn waits.
 	AllowProbe() bool
+	// GetMinTimeout is asked when a timer would retransmit. It returns the time for which a segment and
+	// its ACK may wait in a congested network, or zero. One connection has too few samples to know that.
+	GetMinTimeout() time.Duration
 	// OnTimeout reports each expiry of the retransmission timer.
 	OnTimeout()
 	// OnClosed is the last event. A nil error means that both FINs were delivered; until Release, the

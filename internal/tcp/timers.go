@@ -77,6 +77,21 @@ func (s *sender) startTimer(now time.Duration) {
 
 func (s *sender) getLatestSendTime() time.Duration { return s.flights[len(s.flights)-1].sentAt }
 
+// deferRetransmission extends an expired timer while the oldest segment is younger than
+// Owner.GetMinTimeout. It does so in steps, because that value can fall.
+func (c *Conn) deferRetransmission(now time.Duration) bool {
+	s := &c.send
+	if s.timer == timerReordering || len(s.flights) == 0 {
+		return false
+	}
+	timeoutAt := s.flights[0].sentAt + c.owner.GetMinTimeout()
+	if now >= timeoutAt {
+		return false
+	}
+	s.timerAt = min(timeoutAt, now+minRetransmissionTimeout)
+	return true
+}
+
 // deferProbe extends the expired timer of a tail loss probe to which the owner objects, up to the retransmission timeout.
 func (c *Conn) deferProbe(now time.Duration) bool {
 	s := &c.send

@@ -29,6 +29,7 @@ const (
 	probeHeader   = (flagControl<<16 | protocolProbe) << 32
 	kindRequest   = 1
 	kindReceipt   = 2
+	flagCongested = 1
 )
 
 // Probe travels between a gateway's data port and a host, in the same queues as the data packets.
@@ -43,7 +44,7 @@ const (
 //	35  busy time in milliseconds (1)
 //	36  path MTU (2)
 //	38  purpose (1)
-//	39  reserved (1)
+//	39  flags (1): 1 for congestion
 //	40  zeros up to size, then optional padding
 type Probe struct {
 	IsReceipt   bool
@@ -58,6 +59,8 @@ type Probe struct {
 	BusyTime time.Duration
 	// PathMTU is the size of the largest outer IP packet that the agent may send on this path, or zero.
 	PathMTU uint16
+	// IsCongested states that the network of this path is saturated.
+	IsCongested bool
 }
 
 // Encode overwrites buffer[:probe.Size].
@@ -71,6 +74,9 @@ func (probe *Probe) Encode(buffer []byte) {
 	buffer[35] = byte(min(probe.BusyTime.Milliseconds(), math.MaxUint8))
 	binary.BigEndian.PutUint16(buffer[36:], probe.PathMTU)
 	buffer[38] = byte(probe.Purpose)
+	if probe.IsCongested {
+		buffer[39] = flagCongested
+	}
 	buffer[34] = kindRequest
 	if probe.IsReceipt {
 		buffer[34] = kindReceipt
@@ -92,6 +98,7 @@ func ParseProbe(datagram []byte) (probe Probe, isProbe bool) {
 		BusyTime:    time.Duration(datagram[35]) * time.Millisecond,
 		PathMTU:     binary.BigEndian.Uint16(datagram[36:]),
 		Purpose:     ProbePurpose(datagram[38]),
+		IsCongested: datagram[39]&flagCongested != 0,
 	}
 	isKnownKind := kind == kindRequest || kind == kindReceipt
 	return probe, isKnownKind && probe.Size >= ProbeSize && int(probe.Size) <= len(datagram)

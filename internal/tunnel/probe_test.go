@@ -13,7 +13,7 @@ func encodeProbe(probe Probe) []byte {
 }
 
 func TestProbeSurvivesPaddingButNotTruncation(t *testing.T) {
-	expected := Probe{IsReceipt: true, Incarnation: 7, Position: 1 << 40, SentAt: time.Hour, Size: 1400, BusyTime: 12 * time.Millisecond}
+	expected := Probe{IsReceipt: true, IsCongested: true, Incarnation: 7, Position: 1 << 40, SentAt: time.Hour, Size: 1400, BusyTime: 12 * time.Millisecond}
 	datagram := encodeProbe(expected)
 	if probe, isProbe := ParseProbe(append(datagram, 0, 0)); !isProbe || probe != expected {
 		t.Errorf("ParseProbe returned %+v, %t, expected %+v", probe, isProbe, expected)

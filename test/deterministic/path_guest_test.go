@@ -77,7 +77,9 @@ func (x *transfer) OnAcknowledged(count int) {
 	x.flow.HandleAck(count)
 }
 
-func (x *transfer) OnConnected()     { x.isConnected = true }
+func (x *transfer) OnConnected()                 { x.isConnected = true }
+func (x *transfer) GetMinTimeout() time.Duration { return x.flow.GetMinTimeout() }
+
 func (x *transfer) AllowProbe() bool { return x.flow.AllowProbe() }
 func (x *transfer) OnTimeout()       { x.flow.HandleTimeout() }
 func (x *transfer) OnFin()           { x.OnClosed(nil) }

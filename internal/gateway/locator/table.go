@@ -14,11 +14,6 @@ const (
 	ProbeInterval = 100 * time.Millisecond
 	// lookupInterval is the wait before the first directory lookup for a VM, and between lookups.
 	lookupInterval = time.Second
-	// lostProbeCount is the number of unanswered probes that indicates a broken path.
-	lostProbeCount = 3
-	// baseProbeBudget is the number of running VMs that one Tick probes, plus one for each answer since
-	// the previous Tick. It keeps a congested underlay, in which every VM is suspect, from more load.
-	baseProbeBudget = 128
 	// tombstoneLifetime outlasts every ticket and every delayed location of a deleted VM.
 	tombstoneLifetime = time.Hour
 )
@@ -33,8 +28,10 @@ type EventKind uint8
 const (
 	// Moved carries a newer location.
 	Moved EventKind = iota + 1
-	// Recovered means that the host of a running VM answers again after it did not.
-	Recovered
+	// Attached means that the host of a running VM knows it again after it did not.
+	Attached
+	// HostHeard means that the host of a running VM answers heartbeats again after it did not.
+	HostHeard
 	// TimedOut means that the VM was paused or unreachable for the host timeout.
 	TimedOut
 )
@@ -55,8 +52,7 @@ type entry struct {
 	isHostSilent    bool
 	isUnknownToHost bool
 	// isSuspect is set while a guest does not answer and its host has not confirmed the location.
-	isSuspect        bool
-	unansweredProbes int
+	isSuspect bool
 	// unavailableSince and nextLookup are meaningful while the entry is watched.
 	unavailableSince time.Duration
 	nextLookup       time.Duration
@@ -81,8 +77,9 @@ type Table struct {
 	// used holds the entries with users. watched holds those among them that need probes.
 	used, watched map[model.VMID]*entry
 	tombstones    []tombstone
-	// answerCount is the number of confirmations of watched VMs since the last Tick.
-	answerCount int
+	// heardHosts is the argument of SetHeardHosts. isSilenceStale means that an isHostSilent may differ from it.
+	heardHosts     map[string]bool
+	isSilenceStale bool
 }
 
 // NewTable returns an empty Table.
@@ -146,12 +143,11 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 // applyFromHost is Apply for an accepted claim of the named host.
 func (table *Table) applyFromHost(host string, location model.Location, now time.Duration) model.Location {
 	if e := table.watched[location.VM]; e != nil && location == e.location && host == location.Host.Name {
-		table.answerCount++
-		wasBroken := e.isHostSilent || e.isUnknownToHost || e.unansweredProbes >= lostProbeCount
-		e.isHostSilent, e.isUnknownToHost, e.isSuspect, e.unansweredProbes = false, false, false, 0
+		wasUnknown := e.isUnknownToHost
+		e.isUnknownToHost, e.isSuspect = false, false
 		table.updateWatch(e, now)
-		if wasBroken && location.State == model.StateRunning {
-			table.effects.Notify(e.users, Recovered, location)
+		if wasUnknown && location.State == model.StateRunning {
+			table.effects.Notify(e.users, Attached, location)
 		}
 	}
 	return table.Apply(location, now)
@@ -202,14 +198,18 @@ func (table *Table) ReportTimeout(vm model.VMID, now time.Duration) {
 	}
 }
 
-// UpdateHosts takes the names of the hosts that answer heartbeats.
-func (table *Table) UpdateHosts(heard map[string]bool, now time.Duration) {
+// SetHeardHosts takes, and retains, the names of the hosts that answer heartbeats. The next Tick applies them.
+func (table *Table) SetHeardHosts(names map[string]bool) {
+	table.heardHosts, table.isSilenceStale = names, true
+}
+
+func (table *Table) applyHeardHosts(now time.Duration) {
 	for _, e := range table.used {
-		if isSilent := !heard[e.location.Host.Name]; isSilent != e.isHostSilent {
+		if isSilent := !table.heardHosts[e.location.Host.Name]; isSilent != e.isHostSilent {
 			e.isHostSilent = isSilent
 			table.updateWatch(e, now)
 			if !isSilent && e.location.State == model.StateRunning {
-				table.effects.Notify(e.users, Recovered, e.location)
+				table.effects.Notify(e.users, HostHeard, e.location)
 			}
 		}
 	}
@@ -217,6 +217,9 @@ func (table *Table) UpdateHosts(heard map[string]bool, now time.Duration) {
 
 func (table *Table) updateWatch(e *entry, now time.Duration) {
 	vm := e.location.VM
+	if !e.isHostSilent && e.location.State != model.StateDeleted && !table.heardHosts[e.location.Host.Name] {
+		table.isSilenceStale = true
+	}
 	switch {
 	case e.location.State == model.StateDeleted || !e.isUnavailable() && !e.isSuspect:
 		delete(table.watched, vm)
@@ -227,7 +230,6 @@ func (table *Table) updateWatch(e *entry, now time.Duration) {
 }
 
 func (table *Table) sendProbes(e *entry) {
-	e.unansweredProbes++
 	table.effects.Probe(e.location.Host, e.location.VM)
 	if e.location.State == model.StatePaused && e.previousHost.Endpoint.IsValid() {
 		table.effects.Probe(e.previousHost, e.location.VM)
@@ -236,18 +238,14 @@ func (table *Table) sendProbes(e *entry) {
 
 // Tick sends the probes and lookups that are due, and expires tombstones.
 func (table *Table) Tick(now time.Duration) {
-	budget := baseProbeBudget + table.answerCount
-	table.answerCount = 0
-	// The map's random order shares the budget among the VMs.
+	if table.isSilenceStale {
+		table.applyHeardHosts(now)
+		table.isSilenceStale = false
+	}
 	for vm, e := range table.watched {
-		switch {
-		case e.location.State == model.StatePaused:
+		// The packets of a running VM also provoke a redirect, and on a congested network every VM is suspect.
+		if e.location.State == model.StatePaused || e.isUnknownToHost || (now >= e.nextLookup && !e.isHostSilent) {
 			table.sendProbes(e)
-		case budget > 0:
-			budget--
-			table.sendProbes(e)
-		default:
-			e.unansweredProbes++ // The later answer must still count as a recovery.
 		}
 		if now >= e.nextLookup {
 			e.nextLookup = now + lookupInterval

@@ -13,7 +13,7 @@ import (
 type recorder struct{ effects []string }
 
 func (r *recorder) Notify(_ UserSet, kind EventKind, location model.Location) {
-	name := map[EventKind]string{Moved: "moved", Recovered: "recovered", TimedOut: "timed out"}[kind]
+	name := map[EventKind]string{Moved: "moved", Attached: "attached", HostHeard: "host heard", TimedOut: "timed out"}[kind]
 	r.effects = append(r.effects, fmt.Sprint(name, " ", location.Epoch, " ", location.State))
 }
 func (r *recorder) Probe(host model.Host, _ model.VMID) {
@@ -28,6 +28,7 @@ func newLocation(epoch model.Epoch, state model.State, host string) model.Locati
 func startTable(t *testing.T) (table *Table, expect func(string)) {
 	effects := &recorder{}
 	table = NewTable(effects, time.Minute)
+	table.SetHeardHosts(map[string]bool{"a": true, "b": true})
 	table.Acquire(1, newLocation(1, model.StateRunning, "a"), 0)
 	return table, func(expected string) {
 		t.Helper()
@@ -61,12 +62,22 @@ func TestBrokenPathIsRetriedAtRecovery(t *testing.T) {
 	table.ReportUnknown("b", running.VM, 0)
 	table.ReportUnknown("a", running.VM, 0)
 	table.applyFromHost("a", running, 0)
-	expect("lookup, recovered 1 running")
-	table.UpdateHosts(nil, 0)
+	expect("lookup, attached 1 running")
+	table.SetHeardHosts(nil)
 	table.Tick(ProbeInterval)
-	table.UpdateHosts(map[string]bool{"a": true}, ProbeInterval)
+	table.Tick(ProbeInterval + lookupInterval)
+	table.SetHeardHosts(map[string]bool{"a": true})
 	table.Tick(time.Hour)
-	expect("probe a, recovered 1 running")
+	expect("lookup, host heard 1 running")
+}
+
+func TestVMThatMovesToAnUnheardHostTimesOut(t *testing.T) {
+	table, expect := startTable(t)
+	table.Tick(0)
+	table.Apply(newLocation(2, model.StateRunning, "unheard"), 0)
+	table.Tick(ProbeInterval)
+	table.Tick(ProbeInterval + time.Minute)
+	expect("moved 2 running, lookup, timed out 2 running")
 }
 
 func TestTombstoneOutranksTicketsAndExpires(t *testing.T) {
@@ -83,35 +94,15 @@ func TestTombstoneOutranksTicketsAndExpires(t *testing.T) {
 	}
 }
 
-func TestProbesOfRunningVMsFollowTheirAnswers(t *testing.T) {
-	const vmCount, answerCount = 10 * baseProbeBudget, 50
-	effects := &recorder{}
-	table := NewTable(effects, time.Minute)
-	table.Acquire(1, newLocation(1, model.StatePaused, "paused"), 0)
-	locations := make([]model.Location, vmCount)
-	for index := range locations {
-		locations[index] = newLocation(1, model.StateRunning, "running")
-		locations[index].VM = model.NewVMID()
-		table.Acquire(1, locations[index], 0)
-		table.ReportTimeout(locations[index].VM, 0)
+// On a congested network, every VM has timeouts and every answer is late.
+func TestLateAnswerCostsFewProbesAndNoResume(t *testing.T) {
+	table, expect := startTable(t)
+	running := newLocation(1, model.StateRunning, "a")
+	for now := time.Duration(0); now <= 2*lookupInterval; now += ProbeInterval {
+		table.ReportTimeout(running.VM, now)
+		table.Tick(now)
 	}
-	expectEffectCount := func(effect string, expected int) {
-		t.Helper()
-		if count := strings.Count(strings.Join(effects.effects, ","), effect); count != expected {
-			t.Errorf("%d effects are %q, expected %d", count, effect, expected)
-		}
-	}
-	for range lostProbeCount {
-		effects.effects = nil
-		table.Tick(ProbeInterval)
-		expectEffectCount("probe running", baseProbeBudget)
-		expectEffectCount("probe paused", 1)
-	}
-	effects.effects = nil
-	for _, location := range locations[:answerCount] {
-		table.applyFromHost("running", location, ProbeInterval)
-	}
-	table.Tick(ProbeInterval)
-	expectEffectCount("recovered", answerCount)
-	expectEffectCount("probe running", baseProbeBudget+answerCount)
+	table.applyFromHost("a", running, 2*lookupInterval)
+	table.Tick(time.Hour)
+	expect("probe a, probe a, lookup, probe a, lookup")
 }

@@ -138,6 +138,8 @@ func (leg *guestLeg) OnAcknowledged(count int) {
 	leg.session.handleGuestAcknowledged(count)
 }
 
+func (leg *guestLeg) GetMinTimeout() time.Duration { return leg.flow.GetMinTimeout() }
+
 func (leg *guestLeg) AllowProbe() bool { return leg.flow.AllowProbe() }
 
 func (leg *guestLeg) OnTimeout() {

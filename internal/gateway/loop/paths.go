@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/gateway/path"
+	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
@@ -17,6 +18,14 @@ type hostPath struct {
 	loop     *Loop
 	endpoint netip.AddrPort
 	routes   map[*route]struct{}
+	// silentAt is the time of the latest OnSilence, or zero.
+	silentAt time.Duration
+}
+
+// hasNoticedOutage reports whether the path decides on the resume after an outage that heartbeats have
+// just shown to be over. A path without traffic notices none.
+func (p *hostPath) hasNoticedOutage() bool {
+	return p.silentAt != 0 && p.loop.now-p.silentAt < liveness.HeardThreshold
 }
 
 // getPath returns the path to the host at endpoint. A path outlives its routes while its host is
@@ -54,12 +63,14 @@ func (p *hostPath) sendProbe(probe tunnel.Probe) bool {
 	probe.Incarnation = loop.config.Incarnation
 	probe.SentAt = loop.now
 	probe.PathMTU = uint16(p.GetMTU())
+	probe.IsCongested = p.IsCongested()
 	loop.sender.QueueProbe(p.endpoint, &probe)
 	loop.counters.pathProbes++
 	return true
 }
 
 func (p *hostPath) OnSilence(duration time.Duration) {
+	p.silentAt = p.loop.now
 	for _, r := range slices.Collect(maps.Keys(p.routes)) {
 		switch {
 		case !r.isRunning() || r.vm.IsIdle():

@@ -112,7 +112,9 @@ func (loop *Loop) NotifyRoute(kind locator.EventKind, location model.Location) {
 		case r == nil:
 		case kind == locator.Moved && location.Supersedes(r.location):
 			loop.moveRoute(r, location)
-		case kind == locator.Recovered && location == r.location:
+		case kind == locator.Attached && location == r.location:
+			loop.resumeRoute(r)
+		case kind == locator.HostHeard && location == r.location && !r.path.hasNoticedOutage():
 			loop.resumeRoute(r)
 		case kind == locator.TimedOut && location == r.location:
 			loop.timeOutRoute(r)

@@ -28,6 +28,8 @@ type Flow struct {
 	conn Conn
 	// urgentSince and bulkSince are the times at which the flow joined classUrgent and classBulk.
 	urgentSince, bulkSince time.Duration
+	// lastTurnAt is the time of the last packet that was sent with an allowance.
+	lastTurnAt time.Duration
 	// dataCost and updateCost are the flow's parts of VM.unansweredCost: its data in the network, and
 	// its window updates since updatedAt, for which the guest is expected to have data.
 	dataCost, updateCost int32
@@ -36,12 +38,13 @@ type Flow struct {
 	oldestSentAt, latestSentAt time.Duration
 	// Once the guest has acknowledged markedSize more bytes, the path has delivered everything before markedPosition.
 	markedPosition uint64
+	markedAt       time.Duration
 	markedSize     int32
 	// pipeSize and the segment sizes are those of the latest tcp.Status.
 	pipeSize                            int32
 	sendSegmentSize, receiveSegmentSize uint16
 	isQueued                            [classCount]bool
-	hasTimer                            bool
+	hasTimer, hasPacingTimer            bool
 	// isOvertaken means that the guest answers other flows' later data, but not this one's. That data is in no queue.
 	isOvertaken bool
 }
@@ -52,6 +55,7 @@ func (flow *Flow) Open(vm *VM, conn Conn) { *flow = Flow{vm: vm, conn: conn} }
 // Reset forgets what the flow has in flight, because its connection has paused or ended.
 func (flow *Flow) Reset() {
 	flow.markedSize, flow.isOvertaken = 0, false
+	flow.lastTurnAt = 0
 	flow.setUnansweredCost(0, 0)
 	if flow.vm.probingFlow == flow {
 		flow.vm.probingFlow = nil
@@ -97,7 +101,13 @@ func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, a
 
 // transmitWithin is transmit with separate limits for data and for a window update.
 func (flow *Flow) transmitWithin(dataCost, updateCost int) {
-	path := flow.vm.path
+	path, now := flow.vm.path, flow.getTime()
+	switch {
+	case now < flow.getNextTurnTime():
+		dataCost, updateCost = 0, 0
+	case path.getPacingInterval() > 0:
+		dataCost, updateCost = min(dataCost, pacedTurnCost), min(updateCost, pacedTurnCost)
+	}
 	start := path.window.sentPosition
 	status := flow.conn.Transmit(tcp.Allowance{
 		DataSize:        convertToSize(dataCost, int(flow.sendSegmentSize)),
@@ -105,14 +115,22 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	})
 	if path.window.sentPosition != start {
 		path.window.sentPosition += TransmissionCost
+		if dataCost > 0 {
+			flow.lastTurnAt = now
+		}
 	}
 	flow.recordData(&status)
 	if status.WindowIncrement > 0 {
 		flow.recordWindowUpdate(&status)
 	}
 	path.probeIfDue()
+	if status.HasSentNewData || (status.WindowIncrement > 0 && status.IsGuestBacklogged) {
+		path.sampleIfDue()
+	}
 	switch {
 	case !status.HasBacklog:
+	case now < flow.getNextTurnTime():
+		flow.startPacingTimer()
 	case status.BacklogSize > 0 && convertToCost(status.BacklogSize+status.OutstandingSize, status.SendSegmentSize) <= quantum/4:
 		flow.enqueue(classSparse)
 	default:
@@ -126,6 +144,7 @@ func (flow *Flow) recordData(status *tcp.Status) {
 	flow.pipeSize = int32(status.PipeSize)
 	if status.HasSentNewData && flow.markedSize == 0 {
 		flow.markedPosition, flow.markedSize = flow.vm.path.window.sentPosition, int32(status.OutstandingSize)
+		flow.markedAt = flow.getTime()
 	}
 	dataCost := 0
 	if status.PipeSize > 0 && !flow.isOvertaken {
@@ -186,8 +205,7 @@ func (flow *Flow) HandleAck(size int) {
 	if flow.markedSize > 0 {
 		flow.markedSize = max(0, flow.markedSize-int32(size))
 		if flow.markedSize == 0 {
-			vm.path.window.markDelivered(flow.markedPosition)
-			vm.path.markReady()
+			vm.path.recordDelivery(flow.markedPosition, flow.markedAt)
 		}
 	}
 	if flow.pipeSize == 0 {

@@ -7,8 +7,9 @@ const (
 	maxFailureCount = 3
 	// sizesPerRound divides the open range, so that an MTU up to 1,500 is known after four rounds.
 	sizesPerRound = 8
-	// minCheckInterval limits the checks of a path that loses packets for other reasons.
-	minCheckInterval = 100 * time.Millisecond
+	// These intervals limit the checks of a path that loses packets for other reasons.
+	minCheckInterval       = 100 * time.Millisecond
+	congestedCheckInterval = time.Second
 	// raiseInterval is the period at which a busy path with a reduced MTU tries a larger one.
 	raiseInterval = 30 * time.Second
 	// maxHeaderSize bounds the outer and inner headers of a data packet.
@@ -46,7 +47,11 @@ func (path *Path) GetMTU() int { return path.mtu.size }
 // CheckMTU follows a sign that large packets may be lost. It costs one padded probe if they are not.
 func (path *Path) CheckMTU() {
 	search := &path.mtu
-	isRecent := search.startedAt != 0 && path.scheduler.getTime()-search.startedAt < minCheckInterval
+	interval := minCheckInterval
+	if path.IsCongested() {
+		interval = congestedCheckInterval
+	}
+	isRecent := search.startedAt != 0 && path.scheduler.getTime()-search.startedAt < interval
 	if search.suspect == 0 && !isRecent {
 		path.startMTUSearch(search.Min, search.size)
 	}
@@ -156,6 +161,11 @@ func (search *mtuSearch) endRound() {
 // selectSizes chooses the suspect twice, and sizes at equal distances above passed, up to likelyMax.
 func (search *mtuSearch) selectSizes() {
 	search.probed = append(search.probed[:0], search.suspect)
+	// One lost probe usually has another cause. The smaller sizes are needed only after the last failure.
+	if search.suspect == search.size && search.failureCount < maxFailureCount-1 {
+		search.probed = append(search.probed, search.suspect)
+		return
+	}
 	step := (search.likelyMax - search.passed + sizesPerRound - 1) / sizesPerRound
 	for size := search.likelyMax; size > search.passed; size -= step {
 		if size != search.suspect {

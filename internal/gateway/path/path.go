@@ -24,8 +24,9 @@ type Path struct {
 	window    window
 	mtu       mtuSearch
 	prober
-	tenants map[string]*tenant
-	turns   roundRobin[*tenant]
+	congestion congestion
+	tenants    map[string]*tenant
+	turns      roundRobin[*tenant]
 	// isReady is set while the path is in Scheduler.ready, or is being served.
 	isReady bool
 }

@@ -7,6 +7,10 @@ const (
 	// maxProbeInterval. Two round trips are added to each.
 	minProbeInterval = 4 * time.Millisecond
 	maxProbeInterval = 50 * time.Millisecond
+	// The silent paths of a loop together send one probe in each silentProbeSpacing, and each at least
+	// one in maxSilentProbeInterval.
+	silentProbeSpacing     = 2 * time.Millisecond
+	maxSilentProbeInterval = time.Second
 	// silenceTimeout, plus two round trips, without a receipt makes a path silent. It equals TCP's
 	// minimum retransmission timeout.
 	silenceTimeout        = 200 * time.Millisecond
@@ -90,7 +94,11 @@ func (path *Path) sendProbe() {
 }
 
 func (path *Path) startProbeTimer(now time.Duration) {
-	path.repeatAt = now + min(path.repeatInterval+2*path.smoothedRoundTrip, silenceTimeout)
+	interval := min(path.repeatInterval+2*path.smoothedRoundTrip, silenceTimeout)
+	if path.IsSilent() {
+		interval = max(interval, min(time.Duration(path.scheduler.silentPathCount)*silentProbeSpacing, maxSilentProbeInterval))
+	}
+	path.repeatAt = now + max(interval, path.getQueueTimeout())
 	if !path.hasReceipts {
 		path.repeatAt = path.unansweredSince + assumedDeliveryTime
 	}
@@ -118,7 +126,7 @@ func (path *Path) HandleTimer() {
 		path.applyReceipt(Receipt{Position: path.probedPosition, SentAt: path.probedAt}, 0)
 	case len(path.tenants) == 0:
 		// The next VM on this path finds out again whether the host answers.
-		path.unansweredSince, path.silenceReportAt = 0, 0
+		path.endWait()
 		path.window.markDelivered(path.window.sentPosition)
 	default:
 		path.repeatInterval = min(2*path.repeatInterval, maxProbeInterval)
@@ -129,10 +137,22 @@ func (path *Path) HandleTimer() {
 
 func (path *Path) checkSilence(now time.Duration) {
 	duration := now - path.unansweredSince
-	if duration >= silenceTimeout+2*path.smoothedRoundTrip && now >= path.silenceReportAt {
-		path.silenceReportAt = now + silenceReportInterval
-		path.effects.OnSilence(duration)
+	if duration < silenceTimeout+2*max(path.smoothedRoundTrip, path.getMinTimeout()) || now < path.silenceReportAt {
+		return
 	}
+	if !path.IsSilent() {
+		path.scheduler.silentPathCount++
+	}
+	path.silenceReportAt = now + silenceReportInterval
+	path.effects.OnSilence(duration)
+}
+
+// endWait ends the wait for a receipt, and any silence.
+func (path *Path) endWait() {
+	if path.IsSilent() {
+		path.scheduler.silentPathCount--
+	}
+	path.unansweredSince, path.silenceReportAt = 0, 0
 }
 
 // HandleReceipt frees the window up to the receipt's position. It ignores a duplicate, one that a
@@ -151,6 +171,7 @@ func (path *Path) HandleReceipt(receipt Receipt) {
 	}
 	path.minRoundTrip = min(path.minRoundTrip, sample)
 	path.smoothedRoundTrip += (sample - path.smoothedRoundTrip) / 4
+	path.measureCongestion(receipt)
 	path.applyReceipt(receipt, min(roundTrip-path.minRoundTrip, receipt.BusyTime))
 	path.advanceMTUSearch(receipt)
 }
@@ -161,7 +182,7 @@ func (path *Path) applyReceipt(receipt Receipt, queueingDelay time.Duration) {
 	path.window.markDelivered(receipt.Position)
 	path.window.adjustSize(int(receipt.Position-path.latestReceipt.Position), path.scheduler.getMinWindow(), receipt.SentAt, queueingDelay, now)
 	path.latestReceipt = receipt
-	path.unansweredSince, path.silenceReportAt = 0, 0
+	path.endWait()
 	if receipt.Position < path.probedPosition {
 		path.unansweredSince, path.repeatInterval = now, minProbeInterval
 		path.startProbeTimer(now)

@@ -44,7 +44,9 @@ type Scheduler struct {
 	// ready holds the paths that may have both waiting flows and window space.
 	ready fifo[*Path]
 	// initialWindow is this loop's share of fleetWindow.
-	initialWindow int
+	initialWindow   int
+	silentPathCount int
+	linkLoss        linkLoss
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.

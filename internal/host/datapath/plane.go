@@ -65,6 +65,7 @@ type Plane struct {
 	metrics     *metrics
 	idleSenders chan *tunnel.Sender
 	mtus        pathMTUs
+	congested   congestedGateways
 
 	resets         chan pendingReset
 	resetterSignal wait.Signal

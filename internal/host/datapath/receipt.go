@@ -27,6 +27,9 @@ func (batch *inboundBatch) handleProbe(source netip.AddrPort, datagram []byte) (
 		return "unregistered_endpoint" // Hosts forward data packets, but no probes.
 	}
 	batch.plane.applyPathMTU(source, &probe)
+	if probe.IsCongested {
+		batch.plane.congested.markCongested(probe.Incarnation, batch.plane.getUptime())
+	}
 	if int(probe.Size) > tunnel.HeaderSize+batch.plane.InnerMTU {
 		return "too_large"
 	}

@@ -95,7 +95,13 @@ func (attached *Attachment) scheduleRetransmissionLocked(deadline time.Duration)
 func (attached *Attachment) handleRetransmissionTimer() {
 	attached.retransmitSegments(func(r *retransmitter, send snoop.SendFunc) {
 		r.deadline = 0
-		attached.scheduleRetransmissionLocked(r.cache.Retransmit(attached.plane.getUptime(), send))
+		now := attached.plane.getUptime()
+		deadline := r.cache.Retransmit(now, func(key conntrack.Key, data []byte) {
+			if !attached.plane.congested.isCongested(attached.connections.GetIncarnation(key), now) {
+				send(key, data)
+			}
+		})
+		attached.scheduleRetransmissionLocked(deadline)
 	})
 }
 

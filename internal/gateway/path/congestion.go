@@ -1,0 +1,157 @@
+package path
+
+import "time"
+
+// A saturated link holds its queue in the network, where no socket's busy time shows it. Thousands of
+// paths share that link, and each has too little traffic to fill a window. So a path whose round
+// trip stays above its minimum plus maxNetworkDelay is congested, which has two effects:
+//
+//   - Each flow gets one turn in each pacing interval, which grows with the excess. That slows bulk
+//     flows, merges frequent small messages into fewer packets, and does not delay a sparse flow.
+//   - No retransmission and no probe is due before two of those round trips have passed.
+//
+// A link with a short queue drops packets instead, and linkLoss then sets both times. Probes tell the
+// agent of the congestion, so that it stops its own retransmissions.
+//
+// journal/saturated-link.md has the measurements.
+
+const (
+	// maxNetworkDelay exceeds shortAckDelay, so that a Linux guest's ACK can show that there is no queue.
+	maxNetworkDelay = 50 * time.Millisecond
+	// The pacing interval is pacingGain times the excess, and at most maxPacingInterval.
+	pacingGain        = 4
+	maxPacingInterval = time.Second
+	// pacedTurnCost holds most interactive messages whole.
+	pacedTurnCost = quantum / 4
+	// A path without prompt ACKs measures its round trip after both sampleCost and minSampleInterval.
+	sampleCost        = 12 * TransmissionCost
+	minSampleInterval = 100 * time.Millisecond
+	// maxSampleAge is the age from which a round trip is measured again if it postpones a retransmission.
+	maxSampleAge = time.Second
+	// A longer route looks like a queue. So the minimum rises by the congested time divided by routeChangeDivisor.
+	routeChangeDivisor = 1000
+)
+
+// congestion is what a path knows of the queues in the network.
+type congestion struct {
+	// excessDelay is the latest round trip above the tolerated one. It is zero unless the path is congested.
+	excessDelay time.Duration
+	// lateSince is the arrival time of the first receipt in a series of late ones, or zero.
+	lateSince             time.Duration
+	sampledAt, lossyUntil time.Duration
+	// unsampledSince and unsampledPosition describe the first transmission after the last probe or prompt ACK.
+	unsampledSince    time.Duration
+	unsampledPosition uint64
+}
+
+func (path *Path) getToleratedRoundTrip() time.Duration { return path.minRoundTrip + maxNetworkDelay }
+
+func (path *Path) getPacingInterval() time.Duration {
+	return max(min(pacingGain*path.congestion.excessDelay, maxPacingInterval), path.getLossInterval())
+}
+
+func (path *Path) getLossInterval() time.Duration {
+	interval := path.scheduler.linkLoss.pacingInterval
+	if interval == 0 || path.scheduler.getTime() >= path.congestion.lossyUntil {
+		return 0
+	}
+	return interval
+}
+
+// IsCongested reports whether the agent should omit every packet that only saves time.
+func (path *Path) IsCongested() bool {
+	return path.congestion.excessDelay > 0 || path.getLossInterval() > 2*minLossInterval
+}
+
+// getQueueTimeout returns the time for which a packet or its answer may wait in the network, or zero.
+func (path *Path) getQueueTimeout() time.Duration {
+	if path.congestion.excessDelay == 0 {
+		return 0
+	}
+	return 2 * (path.getToleratedRoundTrip() + path.congestion.excessDelay)
+}
+
+func (path *Path) getMinTimeout() time.Duration {
+	if !path.IsCongested() {
+		return 0
+	}
+	return max(path.getQueueTimeout(), path.getLossInterval())
+}
+
+// measureCongestion takes each new receipt.
+func (path *Path) measureCongestion(receipt Receipt) {
+	state, now := &path.congestion, path.scheduler.getTime()
+	switch excess := now - receipt.SentAt - receipt.BusyTime - path.getToleratedRoundTrip(); {
+	case excess <= 0:
+		state.excessDelay, state.lateSince = 0, 0
+	case state.lateSince == 0:
+		state.lateSince = now
+	case receipt.SentAt >= state.lateSince: // A freeze of the agent delays only the earlier probes.
+		if state.excessDelay > 0 {
+			path.minRoundTrip += min(excess, (now-state.sampledAt)/routeChangeDivisor)
+		}
+		state.excessDelay = excess
+	}
+	// Packets keep their order, so a receipt for a repetition means that the first probe was lost.
+	isLost := path.unansweredSince != 0 && receipt.SentAt > path.unansweredSince && !path.IsSilent()
+	if isLost {
+		state.lossyUntil = now + lossMemory
+	}
+	link := &path.scheduler.linkLoss
+	link.advanceEpoch(now)
+	if state.sampledAt < link.epochStart {
+		link.addSample(isLost)
+	}
+	state.sampledAt = now
+}
+
+// recordDelivery takes the ACK of the data before position, which was first sent at sentAt.
+func (path *Path) recordDelivery(position uint64, sentAt time.Duration) {
+	if path.scheduler.getTime()-sentAt <= path.getToleratedRoundTrip() {
+		path.congestion.excessDelay, path.congestion.lateSince = 0, 0
+		path.congestion.unsampledSince = 0
+	}
+	path.window.markDelivered(position)
+	path.markReady()
+}
+
+// sampleIfDue follows the transmissions that pacing could postpone.
+func (path *Path) sampleIfDue() {
+	state, now := &path.congestion, path.scheduler.getTime()
+	if state.unsampledSince <= path.probedAt {
+		state.unsampledSince, state.unsampledPosition = now, path.window.sentPosition
+	}
+	if path.window.sentPosition-state.unsampledPosition >= sampleCost && now-state.unsampledSince >= minSampleInterval {
+		path.RequestProbe()
+	}
+}
+
+// GetMinTimeout returns the age below which the connection must not retransmit a segment. It is
+// positive exactly while the path is congested.
+func (flow *Flow) GetMinTimeout() time.Duration {
+	path := flow.vm.path
+	if path.congestion.excessDelay > 0 && flow.getTime()-path.congestion.sampledAt >= maxSampleAge {
+		path.RequestProbe()
+	}
+	return path.getMinTimeout()
+}
+
+// getNextTurnTime returns a time in the past unless the path is congested.
+func (flow *Flow) getNextTurnTime() time.Duration {
+	return flow.lastTurnAt + flow.vm.path.getPacingInterval()
+}
+
+// pacingTimer is a Flow that waits for getNextTurnTime. It implements timerwheel.Timer.
+type pacingTimer Flow
+
+func (flow *Flow) startPacingTimer() {
+	if !flow.hasPacingTimer {
+		flow.hasPacingTimer = true
+		flow.vm.path.scheduler.timers.Schedule((*pacingTimer)(flow), flow.getNextTurnTime())
+	}
+}
+
+func (timer *pacingTimer) HandleTimer() {
+	timer.hasPacingTimer = false
+	(*Flow)(timer).Submit()
+}

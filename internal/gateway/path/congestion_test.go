@@ -1,0 +1,147 @@
+package path
+
+import (
+	"testing"
+	"time"
+)
+
+// measureRoundTrips answers count consecutive probes after roundTrip each.
+func (s *script) measureRoundTrips(count int, roundTrip, busyTime time.Duration) {
+	for range count {
+		s.RequestProbe()
+		s.answerProbes(roundTrip, busyTime)
+	}
+}
+
+// sendKeystrokes writes a message every 20 ms for a second, and returns the number of transmissions.
+func (s *script) sendKeystrokes(conn *testConn) int {
+	for range 50 {
+		conn.unsentSize += messageSize
+		conn.Submit()
+		s.advanceTime(20 * time.Millisecond)
+	}
+	return countEvents(s.takeEvents(), conn.name)
+}
+
+func TestCongestedPathMergesFrequentMessagesAndDelaysNoSparseOne(t *testing.T) {
+	const roundTrip = 101 * time.Millisecond
+	s := newScript(t)
+	vm := s.addVM("a")
+	shell := s.addConns(vm, 1, testConn{name: "keystroke"})[0]
+	s.measureRoundTrips(2, roundTrip, 0)
+	if count := s.sendKeystrokes(shell); count < 5 || count > 6 {
+		t.Errorf("50 keystrokes took %d transmissions, expected one in each 200 ms", count)
+	}
+	s.addConns(vm, 1, testConn{name: "sparse", unsentSize: messageSize})
+	s.expect("sparse")
+	if timeout := shell.GetMinTimeout(); timeout != 2*roundTrip {
+		t.Errorf("GetMinTimeout is %s, expected %s", timeout, 2*roundTrip)
+	}
+	s.advanceTime(maxPacingInterval / 4)
+	if shell.unsentSize != 0 {
+		t.Errorf("%d bytes still wait for a turn", shell.unsentSize)
+	}
+}
+
+func TestPromptAckEndsTheCongestion(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	s.measureRoundTrips(2, time.Second, 0)
+	answerConns(s.addConns(vm, 1, testConn{unsentSize: messageSize}))
+	if s.IsCongested() {
+		t.Error("the path is congested after a prompt ACK")
+	}
+}
+
+func TestFrozenOrBusyAgentIsNoCongestion(t *testing.T) {
+	s := newScript(t)
+	s.addVM("a")
+	s.RequestProbe()
+	s.advanceTime(time.Second)
+	s.answerProbes(time.Second, 0)
+	wasCongested := s.IsCongested()
+	s.measureRoundTrips(3, 200*time.Millisecond, 200*time.Millisecond)
+	if wasCongested || s.IsCongested() {
+		t.Errorf("IsCongested is %t after a freeze and %t with a busy agent, expected false", wasCongested, s.IsCongested())
+	}
+}
+
+func TestLongerRouteIsCongestedOnlyForSomeTime(t *testing.T) {
+	s := newScript(t)
+	s.addVM("a")
+	s.measureRoundTrips(500, 80*time.Millisecond, 0)
+	if s.IsCongested() {
+		t.Error("the path is congested 40 s after its round trip rose to 80 ms")
+	}
+}
+
+// addPaths returns count paths on the scheduler of s, each with a VM. Their own scripts only record.
+func (s *script) addPaths(count int) (hosts []*script) {
+	for range count {
+		host := &script{t: s.t}
+		host.Path = s.scheduler.NewPath(host, MTURange{Min: 1500, Max: 1500})
+		NewVM("a", host.Path)
+		hosts = append(hosts, host)
+	}
+	return hosts
+}
+
+func answerLatestProbes(hosts []*script) {
+	for _, host := range hosts {
+		host.HandleReceipt(Receipt{Position: host.probedPosition, SentAt: host.probedAt})
+	}
+}
+
+func TestSilentPathsShareOneProbeRate(t *testing.T) {
+	s := newScript(t)
+	hosts := s.addPaths(400)
+	countProbes := func() (count int) {
+		for _, host := range hosts {
+			count += len(host.probes)
+		}
+		return count
+	}
+	s.advanceTime(time.Second)
+	previousCount := countProbes()
+	s.advanceTime(4 * time.Second)
+	if count := countProbes() - previousCount; count < 1600 || count > 2400 {
+		t.Errorf("400 silent paths sent %d probes in 4 s, expected about 2,000", count)
+	}
+	answerLatestProbes(hosts)
+	if count := s.scheduler.silentPathCount; count != 0 {
+		t.Errorf("silentPathCount is %d after the receipts, expected 0", count)
+	}
+}
+
+func TestOnlyLossOnManyPathsIsCongestion(t *testing.T) {
+	for _, test := range []struct {
+		pathCount, lossyPathCount int
+		expected                  bool
+	}{{3, 3, false}, {100, 10, false}, {100, 20, true}} {
+		s := newScript(t)
+		hosts := s.addPaths(test.pathCount)
+		runEpochs := func(lossyPathCount int) {
+			for range 10 {
+				for _, host := range hosts {
+					host.RequestProbe()
+				}
+				answerLatestProbes(hosts[lossyPathCount:])
+				for hosts[0].probedAt == hosts[0].unansweredSince {
+					s.advanceTime(time.Millisecond)
+				}
+				answerLatestProbes(hosts)
+				s.advanceTime(lossEpoch)
+			}
+		}
+		runEpochs(test.lossyPathCount)
+		for index, host := range hosts {
+			if expected := test.expected && index < test.lossyPathCount; host.IsCongested() != expected {
+				t.Fatalf("%+v: IsCongested of path %d is not %t", test, index, expected)
+			}
+		}
+		runEpochs(0)
+		if hosts[0].IsCongested() {
+			t.Errorf("%+v: the congestion outlasts the loss", test)
+		}
+	}
+}
