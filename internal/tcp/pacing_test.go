@@ -95,6 +95,7 @@ type pacingCase struct {
 	isPauseUnknown, isQueueLate bool
 	// isQueueLost means a cut. With hasHostCopy, the guest's last packet survives it, and the guest drops ICMP.
 	isQueueLost, hasHostCopy bool
+	dropsICMP                bool
 	disabledOptions          []string
 }
 
@@ -108,7 +109,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 		mss = testMTU - 40
 	}
 	replySize := 40 * mss
-	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{}
+	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{dropsICMP: c.dropsICMP}
 	d.filter = path.filterPacket
 	d.useCongestionControl(c.algorithm)
 	sizes, end, granted := make(chan int, 1), 0, tcp.InitialWindow
@@ -219,6 +220,13 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "BBR after a freeze", algorithm: "bbr", segmentCount: 1, pause: time.Second, freezeTime: 1800 * time.Millisecond},
 		{name: "no timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
 		{name: "CUBIC without timestamps", algorithm: "cubic", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "neither timestamps nor ICMP", algorithm: "bbr", segmentCount: 1, pause: cut, dropsICMP: true, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "three segments with neither", algorithm: "bbr", segmentCount: 3, pause: cut, dropsICMP: true, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "CUBIC with neither", algorithm: "cubic", segmentCount: 1, pause: pause, dropsICMP: true, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "copy with neither", algorithm: "bbr", segmentCount: 1, pause: cut, isQueueLost: true, hasHostCopy: true, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "lost flight without ICMP", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
+		{name: "long pause after a freeze", algorithm: "bbr", segmentCount: 1, pause: 6 * time.Second, freezeTime: 2500 * time.Millisecond},
+		{name: "no SACK", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.
 	var group sync.WaitGroup

@@ -159,7 +159,7 @@ func (c *Conn) flushAck(now time.Duration) {
 // appendSACKOption starts with the fragment that grew last, and goes on with those before it (RFC 2018, section 4).
 func (c *Conn) appendSACKOption(option []byte) []byte {
 	stored := c.receive.reassembly
-	if !c.hasSACK || stored == nil || c.hasSmallRestartWindow() {
+	if !c.hasSACK || stored == nil || c.isHoldingSACK() {
 		return nil
 	}
 	fragments := stored.fragments

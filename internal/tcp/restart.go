@@ -57,6 +57,10 @@ const (
 	restartProbing restartPhase = iota
 	// restartAnswered holds it until chooseWindow has a result.
 	restartAnswered
+	// restart_sack.go holds it in these three phases.
+	restartRequesting
+	restartResampling
+	restartResampled
 	// restartReleased lasts until the guest's data shows that the repair has worked.
 	restartReleased
 )
@@ -84,9 +88,10 @@ type restart struct {
 	// maySkipProbe lasts until the first turn after a resume, whose data makes the guest answer too.
 	maySkipProbe bool
 
-	// guestUnacknowledged is an upper bound of the guest's SND.UNA.
-	guestUnacknowledged seqnum.Value
-	hasRetransmission   bool
+	// guestUnacknowledged is an upper bound of the guest's SND.UNA. It is exact if hasTimedOut, which
+	// takes a second retransmission, since the first may be a tail loss probe.
+	guestUnacknowledged            seqnum.Value
+	hasRetransmission, hasTimedOut bool
 	// guestNext, answeredAt and elapsed are from the answer. elapsed is the time since lastData on the guest's clock.
 	guestNext           seqnum.Value
 	answeredAt, elapsed time.Duration
@@ -100,12 +105,30 @@ type restart struct {
 	timerTime, timeoutBound time.Duration
 	isRevertDue             bool
 
+	// requestCount counts the entries into restartRequesting, and requestedBlock is the segment that has ended the last one.
+	requestCount   uint8
+	requestedBlock header.SACKBlock
+
 	// window, unless it is 0, limits the advertised window for the guest's next segmentsLeft segments.
 	window       seqnum.Size
 	segmentsLeft uint8
+	// hasRecentFragment means that the guest has sent data beyond a gap since its answer.
+	hasRecentFragment bool
 	// From exactAckEnd on, packets with the small window acknowledge one byte less, because Linux restarts
 	// its persist timer at each ACK that is not old.
 	exactAckEnd time.Duration
+}
+
+func (r *restart) enterPhase(phase restartPhase) {
+	r.phase = phase
+	r.attemptCount = 0
+	r.isDue = true
+	r.deadline = 0
+}
+
+func (r *restart) startAttemptTimer(now time.Duration) {
+	r.deadline = now + min(repeatInterval<<r.attemptCount, MaxRetransmissionTimeout)
+	r.attemptCount++
 }
 
 func subtractTimestamps(later, earlier uint32) time.Duration {
@@ -116,9 +139,9 @@ func (c *Conn) isHoldingAck() bool { return c.restart != nil && c.restart.phase 
 
 func (c *Conn) isHoldingData() bool { return c.isHoldingAck() && c.restart.isHeldAckUnsafe }
 
-// hasSmallRestartWindow excludes SACKs, whose RTT sample could be the whole outage, and would delay the persist timer.
-func (c *Conn) hasSmallRestartWindow() bool {
-	return c.restart != nil && c.restart.window == smallRestartWindow
+// isHoldingSACK excludes SACKs whose RTT sample could be the whole outage, and would delay the persist timer.
+func (c *Conn) isHoldingSACK() bool {
+	return c.restart != nil && c.restart.window == smallRestartWindow && !c.restart.hasRecentFragment
 }
 
 func (c *Conn) getRestartDeadline() time.Duration {
@@ -168,10 +191,9 @@ func (c *Conn) beginRestart() *restart {
 		}
 		c.restart = next
 	}
-	c.restart.phase = restartProbing
-	c.restart.attemptCount = 0
-	c.restart.isDue = true
-	c.restart.deadline = 0
+	c.restart.requestCount = 0
+	c.restart.hasRecentFragment = false
+	c.restart.enterPhase(restartProbing)
 	return c.restart
 }
 
@@ -234,10 +256,14 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	isNew := in.sequence.LessThanEq(next) && next.LessThan(end) && next != c.receive.edge
 	isWindowProbe := in.sequence == next-1 && c.receive.acknowledged == next
 	isDuplicate := len(in.payload) > 0 && end.LessThanEq(next) && !isWindowProbe
-	if c.restart != nil && in.sequence.LessThan(next) {
-		c.restart.exactAckEnd = now + exactAckPeriod
+	switch r := c.restart; {
+	case r == nil:
+	case isNew || in.sequence.LessThan(next):
+		r.exactAckEnd = now + exactAckPeriod
+	case len(in.payload) > 0 && r.phase != restartProbing:
+		r.hasRecentFragment = true
 	}
-	showsPause := (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now)
+	showsPause := (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now) && c.owner.GetMinTimeout() == 0
 	if showsPause {
 		c.beginRestart()
 		c.receive.isAckDue = true
@@ -283,6 +309,9 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 	if !isCopy {
 		r.identification = in.identification
 		r.hasIdentification = true
+		if len(in.payload) > 0 {
+			c.observeRequestedData(in)
+		}
 	}
 	// Without timestamps, only the arrival after the answer dates a transmission.
 	sentAt, isTimerDriven := now, isDuplicate && r.phase == restartAnswered
@@ -296,6 +325,7 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 		isTimerDriven = isDuplicate || (len(in.payload) > 0 && sentAt-r.idleTime >= minGuestTimeout)
 	}
 	if isDuplicate {
+		r.hasTimedOut = r.hasTimedOut || (r.hasRetransmission && !isCopy)
 		r.hasRetransmission = true
 		if in.sequence.LessThan(r.guestUnacknowledged) {
 			r.guestUnacknowledged = in.sequence
@@ -315,11 +345,13 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 // checkAnswer ends the probing if the guest has sent in after the outage, and so after all that it sent in it.
 func (c *Conn) checkAnswer(in *incoming, now time.Duration) {
 	r := c.restart
-	if r.phase == restartAnswered {
-		r.isDue = true
+	isBareAck := len(in.payload) == 0 && c.receive.next.LessThanEq(in.sequence)
+	if r.phase == restartAnswered || (r.phase == restartRequesting && isBareAck && c.answersRequest(in)) {
+		r.enterPhase(restartAnswered)
+	}
+	if r.phase != restartProbing {
 		return
 	}
-	isBareAck := len(in.payload) == 0 && c.receive.next.LessThanEq(in.sequence)
 	// An ACK for earlier data may be a delayed ACK from the outage.
 	answersProbe := isBareAck && r.attemptCount > 0 && in.acknowledgment.LessThanEq(c.send.unacknowledged)
 	if !answersProbe && !r.sendNext.LessThan(in.acknowledgment) {
@@ -328,8 +360,7 @@ func (c *Conn) checkAnswer(in *incoming, now time.Duration) {
 		}
 		return
 	}
-	r.phase = restartAnswered
-	r.isDue = true
+	r.enterPhase(restartAnswered)
 	r.guestNext = in.getPayloadEnd()
 	r.answeredAt = now
 	r.elapsed = now - r.lastData
@@ -375,6 +406,13 @@ func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
 		if window, isChosen := c.chooseWindow(now); isChosen {
 			c.releaseAck(window, now)
 		}
+	case r.phase == restartResampled:
+		r.window = 0
+		c.releaseAck(0, now)
+	case r.phase == restartResampling && r.attemptCount == maxResamplingCount:
+		c.releaseAck(c.write.mss, now)
+	case r.phase == restartResampling:
+		c.acknowledgeRequestedData(now)
 	case r.attemptCount == maxRestartAttemptCount:
 		c.restart = nil
 		c.receive.isAckDue = true
@@ -383,23 +421,36 @@ func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
 	case r.maySkipProbe && !isUrgent && (c.send.hasBacklog() || c.send.getPipe() > 0):
 		r.deadline = now + minGuestTimeout
 	default:
-		// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
-		c.emitSegment(segment{sequence: c.send.unacknowledged - 2, flags: header.TCPFlagAck, payloadSize: 1, isProbe: true}, now)
-		r.deadline = now + min(repeatInterval<<r.attemptCount, MaxRetransmissionTimeout)
-		r.attemptCount++
+		c.probeGuest(now)
 	}
 	r.maySkipProbe = false
+	if r.isDue {
+		c.advanceRestart(hasAllowance, now) // The step has entered restartRequesting.
+	}
+}
+
+func (c *Conn) probeGuest(now time.Duration) {
+	size := 1
+	if c.restart.phase == restartRequesting {
+		c.requestSegment(now)
+		size = requestProbeSize
+	}
+	// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
+	c.emitSegment(segment{sequence: c.send.unacknowledged - 1 - seqnum.Value(size), flags: header.TCPFlagAck, payloadSize: size, isProbe: true}, now)
+	c.restart.startAttemptTimer(now)
 }
 
 func (c *Conn) hasLostGuestData() bool { return c.receive.next.LessThan(c.restart.guestNext) }
 
+// isSenderLinux excludes gVisor, which has Linux's options, but no IP identification, and cuts no retransmission to the window.
+func (c *Conn) isSenderLinux() bool { return c.isGuestLinux && c.restart.identification != 0 }
+
 // chooseWindow reverts the guest's backoff if that is needed, and returns the window for its next transmission,
-// or 0 for no limit. If it must first see the guest's timer, it sets the deadline and reports false.
+// or 0 for no limit. It reports false if it must first see the guest's timer, or request a segment.
 func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen bool) {
 	r, mss := c.restart, c.write.mss
 	segmentCount := time.Duration((r.guestUnacknowledged.Size(c.receive.next) + mss - 1) / mss)
-	// gVisor has Linux's options, but no IP identification, and cuts no retransmission to the window.
-	isLinux := c.isGuestLinux && r.identification != 0
+	isLinux := c.isSenderLinux()
 	outage := r.elapsed
 	if !r.hasRetransmission && !c.hasLostGuestData() {
 		outage -= r.idleTime
@@ -414,7 +465,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 		c.revertBackoff(r.guestUnacknowledged)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
 		isSampled := c.write.isContinuedBy(c.receive.next, c.send.unacknowledged) || (segmentCount > 0 && c.write.hasSentBulk)
-		if isSampled && isLinux {
+		if isSampled && isLinux && r.requestCount == 0 {
 			return smallRestartWindow, true
 		}
 		return 0, true
@@ -432,6 +483,12 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	if segmentInterval <= maxSegmentInterval || !isLinux {
 		return mss, true
 	}
+	r.deadline = r.answeredAt + maxTimeoutMeasurement
+	isMeasured := r.timeoutBound != 0 || now >= r.deadline
+	if c.hasSACK && r.requestCount == 0 && (r.hasTimedOut || isMeasured) {
+		r.beginRequest()
+		return 0, false
+	}
 	// The small window costs the guest's timeout, which the echo or else revertBackoff frees of its backoff.
 	if r.isRevertDue {
 		c.revertBackoff(r.guestUnacknowledged)
@@ -439,8 +496,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
 		return smallRestartWindow, true
 	}
-	r.deadline = r.answeredAt + maxTimeoutMeasurement
-	return mss, r.timeoutBound != 0 || now >= r.deadline
+	return mss, isMeasured
 }
 
 // releaseAck acknowledges all data, with the guest's current timestamp.
@@ -486,6 +542,11 @@ func (c *Conn) repeatRepair(now time.Duration) {
 	}
 	r.deadline = now + MaxRetransmissionTimeout
 	r.attemptCount++
+	// The guest may ignore ICMP.
+	if c.hasSACK && c.isSenderLinux() && r.requestCount < maxRequestCount {
+		r.guestUnacknowledged = c.receive.next
+		r.beginRequest()
+	}
 }
 
 // revertBackoff sends ICMP errors "network unreachable" for the guest's segment at sequence. If that is
@@ -504,6 +565,9 @@ func (c *Conn) revertBackoff(sequence seqnum.Value) {
 // advertiseRestartWindow is receiver.advertiseWindow during a restart.
 func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (acknowledgment seqnum.Value, window uint16) {
 	r, receive := c.restart, &c.receive
+	if repair := outgoing.repair; repair != nil {
+		return repair.acknowledgment, receive.encodeWindow(repair.window)
+	}
 	if c.isHoldingAck() {
 		window = uint16(receive.getWindow() >> receive.windowScale)
 		if outgoing.isProbe {
@@ -516,11 +580,16 @@ func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (ack
 		return r.heldAcknowledgment, window
 	}
 	acknowledgment, window = receive.advertiseWindow()
-	if r.window == smallRestartWindow && now >= r.exactAckEnd {
+	if r.window == smallRestartWindow && now >= r.exactAckEnd && !c.hasLostGuestData() {
 		acknowledgment--
 	}
 	if r.window != 0 {
-		window = min(window, uint16((r.window-1)>>receive.windowScale+1))
+		window = min(window, receive.encodeWindow(r.window))
 	}
 	return acknowledgment, window
+}
+
+// encodeWindow returns the smallest window field that permits size bytes.
+func (r *receiver) encodeWindow(size seqnum.Size) uint16 {
+	return uint16(min((size+1<<r.windowScale-1)>>r.windowScale, 0xFFFF))
 }

@@ -69,6 +69,8 @@ type segment struct {
 	isProbe     bool
 	// options follow the timestamps option. Their size is a multiple of 4.
 	options []byte
+	// repair, unless it is nil, replaces the current acknowledgment and window.
+	repair *repairAck
 }
 
 // emitSegment writes one packet, and returns it. Every packet with the ACK flag carries the current acknowledgment and window.
