@@ -41,8 +41,10 @@ func TestLibvirt(t *testing.T) {
 		{"occupied Geneve port", s.testOccupiedPort},
 		{"adoption", s.testAdoption},
 		{"migrations", s.testMigrations},
+		{"suspension", s.testSuspension},
 		{"copied definition", s.testCopiedDefinition},
 		{"bandwidth limits", s.testBandwidthLimits},
+		{"limited sessions", s.testLimitedSessions},
 		{"replugged interface", s.testRepluggedInterface},
 		{"migrations without a control plane", func(t *testing.T) {
 			killProcess(t, s.controlPID)
@@ -52,6 +54,7 @@ func TestLibvirt(t *testing.T) {
 		{"agents restart during a migration", s.testAgentsRestartDuringMigration},
 		{"no agent on the source", s.testSourceWithoutAgent},
 		{"no agent on the destination", s.testDestinationWithoutAgent},
+		{"agent dies between two migrations", s.testAgentDiesBetweenMigrations},
 		{"empty disks", s.testEmptyDisks},
 		{"stop without a control plane", s.testStopWithoutControlPlane},
 		{"gateway loss during a migration", s.testGatewayLoss},
@@ -80,21 +83,9 @@ func (s *libvirtScenario) useUserToken(command *exec.Cmd) *exec.Cmd {
 }
 
 func (s *libvirtScenario) openShell(t *testing.T) {
-	s.waitForListing(t, "running")
+	s.current.waitForListing(t, "running")
 	waitForSuccess(t, func() *exec.Cmd { return s.newNeighborSSHCommand("true") })
 	s.session = s.startEchoSession(t, s.useUserToken(s.newSSHCommand("cat")))
-}
-
-func (s *libvirtScenario) waitForListing(t *testing.T, expectedState string) {
-	t.Helper()
-	harness.WaitUntil(t, waitTimeout, func() error {
-		listing, err := harness.Run(s.newOvgateCommand("vm", "list"))
-		expected := strings.Join([]string{"web-1 acme legacy", guestAddress, s.current.name, expectedState}, " ")
-		if err == nil && !strings.Contains(strings.Join(strings.Fields(listing), " "), expected) {
-			return fmt.Errorf("expected %q in the listing:\n%s", expected, listing)
-		}
-		return err
-	})
 }
 
 // waitForOffer waits until the metadata has an offer of the current host, at the epoch that the host has.
@@ -136,11 +127,7 @@ func (s *libvirtScenario) migrateDomain(t *testing.T, flags ...string) {
 
 // startSlowMigration returns once the destination's agent is prepared and the copy has begun. The channel receives the result of virsh.
 func (s *libvirtScenario) startSlowMigration(t *testing.T, flags ...string) <-chan error {
-	command, result := s.newMigrateCommand(append(flags, "--bandwidth", "1")...), make(chan error, 1)
-	go func() {
-		_, err := harness.Run(command)
-		result <- err
-	}()
+	result := startCommand(s.newMigrateCommand(append(flags, "--bandwidth", "1")...))
 	s.other.waitForRole(t, "prepared")
 	harness.WaitUntil(t, waitTimeout, func() error {
 		if job := s.current.runVirsh(t, "domjobinfo", domainName); !strings.Contains(job, "Memory processed") {
@@ -237,6 +224,18 @@ func (s *libvirtScenario) testCancelledWhileSuspended(t *testing.T) {
 	}
 }
 
+func (s *libvirtScenario) testSuspension(t *testing.T) {
+	s.current.runVirsh(t, "suspend", domainName)
+	s.current.requireWaitingDial(t, func() {
+		killProcess(t, s.current.agentPID)
+		s.current.startAgent(t)
+		s.waitForOffer(t)
+		s.current.waitForListing(t, "paused")
+		s.current.runVirsh(t, "resume", domainName)
+		s.requireRecovery(t)
+	})
+}
+
 // testCopiedDefinition checks promise P2 for another domain that has this one's metadata.
 func (s *libvirtScenario) testCopiedDefinition(t *testing.T) {
 	s.waitForOffer(t)
@@ -256,6 +255,34 @@ func (s *libvirtScenario) testBandwidthLimits(t *testing.T) {
 		s.requireRecovery(t)
 		s.current.waitForLog(t, ".log", repairMessage, repairCount+1)
 	}
+}
+
+// testLimitedSessions checks that sessions keep to the outbound limit, also after a migration.
+func (s *libvirtScenario) testLimitedSessions(t *testing.T) {
+	const (
+		rate   = 200_000
+		window = 2 * time.Second
+		// maxSize allows for a burst, and for the buffers after the limit.
+		maxSize = 3 * rate
+	)
+	requireLimit := func() {
+		t.Helper()
+		s.transfer.waitForProgress(t)
+		start, startSize := time.Now(), s.transfer.echoedSize.Load()
+		time.Sleep(window)
+		size := (s.transfer.echoedSize.Load() - startSize) * int64(window) / int64(time.Since(start))
+		t.Logf("%d bytes in %s", size, window)
+		if size > maxSize {
+			t.Errorf("the transfer has returned %d bytes in %s, expected at most %d", size, window, maxSize)
+		}
+	}
+	s.current.runVirsh(t, "domiftune", domainName, guestMAC, "--live", "--outbound", fmt.Sprint(rate/1000))
+	requireLimit()
+	s.migrateDomain(t, "--live")
+	requireLimit()
+	s.current.runVirsh(t, "domiftune", domainName, guestMAC, "--live", "--outbound", "0")
+	s.session.waitForEcho(t, time.Now())
+	s.testMigration(t, "--live")
 }
 
 // testRepluggedInterface leaves the overlay on the domain's second interface, for the later migrations.
@@ -344,6 +371,21 @@ func (s *libvirtScenario) testDestinationWithoutAgent(t *testing.T) {
 	s.requireRecovery(t)
 }
 
+// testAgentDiesBetweenMigrations restores the offer that the agent has replaced. That gives the
+// state after its death between its announcement and its first write.
+func (s *libvirtScenario) testAgentDiesBetweenMigrations(t *testing.T) {
+	s.waitForOffer(t)
+	usedOffer := offerPattern.FindStringSubmatch(s.current.runVirsh(t, "dumpxml", domainName))[1]
+	s.testMigration(t, "--live")
+	s.waitForOffer(t)
+	killProcess(t, s.current.agentPID)
+	s.current.runVirsh(t, "metadata", domainName, "urn:ovgate:offer:1", "--live", "--key", "ovgate", "--set", "<offer>"+usedOffer+"</offer>")
+	s.migrateDomain(t, "--live")
+	s.requireRecovery(t)
+	s.other.startAgent(t)
+	s.requireRecovery(t)
+}
+
 func (s *libvirtScenario) testEmptyDisks(t *testing.T) {
 	s.waitForOffer(t)
 	for _, v := range []*hypervisor{s.other, s.current} {
@@ -367,7 +409,7 @@ func (s *libvirtScenario) requireReset(t *testing.T) {
 
 func (s *libvirtScenario) requireStopped(t *testing.T) {
 	t.Helper()
-	s.waitForListing(t, "stopped")
+	s.current.waitForListing(t, "stopped")
 	start := time.Now()
 	requireRefusal(t, s.useUserToken(s.newOvgateCommand("connect", "web-1", "22")), "vm_stopped: ")
 	delay := time.Since(start)
@@ -446,7 +488,7 @@ func (s *libvirtScenario) testStartOnAnotherHost(t *testing.T) {
 	s.requireStopped(t)
 	s.other.runVirsh(t, "start", domainName)
 	s.other.waitForProblem(t, "ovgate vm place")
-	s.waitForListing(t, "stopped")
+	s.current.waitForListing(t, "stopped")
 	s.current, s.other = s.other, s.current
 	s.runOvgate(t, "vm", "place", "web-1", "--host", s.current.name)
 	s.waitForOffer(t)

@@ -60,6 +60,7 @@ func TestGuest(t *testing.T) {
 		{"late events", func(t *testing.T) { s.testMigration(t, faultLate, 0) }},
 		{"silent monitors", func(t *testing.T) { s.testMigration(t, faultSilent, longBlackout) }},
 		{"transfer", s.testTransfer},
+		{"stop without an offer", s.testStopWithoutOffer},
 		{"stop before migration", s.testStopBeforeMigration},
 		{"cancelled migration", s.testCancelledMigration},
 		{"failed migration", s.testFailedMigration},
@@ -207,6 +208,14 @@ func (s *scenario) testTransfer(t *testing.T) {
 	if result := <-results; result != fmt.Sprint(string(payload), nil) {
 		t.Errorf("the echo has %d bytes and ends with %q, expected the %d that were sent", len(result), result[max(len(result)-200, 0):], len(payload))
 	}
+}
+
+func (s *scenario) testStopWithoutOffer(t *testing.T) {
+	s.guest.execute(t, "stop", "")
+	s.guest.host.requireWaitingDial(t, func() {
+		s.guest.execute(t, "cont", "")
+		s.requireRecovery(t, s.guest.waitForResume(t))
+	})
 }
 
 // testStopBeforeMigration makes the source use epochs after its offer.

@@ -13,8 +13,12 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// echoInterval separates a line's echo from the next line.
-const echoInterval = 5 * time.Millisecond
+const (
+	// echoInterval separates a line's echo from the next line.
+	echoInterval = 5 * time.Millisecond
+	// connectTimeout is the time for which a gateway waits for the SYN-ACK of a running guest.
+	connectTimeout = 5 * time.Second
+)
 
 // echoSession is an SSH session that sends numbered lines through cat, one at a time.
 type echoSession struct {
@@ -32,6 +36,17 @@ func (s *site) newSSHCommand(remoteCommand string) *exec.Cmd {
 // newNeighborSSHCommand runs remoteCommand in the guest, over the provider's bridge.
 func (s *site) newNeighborSSHCommand(remoteCommand string) *exec.Cmd {
 	return s.newCommand(s.neighbor, append(append([]string{"ssh", "root@" + guestAddress}, s.image.listSSHOptions()...), remoteCommand)...)
+}
+
+// requireWaitingDial checks that the suspended guest is listed as paused, and that a new session waits for resumeGuest.
+func (h *host) requireWaitingDial(t *testing.T, resumeGuest func()) {
+	t.Helper()
+	h.waitForListing(t, "paused")
+	result := startCommand(h.site.newSSHCommand("true"))
+	time.Sleep(connectTimeout + time.Second)
+	resumeGuest()
+	requireNoError(t, <-result)
+	h.waitForListing(t, "running")
 }
 
 func (s *site) startEchoSession(t *testing.T, command *exec.Cmd) *echoSession {

@@ -213,6 +213,18 @@ func (s *site) getVM(t *testing.T) harness.VM {
 	return harness.DecodeRows[harness.VM](t, s.runOvgate(t, "vm", "list", "--output", "json"))[0]
 }
 
+func (h *host) waitForListing(t *testing.T, expectedState string) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		listing, err := harness.Run(h.site.newOvgateCommand("vm", "list"))
+		expected := strings.Join([]string{"web-1 acme legacy", guestAddress, h.name, expectedState}, " ")
+		if err == nil && !strings.Contains(strings.Join(strings.Fields(listing), " "), expected) {
+			return fmt.Errorf("expected %q in the listing:\n%s", expected, listing)
+		}
+		return err
+	})
+}
+
 func (h *host) getPath(suffix string) string { return filepath.Join(h.site.directory, h.name+suffix) }
 
 func (h *host) listAgentArguments() []string {
@@ -223,6 +235,16 @@ func (h *host) listAgentArguments() []string {
 func (h *host) startAgent(t *testing.T) {
 	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, h.listAgentArguments()...)
 	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+}
+
+// startCommand returns a channel that receives the result of command.
+func startCommand(command *exec.Cmd) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := harness.Run(command)
+		result <- err
+	}()
+	return result
 }
 
 func waitForSuccess(t *testing.T, newCommand func() *exec.Cmd) {

@@ -564,9 +564,11 @@ type DomainRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Uuid  string                 `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// As in ReportDomainRequest.
-	RunId         []byte            `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Inherited     bool              `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Interfaces    []*GuestInterface `protobuf:"bytes,4,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	RunId      []byte            `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Inherited  bool              `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Interfaces []*GuestInterface `protobuf:"bytes,4,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	// The completed DomainOffer.spare_grant of the offer with which the domain arrived.
+	SpareGrant    *Signed `protobuf:"bytes,5,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *DomainRecord) GetInherited() bool {
 func (x *DomainRecord) GetInterfaces() []*GuestInterface {
 	if x != nil {
 		return x.Interfaces
+	}
+	return nil
+}
+
+func (x *DomainRecord) GetSpareGrant() *Signed {
+	if x != nil {
+		return x.SpareGrant
 	}
 	return nil
 }
@@ -696,7 +705,10 @@ type DomainOffer struct {
 	ProcessStart string `protobuf:"bytes,5,opt,name=process_start,json=processStart,proto3" json:"process_start,omitempty"`
 	Uuid         string `protobuf:"bytes,6,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// The MAC address of the interface that has the VM's IP address.
-	Mac           string `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`
+	Mac string `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`
+	// The same as grant and key_seed, two epochs later. It serves a second migration with this offer.
+	SpareGrant    *Signed `protobuf:"bytes,8,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
+	SpareKeySeed  []byte  `protobuf:"bytes,9,opt,name=spare_key_seed,json=spareKeySeed,proto3" json:"spare_key_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +792,20 @@ func (x *DomainOffer) GetMac() string {
 	return ""
 }
 
+func (x *DomainOffer) GetSpareGrant() *Signed {
+	if x != nil {
+		return x.SpareGrant
+	}
+	return nil
+}
+
+func (x *DomainOffer) GetSpareKeySeed() []byte {
+	if x != nil {
+		return x.SpareKeySeed
+	}
+	return nil
+}
+
 var File_ovgate_v1_qemu_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_qemu_proto_rawDesc = "" +
@@ -817,17 +843,19 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
-	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\x92\x01\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xc6\x01\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\bR\tinherited\x129\n" +
 	"\n" +
 	"interfaces\x18\x04 \x03(\v2\x19.ovgate.v1.GuestInterfaceR\n" +
-	"interfaces\"E\n" +
+	"interfaces\x122\n" +
+	"\vspare_grant\x18\x05 \x01(\v2\x11.ovgate.v1.SignedR\n" +
+	"spareGrant\"E\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xe4\x01\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x02\n" +
 	"\vDomainOffer\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +
@@ -835,7 +863,10 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x06run_id\x18\x04 \x01(\fR\x05runId\x12#\n" +
 	"\rprocess_start\x18\x05 \x01(\tR\fprocessStart\x12\x12\n" +
 	"\x04uuid\x18\x06 \x01(\tR\x04uuid\x12\x10\n" +
-	"\x03mac\x18\a \x01(\tR\x03mac2\xbf\x02\n" +
+	"\x03mac\x18\a \x01(\tR\x03mac\x122\n" +
+	"\vspare_grant\x18\b \x01(\v2\x11.ovgate.v1.SignedR\n" +
+	"spareGrant\x12$\n" +
+	"\x0espare_key_seed\x18\t \x01(\fR\fspareKeySeed2\xbf\x02\n" +
 	"\vQEMUService\x12I\n" +
 	"\n" +
 	"AttachQEMU\x12\x1c.ovgate.v1.AttachQEMURequest\x1a\x1d.ovgate.v1.AttachQEMUResponse\x12F\n" +
@@ -872,8 +903,8 @@ var file_ovgate_v1_qemu_proto_goTypes = []any{
 	(*DomainOffer)(nil),          // 12: ovgate.v1.DomainOffer
 	(*VMIdentity)(nil),           // 13: ovgate.v1.VMIdentity
 	(*HostIdentity)(nil),         // 14: ovgate.v1.HostIdentity
-	(*Transfer)(nil),             // 15: ovgate.v1.Transfer
-	(*Signed)(nil),               // 16: ovgate.v1.Signed
+	(*Signed)(nil),               // 15: ovgate.v1.Signed
+	(*Transfer)(nil),             // 16: ovgate.v1.Transfer
 }
 var file_ovgate_v1_qemu_proto_depIdxs = []int32{
 	13, // 0: ovgate.v1.AttachQEMURequest.vm:type_name -> ovgate.v1.VMIdentity
@@ -885,21 +916,23 @@ var file_ovgate_v1_qemu_proto_depIdxs = []int32{
 	14, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
 	10, // 7: ovgate.v1.QEMURecord.domain:type_name -> ovgate.v1.DomainRecord
 	11, // 8: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
-	15, // 9: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
-	16, // 10: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
-	1,  // 11: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
-	3,  // 12: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
-	5,  // 13: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
-	7,  // 14: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
-	2,  // 15: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
-	4,  // 16: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
-	6,  // 17: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
-	8,  // 18: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 9: ovgate.v1.DomainRecord.spare_grant:type_name -> ovgate.v1.Signed
+	16, // 10: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
+	15, // 11: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
+	15, // 12: ovgate.v1.DomainOffer.spare_grant:type_name -> ovgate.v1.Signed
+	1,  // 13: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
+	3,  // 14: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
+	5,  // 15: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
+	7,  // 16: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
+	2,  // 17: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
+	4,  // 18: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
+	6,  // 19: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
+	8,  // 20: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_qemu_proto_init() }

@@ -2,6 +2,7 @@ package libvirt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
@@ -45,6 +46,10 @@ type interfaceDefinition struct {
 	Target struct {
 		Device string `xml:"dev,attr"`
 	} `xml:"target"`
+	Outbound struct {
+		// Average is in units of 1,000 bytes per second, and 0 without a limit.
+		Average uint64 `xml:"average,attr"`
+	} `xml:"bandwidth>outbound"`
 }
 
 func parseDefinition(text string) (parsed definition, err error) {
@@ -121,6 +126,8 @@ type description struct {
 	interfaces   []*ovgatev1.GuestInterface
 	// interfaceErr explains why interfaces is empty.
 	interfaceErr error
+	// definedInterfaces includes those without a TAP device.
+	definedInterfaces []interfaceDefinition
 }
 
 func (described description) hasProcess() bool { return described.processStart != "" }
@@ -144,6 +151,21 @@ func (described description) getMAC() string {
 		return described.offer.GetMac()
 	}
 	return net.HardwareAddr(described.interfaces[0].Mac).String()
+}
+
+// getOutboundRate returns the limit of the interface with the given MAC address in bytes per second, or 0
+// for none. A guest that has chosen another address gets the lowest limit of all its interfaces.
+func (described description) getOutboundRate(mac string) (lowest uint64) {
+	for _, defined := range described.definedInterfaces {
+		rate := 1000 * defined.Outbound.Average
+		if strings.EqualFold(defined.MAC.Address, mac) {
+			return rate
+		}
+		if rate > 0 {
+			lowest = min(cmp.Or(lowest, rate), rate)
+		}
+	}
+	return lowest
 }
 
 // newReference returns the argument that selects a domain. The daemon reads only its UUID.
@@ -179,7 +201,7 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 	if err != nil {
 		return description{}, err
 	}
-	described := description{name: before.Name, offer: before.decodeOffer()}
+	described := description{name: before.Name, offer: before.decodeOffer(), definedInterfaces: before.Interfaces}
 	described.interfaces, described.interfaceErr = before.findInterfaces()
 	if described.pid, described.processStart, err = manager.findProcess(before.Name); err != nil {
 		return description{}, err

@@ -156,11 +156,12 @@ func (d *domain) updateFollower(follower *qemu.Follower) error {
 		d.isChanged.Store(true)
 		return err
 	}
+	rateErr := follower.SetOutboundRate(d.description.getOutboundRate(follower.GetRecord().Process.Mac))
 	if !d.description.isSettled() {
 		d.startAnnouncingIncoming(follower)
-		return nil
+		return rateErr
 	}
-	return d.renewOffer(follower)
+	return cmp.Or(d.renewOffer(follower), rateErr)
 }
 
 // followProcess completes record, which has the VM, its epochs and the run, and follows the described process.

@@ -63,6 +63,9 @@ func (d *domain) followOffer() error {
 	if err != nil {
 		return err
 	}
+	if record.Domain.SpareGrant, err = pki.CompleteGrant(offer.SpareGrant, offer.SpareKeySeed, self.Name); err != nil {
+		return err
+	}
 	transfer.Grants = append(transfer.Grants, grant)
 	transfer.Destination = wire.EncodeHost(self)
 	// This host's own offer returns if no agent has seen the domain in between.

@@ -10,8 +10,11 @@
 //	destination: announces the VM at the guest's first frame                      package qemu
 //	the owner:   writes the next offer, and only then withdraws the old one       offer.go
 //
-// The completed grant suffices if the source takes no part. A run lasts from a domain's start to its
-// stop, and has one VM ID: report.go obtains that from the directory, and exit.go ends it.
+// The completed grant suffices if the source takes no part. If the domain moves on before its offer is
+// replaced, the host that does replace it uses the offer's spare grant.
+//
+// A run lasts from a domain's start to its stop, and has one VM ID: report.go obtains that from the
+// directory, and exit.go ends it.
 package libvirt
 
 import (
@@ -204,6 +207,14 @@ func (manager *Manager) updateDomain(reference golibvirt.Domain, update func(d *
 	d.markChanged()
 }
 
+func (manager *Manager) markDomainChanged(id uuid.UUID) {
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	if d := manager.domains[id]; d != nil {
+		d.markChanged()
+	}
+}
+
 // removeDomain forgets d, unless an event has arrived for it.
 func (manager *Manager) removeDomain(d *domain) (isRemoved bool) {
 	manager.mutex.Lock()
@@ -226,6 +237,8 @@ func (manager *Manager) WaitForDomain(encodedUUID string) {
 	id, _ := uuid.Parse(encodedUUID)
 	if client, err := manager.getClient(); err == nil {
 		_, _, _ = client.DomainGetState(newReference(id), 0)
+		// A new bandwidth limit has no event.
+		manager.markDomainChanged(id)
 	}
 }
 

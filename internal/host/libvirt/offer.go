@@ -71,7 +71,7 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 		return err
 	}
 	if content == d.written.content && bytes.Equal(d.description.offer.GetKeySeed(), d.written.keySeed) {
-		return nil
+		return follower.ApplySpareGrant()
 	}
 	client, err := d.manager.getClient()
 	if err != nil {
@@ -120,7 +120,11 @@ func (d *domain) signOffer(offer *ovgatev1.DomainOffer, content offerContent) (e
 	}); err != nil {
 		return err
 	}
-	offer.Grant, offer.KeySeed, err = d.manager.Credentials.SignKeyGrant(grant)
+	if offer.Grant, offer.KeySeed, err = d.manager.Credentials.SignKeyGrant(grant); err != nil {
+		return err
+	}
+	grant.Epoch += placement.SpareEpochOffset
+	offer.SpareGrant, offer.SpareKeySeed, err = d.manager.Credentials.SignKeyGrant(grant)
 	return err
 }
 

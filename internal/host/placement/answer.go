@@ -80,6 +80,9 @@ func (table *Table) CheckRecordedLocation(now time.Time, recorded model.Location
 
 // learnLocation processes a location that a gateway or the directory knows.
 func (table *Table) learnLocation(now time.Time, record *record, known model.Location) {
+	if known.State == model.StateRunning && known.Host.Name != table.self.Name && known.Generation == record.generation {
+		record.otherHostEpoch = max(record.otherHostEpoch, known.Epoch)
+	}
 	switch {
 	case record.role == RoleNone:
 	case record.role == RoleDeleted:

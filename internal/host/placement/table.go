@@ -14,6 +14,7 @@
 //
 // table.go has the hypervisor's events, announce.go what the host tells the gateways and the directory,
 // answer.go what it concludes from their answers, and route.go the decisions about packets.
+// domain.go has the events that only a followed QEMU process causes.
 package placement
 
 import (
@@ -90,6 +91,8 @@ type record struct {
 	// conflict is the newest known location that contradicts this host's ownership, or zero.
 	conflict          model.Location
 	grantsRequestedAt time.Time
+	// otherHostEpoch is the greatest epoch at which an answer has had the VM running on another host.
+	otherHostEpoch model.Epoch
 
 	// awaited lists the live gateways that have not acknowledged location.
 	awaited []model.IncarnationID
@@ -166,6 +169,7 @@ func (record *record) setGeneration(generation model.Generation) {
 		previous := record.chain
 		record.generation = generation
 		record.chain = nil
+		record.otherHostEpoch = 0
 		record.addGrants(previous)
 	}
 }
@@ -509,6 +513,8 @@ type Entry struct {
 	Role     Role
 	Location model.Location
 	Prepared bool
+	// Suspended is set from Suspend until the next location.
+	Suspended bool
 	// Unplaced is set for a running VM that belongs to another host.
 	Unplaced bool
 	// Deleted is set if this host has deleted the VM, or has learned of its deletion.
@@ -539,6 +545,7 @@ func (table *Table) GetEntry(id model.VMID) Entry {
 		Role:            record.role,
 		Location:        record.location,
 		Prepared:        record.preparedEpoch != 0,
+		Suspended:       record.isSuspended(),
 		Unplaced:        record.isUnplaced(),
 		Deleted:         record.role == RoleDeleted || record.conflict.State == model.StateDeleted,
 		Accepted:        record.isAccepted && record.conflict.State == 0,

@@ -62,6 +62,11 @@ func (f *Follower) SetInterfaces(messages []*ovgatev1.GuestInterface) error {
 	})
 }
 
+// SetOutboundRate limits what the guest sends to the gateways, in bytes per second. 0 removes the limit.
+func (f *Follower) SetOutboundRate(rate uint64) error {
+	return f.runCommand(func() error { return f.link.SetOutboundRate(rate) })
+}
+
 // releaseDevices removes the exited followers that have a device of interfaces. It fails for a live one of another VM than id.
 func (set *Set) releaseDevices(id model.VMID, interfaces []redirect.Interface) error {
 	for _, other := range set.ListFollowers() {

@@ -57,6 +57,8 @@ type Follower struct {
 	// stopWatching is not nil while the follower waits for the guest's first frame.
 	stopWatching context.CancelFunc
 	state        State
+	// hasRun is set once state has been StateRunning.
+	hasRun bool
 }
 
 func (f *Follower) startGoroutinesLocked() {
@@ -103,6 +105,7 @@ func (f *Follower) followMonitor() {
 func (f *Follower) SetState(state State, trigger string) {
 	f.applyChange(func() error {
 		f.state = state
+		f.hasRun = f.hasRun || state == StateRunning
 		return f.applyStateLocked(trigger)
 	})
 }
@@ -111,10 +114,14 @@ func (f *Follower) applyStateLocked(trigger string) error {
 	switch {
 	case f.state == StateUnknown:
 		return nil
-	case f.state == StateRunning, f.state == StateSuspended && f.record.Destination == nil:
-		return f.activateLocked(trigger)
+	case f.state == StateRunning:
+		return f.resumeLocked(trigger)
+	case f.record.Destination != nil:
+		return f.pauseLocked()
+	case f.state == StateSuspended:
+		return cmp.Or(f.activateLocked(trigger), f.suspendLocked())
 	}
-	return f.pauseLocked()
+	return f.suspendLocked()
 }
 
 // runCommand runs command under the mutex, unless the follower has ended.
@@ -151,7 +158,7 @@ func (f *Follower) GetState() State {
 // HasEnded reports whether the process has exited or the follower was removed.
 func (f *Follower) HasEnded() bool { return f.process.HasExited() || f.ctx.Err() != nil }
 
-// activateLocked announces that the guest runs here. trigger names the evidence.
+// activateLocked announces that the guest is here, as running. trigger names the evidence.
 func (f *Follower) activateLocked(trigger string) error {
 	entry := f.agent.GetEntry(f.ID)
 	epoch := model.Epoch(f.record.Epoch)
@@ -175,19 +182,53 @@ func (f *Follower) activateLocked(trigger string) error {
 	}
 	f.connections = conntrack.Table{}
 	f.lastConnectionList = nil
-	if f.stopWatching != nil {
-		f.stopWatching()
-		f.stopWatching = nil
-	}
+	f.stopWatchingLocked()
 	f.set.Logger.Info("QEMU guest runs", "vm", f.ID, "epoch", epoch, "trigger", trigger)
 	return nil
+}
+
+// resumeLocked announces that the guest runs here.
+func (f *Follower) resumeLocked(trigger string) error {
+	if err := f.activateLocked(trigger); err != nil || !f.agent.GetEntry(f.ID).Suspended {
+		return err
+	}
+	f.stopWatchingLocked()
+	f.set.Logger.Info("QEMU guest is no longer suspended", "vm", f.ID, "trigger", trigger)
+	return f.agent.UpdateTable(func(table *placement.Table, now time.Time) error {
+		table.EndSuspension(now, f.ID)
+		return nil
+	})
+}
+
+// suspendLocked announces that a guest without a destination has stopped, so that new sessions wait for it.
+func (f *Follower) suspendLocked() error {
+	// The state of an arriving guest may be older than its first frame. A domain keeps its epoch until its
+	// offer is replaced, since a later one would void the spare grant.
+	isArriving := f.record.ReceivedOffer != nil && (f.record.Domain != nil || !f.hasRun)
+	if isArriving || (f.record.ReservedEpoch != 0 && !f.hasUnreservedEpochsLocked()) {
+		return nil
+	}
+	isNew := false
+	if err := f.agent.UpdateTable(func(table *placement.Table, now time.Time) error {
+		isNew = table.Suspend(now, f.ID)
+		return nil
+	}); err != nil || !isNew {
+		return err
+	}
+	f.set.Logger.Info("QEMU guest is suspended", "vm", f.ID)
+	return f.watchFramesLocked()
+}
+
+// hasUnreservedEpochsLocked reports whether a pause and its abort stay below the reserved epoch.
+func (f *Follower) hasUnreservedEpochsLocked() bool {
+	return f.agent.GetEntry(f.ID).Location.Epoch+2 < model.Epoch(f.record.ReservedEpoch)
 }
 
 // pauseLocked announces that an offered guest has stopped, which lets the gateways hold their data.
 // It does nothing once the epochs below the reserved one are spent.
 func (f *Follower) pauseLocked() (err error) {
 	entry := f.agent.GetEntry(f.ID)
-	if entry.Role != placement.RoleRunning || f.record.Destination == nil || entry.Location.Epoch+2 >= model.Epoch(f.record.ReservedEpoch) {
+	if entry.Role != placement.RoleRunning || f.record.Destination == nil || !f.hasUnreservedEpochsLocked() {
 		return nil
 	}
 	if f.connections, err = f.agent.PauseVM(f.ID, wire.DecodeHost(f.record.Destination)); err != nil {
@@ -197,9 +238,17 @@ func (f *Follower) pauseLocked() (err error) {
 	return f.watchFramesLocked()
 }
 
-// watchFramesLocked activates the VM at the guest's next frame, which only a running guest emits.
+func (f *Follower) stopWatchingLocked() {
+	if f.stopWatching != nil {
+		f.stopWatching()
+		f.stopWatching = nil
+	}
+}
+
+// watchFramesLocked resumes the VM at the guest's next frame, which only a running guest emits.
 // An ARP request prompts that frame, and waits in the device's queue while the guest is stopped.
 func (f *Follower) watchFramesLocked() error {
+	f.stopWatchingLocked()
 	ctx, stop := context.WithCancel(f.ctx)
 	f.stopWatching = stop
 	for _, guest := range f.link.ListInterfaces() {
@@ -214,12 +263,12 @@ func (f *Follower) watchFramesLocked() error {
 			<-ctx.Done()
 			watcher.Close()
 		})
-		f.set.goroutines.Go(func() { f.activateAtFrame(ctx, watcher) })
+		f.set.goroutines.Go(func() { f.resumeAtFrame(ctx, watcher) })
 	}
 	return nil
 }
 
-func (f *Follower) activateAtFrame(ctx context.Context, watcher *redirect.FrameWatcher) {
+func (f *Follower) resumeAtFrame(ctx context.Context, watcher *redirect.FrameWatcher) {
 	if !watcher.WaitForFrame() {
 		return
 	}
@@ -227,7 +276,7 @@ func (f *Follower) activateAtFrame(ctx context.Context, watcher *redirect.FrameW
 		if ctx.Err() != nil {
 			return nil // Other evidence was first, and the guest may have stopped again.
 		}
-		return f.activateLocked("frame")
+		return f.resumeLocked("frame")
 	})
 }
 

@@ -121,7 +121,7 @@ func (f *Follower) PlanStandingOffer(isDisclosed bool) Epochs {
 	current, last := f.getEpochsLocked()
 	epochs := Epochs{Running: current, Reserved: model.Epoch(f.record.ReservedEpoch)}
 	if isDisclosed || f.record.Destination != nil || f.agent.GetEntry(f.ID).GrantedEpoch > current {
-		epochs.Running = last + 1
+		epochs.Running = last + placement.SpareEpochOffset + 1
 	}
 	if epochs.Reserved < epochs.Running+reservedEpochGap/2 {
 		epochs.Reserved = epochs.Running + reservedEpochGap
@@ -139,6 +139,26 @@ func (f *Follower) CommitStandingOffer(epochs Epochs, guestMAC string) error {
 			return err
 		}
 		return f.activateLocked("withdraw")
+	})
+}
+
+// ApplySpareGrant takes the VM from a host that has announced it under the same offer. The caller has
+// replaced that offer and knows that the guest is here, so the other host had it earlier.
+func (f *Follower) ApplySpareGrant() error {
+	return f.runCommand(func() error {
+		if f.record.Domain.SpareGrant == nil {
+			return nil
+		}
+		spare, err := wire.DecodeGrant(f.record.Domain.SpareGrant)
+		if err != nil {
+			return err
+		}
+		return f.agent.UpdateTable(func(table *placement.Table, now time.Time) error {
+			if table.ApplySpareGrant(now, spare) {
+				f.set.Logger.Info("the previous host has not replaced the domain's offer; using the spare grant", "vm", f.ID)
+			}
+			return nil
+		})
 	})
 }
 

@@ -82,6 +82,7 @@ type Link struct {
 	ingressRanges []netip.Prefix
 	qdisc         Qdisc
 	interfaces    []Interface
+	outboundRate  uint64
 }
 
 // Open redirects the guest's frames for ingressRanges, which are IPv4 prefixes, from interfaces.
