@@ -68,6 +68,7 @@ type watch struct {
 // evidence is what the queries of a watch have shown. All times are values of readClock.
 type evidence struct {
 	isDead     bool
+	isRetired  bool          // The verdict follows a drain.
 	answeredAt time.Duration // by anybody, including the gateway's last frame
 	// clientAddress is the source address that the gateway itself reported at gatewayAnsweredAt.
 	clientAddress     string
@@ -200,19 +201,24 @@ func (monitor *monitor) recordAnswer(state *evidence, received answer) {
 	if received.Witness == received.Incarnation && received.transport == transportDatagram {
 		state.gatewayAnsweredAt, state.clientAddress = state.answeredAt, received.ClientAddress
 	}
-	state.isDead = monitor.isVerdictValid(received.Verdict, received.Incarnation)
+	verdict := monitor.verifyVerdict(received.Verdict, received.Incarnation)
+	state.isDead = verdict != nil
+	state.isRetired = verdict.GetRetired()
 }
 
-// isVerdictValid reports whether signed, which may be nil, proves that incarnation is dead.
-func (monitor *monitor) isVerdictValid(signed *ovgatev1.Signed, incarnation uint64) bool {
+// verifyVerdict returns nil unless signed, which may be nil, proves that incarnation is dead.
+func (monitor *monitor) verifyVerdict(signed *ovgatev1.Signed, incarnation uint64) *ovgatev1.Verdict {
 	if signed == nil {
-		return false
+		return nil
 	}
 	verdict, err := monitor.verifier.VerifyVerdict(signed)
 	if rotation := monitor.getRotationAuthorities(); err != nil && rotation != nil {
 		verdict, err = rotation.verifier.VerifyVerdict(signed)
 	}
-	return err == nil && verdict.Incarnation == incarnation
+	if err != nil || verdict.Incarnation != incarnation {
+		return nil
+	}
+	return verdict
 }
 
 // applyEvidence probes or resets the silent sessions. It ends the watch and returns false if there is none.
@@ -237,7 +243,7 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 	// that the previous one has started.
 	var group sync.WaitGroup
 	for conn, next := range actions {
-		group.Go(func() { monitor.applyAction(conn, next, watch.gateway) })
+		group.Go(func() { monitor.applyAction(conn, next, state) })
 	}
 	group.Wait()
 	return ok
@@ -256,14 +262,14 @@ func (monitor *monitor) listWitnesses(watch *watch) []string {
 	return slices.Compact(endpoints)
 }
 
-func (monitor *monitor) applyAction(conn *Conn, next action, gateway string) {
+func (monitor *monitor) applyAction(conn *Conn, next action, state evidence) {
 	switch next {
 	case actionProbe:
 		conn.sendProbe()
 	case actionResetDead:
-		conn.failSession(CodeGatewayLost, "gateway %s was declared dead", gateway)
+		conn.failForVerdict(state.isRetired)
 	case actionResetTimeout:
-		conn.failSession(CodeClientTimeout, "gateway %s was silent for at least %v", gateway, monitor.options.ClientTimeout)
+		conn.failSession(CodeClientTimeout, "gateway %s was silent for at least %v", conn.info.Gateway, monitor.options.ClientTimeout)
 	case actionResetMoved:
 		conn.failSession(CodeConnectionReset, "the client's address has changed")
 	}

@@ -1,12 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
-// causeQueryTimeout bounds the query that tells a lost gateway from a client timeout.
-const causeQueryTimeout = 2 * time.Second
+const (
+	// causeQueryTimeout bounds the queries that tell a lost gateway from one that has ended the session.
+	causeQueryTimeout = 2 * time.Second
+	// minOutage is twice the time in which a reachable client learns a verdict, so a gateway's loss causes no such query.
+	minOutage = 10 * time.Second
+)
 
 // contacts describes a gateway's last bursts of frames. It uses the wall clock, because the
 // monotonic clock stops while the machine is suspended.
@@ -32,9 +39,64 @@ func (c *contacts) findOutage(now time.Time, clientTimeout time.Duration) time.D
 	return 0
 }
 
-// hasVerdict reports whether a broker knows that incarnation is dead.
-func (monitor *monitor) hasVerdict(incarnation uint64) bool {
+// failAfterOutage ends an opened session whose connection has broken after an outage, unless the gateway
+// may have been lost. The Reset frame with the cause is gone once the gateway has closed its socket.
+func (conn *Conn) failAfterOutage(heard *contacts) (hasFailed bool) {
+	outage := conn.measureOutage(heard)
+	gatewayTimeout := cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
+	timedOutAfter := heard.findOutage(time.Now(), gatewayTimeout)
+	if conn.Err() != nil || !conn.hasOpened() || (outage < minOutage && timedOutAfter == 0) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), causeQueryTimeout)
 	defer cancel()
-	return monitor.isVerdictValid(monitor.queryBrokers(ctx, incarnation).GetVerdict(), incarnation)
+	isRunning, verdict := conn.monitor.queryGatewayState(ctx, conn.info)
+	switch {
+	case verdict != nil:
+		conn.failForVerdict(verdict.Retired)
+	case timedOutAfter > 0:
+		conn.failSession(CodeClientTimeout, "the connection to gateway %s ended while this machine was unreachable for %v", conn.info.Gateway, timedOutAfter.Round(time.Second))
+	case isRunning:
+		conn.failSession(CodeConnectionReset, "an administrator, a drain of gateway %s or a NAT ended the session while this machine was unreachable", conn.info.Gateway)
+	default:
+		return false
+	}
+	return true
+}
+
+// measureOutage returns a lower bound of the recent time without a heartbeat of either kind.
+func (conn *Conn) measureOutage(heard *contacts) time.Duration {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	outage := heard.findOutage(time.Now(), 0) - conn.getSubscribedInterval()
+	if conn.heartbeatSource == heartbeatsInDatagrams {
+		return outage
+	}
+	return max(outage, readClock()-conn.heardAt)
+}
+
+func (conn *Conn) hasOpened() bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.isOpened
+}
+
+// failForVerdict ends the session of a dead incarnation. One that has retired had ended the session before.
+func (conn *Conn) failForVerdict(isRetired bool) {
+	if isRetired && conn.hasOpened() {
+		conn.failSession(CodeConnectionReset, "a drain of gateway %s ended the session while this machine was unreachable", conn.info.Gateway)
+	} else {
+		conn.failSession(CodeGatewayLost, "gateway %s was declared dead", conn.info.Gateway)
+	}
+}
+
+// queryGatewayState reports whether the session's incarnation answers. If not, it returns a broker's verdict, or nil.
+func (monitor *monitor) queryGatewayState(ctx context.Context, info Info) (isRunning bool, verdict *ovgatev1.Verdict) {
+	monitor.runQuery(ctx, query{transportStream, info.GatewayEndpoint}, info.Incarnation, func(received answer) {
+		isRunning = received.GetWitness() == info.Incarnation && received.GetVerdict() == nil
+	})
+	if isRunning {
+		return true, nil
+	}
+	return false, monitor.verifyVerdict(monitor.queryBrokers(ctx, info.Incarnation).GetVerdict(), info.Incarnation)
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -142,9 +141,7 @@ func (conn *Conn) handleDisconnect(err error, heard *contacts) {
 	if operationError, ok := errors.AsType[*net.OpError](err); ok {
 		err = operationError.Err
 	}
-	gatewayTimeout := cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
-	if outage := heard.findOutage(time.Now(), gatewayTimeout); outage > 0 && conn.Err() == nil && !conn.monitor.hasVerdict(conn.info.Incarnation) {
-		conn.failSession(CodeClientTimeout, "the connection to gateway %s ended while this machine was unreachable for %v", conn.info.Gateway, outage.Round(time.Second))
+	if conn.failAfterOutage(heard) {
 		return
 	}
 	conn.failSession(CodeGatewayLost, "the connection to gateway %s ended: %v", conn.info.Gateway, err)

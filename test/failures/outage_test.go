@@ -1,6 +1,7 @@
 package failures
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -8,6 +9,13 @@ import (
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
 )
+
+// runAdminCommand runs ovgate on the control node's machine, which stays connected.
+func (bed *testbed) runAdminCommand(arguments ...string) {
+	bed.t.Helper()
+	program := []string{harness.GetBinary(bed.t, "ovgate"), "--config", bed.getPath("admin.yaml")}
+	bed.requireSuccess(bed.newCommand("control-0", append(program, arguments...)...))
+}
 
 // The client's own timeout is longer than the gateway's, as it is after a suspend.
 func TestClientThatReturnsTooLateLearnsTheCause(t *testing.T) {
@@ -24,9 +32,32 @@ func TestClientLearnsWhatEndedItsSessionDuringAnOutage(t *testing.T) {
 	// The outage exceeds the 30 s that a reachable client has to read a failure.
 	const outage = 35 * time.Second
 	bed := startTestbed(t)
-	sessions := []*duplex.Session{bed.guest.Open(bed.newClient(client.Options{}))}
+	dialer := bed.newClient(client.Options{})
+	session, deleted := bed.guest.Open(dialer), bed.guest.Open(dialer)
 	bed.disconnectClient()
-	bed.requireSuccess(bed.newCommand("control-0", harness.GetBinary(t, "ovgate"), "--config", bed.getPath("admin.yaml"), "vm", "delete", bed.guest.Target().Name))
+	bed.runAdminCommand("session", "delete", deleted.Client.Info().SessionID)
+	bed.runAdminCommand("vm", "delete", bed.guest.Target().Name)
 	time.Sleep(outage)
-	duplex.RequireClientResets(t, sessions, client.CodeVMGone, bed.reconnectClient(), harness.IOTimeout)
+	returnedAt := bed.reconnectClient()
+	duplex.RequireClientResets(t, []*duplex.Session{session}, client.CodeVMGone, returnedAt, harness.IOTimeout)
+	duplex.RequireClientResets(t, []*duplex.Session{deleted}, client.CodeConnectionReset, returnedAt, harness.IOTimeout)
+}
+
+func TestClientLearnsOfADrainDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, gatewayExits := range map[string]bool{"gateway runs": false, "gateway exits": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const outage = 12 * time.Second
+			bed := startTestbed(t)
+			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+			start := bed.disconnectClient()
+			bed.runAdminCommand("gateway", "drain", victim, "--deadline", "2s", "--wait")
+			if gatewayExits {
+				sendSignal(t, bed.daemons[victim].Process.Pid, syscall.SIGTERM)
+			}
+			time.Sleep(time.Until(start.Add(outage)))
+			duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, bed.reconnectClient(), harness.IOTimeout)
+		})
+	}
 }
