@@ -63,6 +63,9 @@ type connection struct {
 	retransmissionCount uint8
 	// isImported lasts from Import until the gateway's first packet.
 	isImported bool
+	// awaitsGuest is set while the gateway answers a retransmission only by asking for an earlier segment, which has
+	// no copy. A repeat would only cause another such ACK, and each one restarts a gVisor guest's own timer.
+	awaitsGuest bool
 }
 
 func (c *connection) hasHole() bool { return c.segments[0].start.LessThan(c.highestSACK) }
@@ -98,6 +101,7 @@ func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.D
 	}
 	c.timestamp, c.storedAt = outbound.GetTimestampValue(), now
 	c.storedTimestamp = c.timestamp
+	c.awaitsGuest = false
 	index := len(c.segments)
 	if index > 0 && start.LessThan(c.segments[index-1].end) {
 		cache.removeRange(c, start, end)
@@ -184,7 +188,8 @@ func (cache *Cache) Acknowledge(key conntrack.Key, inbound *packet.Packet, now t
 		cache.Remove(key)
 		return 0
 	}
-	if hasAdvanced || !hadHole && c.hasHole() {
+	c.awaitsGuest = c.retransmissionCount > 0 && acknowledgment.LessThan(c.segments[0].start) && len(inbound.ListSACKBlocks()) == 0
+	if hasAdvanced || (!hadHole && c.hasHole()) {
 		c.retransmissionCount = 0
 		c.deadline = now + c.getTimeout()
 	}
@@ -263,6 +268,9 @@ func (cache *Cache) SendImported(key conntrack.Key, inbound *packet.Packet, send
 // retransmitSegments sends the segments below a SACK block. If there are none, it sends the first segment,
 // and the last one, whose SACK reveals the losses between them. It returns their number.
 func (c *connection) retransmitSegments(key conntrack.Key, send SendFunc) (count int) {
+	if c.awaitsGuest {
+		return 0
+	}
 	hasHole := c.hasHole()
 	for index, s := range c.segments {
 		if index == 0 || s.start.LessThan(c.highestSACK) || !hasHole && index == len(c.segments)-1 {

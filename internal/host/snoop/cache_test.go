@@ -103,6 +103,22 @@ func TestTailLossBacksOffToMaxTimeout(t *testing.T) {
 	s.expectEmpty()
 }
 
+func TestSegmentAfterAnUncopiedLossWaitsForTheGuest(t *testing.T) {
+	for expected, repairLoss := range map[string]func(*script){
+		"0+100@100": func(s *script) { s.store(0, 100) },
+		"100+100@0": func(s *script) { s.acknowledge(100) },
+	} {
+		s := newScript(t)
+		s.store(100, 100)
+		s.acknowledge(0) // The gateway may not have received the segment yet.
+		s.expectTimer(50, "100+100@0")
+		s.acknowledge(0)
+		s.expectTimer(50, "")
+		repairLoss(s)
+		s.expectTimer(100, expected)
+	}
+}
+
 func TestSACKOfLastSegmentRevealsHoles(t *testing.T) {
 	s := newScript(t)
 	for offset := 0; offset < 400; offset += 100 {
