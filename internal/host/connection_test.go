@@ -122,6 +122,42 @@ func TestVerdictResetsIdleConnections(t *testing.T) {
 	}
 }
 
+// sendToListener sends an empty segment with a valid checksum to the guest's listening port.
+func (path testPath) sendToListener(sequence, acknowledgment uint32, flags header.TCPFlags) {
+	data := packet.EmptySegment{
+		Source: ingressAddress.As4(), Destination: path.vm.Address.As4(), SourcePort: 1024, DestinationPort: guestPort, Sequence: sequence, Flags: flags,
+	}.Encode()
+	tcp := header.TCP(data[header.IPv4MinimumSize:])
+	tcp.SetAckNumber(acknowledgment)
+	tcp.SetChecksum(^checksum.Checksum(tcp[8:12], ^tcp.Checksum()))
+	path.gateway.data.Send(path.agent.Host().Endpoint, encodeDatagram(path.gateway.newHeader(path.vm, 1), data[:]))
+}
+
+func TestVerdictEndsAnUnfinishedHandshake(t *testing.T) {
+	for kind, startGuest := range guestStarters {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			port, _ := startGuest(t)
+			path := newTestPath(t, port)
+			path.sendToListener(1, 0, header.TCPFlagSyn)
+			reply := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload())
+			destination := path.cluster.startHost("b")
+			migrateVM(t, path.agent, destination, path.vm, port)
+			path.agent = destination
+			requireSuccess(t, path.agent.mesh.AddVerdict(path.gateway.verdict))
+			waitForConnectionCount(t, path.agent, path.vm, 0)
+
+			// The next holder of the address sends what would complete the handshake.
+			path.gateway = path.cluster.startGateway("gateway-1", ingressAddress)
+			path.gateway.greet(path.agent)
+			path.sendToListener(2, reply.SequenceNumber()+1, header.TCPFlagAck|header.TCPFlagFin)
+			if flags := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload()).Flags(); !flags.Contains(header.TCPFlagRst) {
+				t.Fatalf("the guest answered with the flags %q, expected a RST", flags)
+			}
+		})
+	}
+}
+
 // gVisor does not answer an empty segment inside its window, so no fixed sequence number suits a tickle ACK.
 func TestVerdictResetsConnectionWhoseWindowContainsZero(t *testing.T) {
 	const initialSequence = 1<<32 - 1000
@@ -130,18 +166,9 @@ func TestVerdictResetsConnectionWhoseWindowContainsZero(t *testing.T) {
 			port, listener := startGuest(t)
 			path := newTestPath(t, port)
 			path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
-			sendSegment := func(sequence, acknowledgment uint32, flags header.TCPFlags) {
-				data := packet.EmptySegment{
-					Source: ingressAddress.As4(), Destination: path.vm.Address.As4(), SourcePort: 1024, DestinationPort: guestPort, Sequence: sequence, Flags: flags,
-				}.Encode()
-				tcp := header.TCP(data[header.IPv4MinimumSize:])
-				tcp.SetAckNumber(acknowledgment)
-				tcp.SetChecksum(^checksum.Checksum(tcp[8:12], ^tcp.Checksum()))
-				path.gateway.data.Send(path.agent.Host().Endpoint, encodeDatagram(path.gateway.newHeader(path.vm, 1), data[:]))
-			}
-			sendSegment(initialSequence, 0, header.TCPFlagSyn)
+			path.sendToListener(initialSequence, 0, header.TCPFlagSyn)
 			reply := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload())
-			sendSegment(initialSequence+1, reply.SequenceNumber()+1, header.TCPFlagAck)
+			path.sendToListener(initialSequence+1, reply.SequenceNumber()+1, header.TCPFlagAck)
 			accepted, err := listener.Accept()
 			requireSuccess(t, err)
 			defer accepted.Close()

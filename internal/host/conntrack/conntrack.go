@@ -42,6 +42,8 @@ const (
 	// flagDead marks a connection that is known to belong to a gateway with a verdict.
 	flagDead
 	flagUnverified
+	// flagHandshake lasts from the gateway's SYN until the guest's first segment without a SYN.
+	flagHandshake
 	flagsClosed = flagGatewayFin | flagGuestFin
 )
 
@@ -100,6 +102,8 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		next.initialSequence = 0 // The gateway repeats its SYN after it has reset an older connection.
 	case flags.Contains(header.TCPFlagFin):
 		next.flags |= flagGatewayFin
+	case flags.Contains(header.TCPFlagSyn):
+		next.flags |= flagHandshake
 	}
 	if next != previous {
 		table.setEntry(key, next)
@@ -138,6 +142,9 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	}
 	if flags.Contains(header.TCPFlagFin) {
 		next.flags |= flagGuestFin
+	}
+	if !flags.Contains(header.TCPFlagSyn) {
+		next.flags &^= flagHandshake
 	}
 	// A SYN-ACK in answer to a tickle SYN comes from a listener, so the connection has ended.
 	if flags.Contains(header.TCPFlagRst) || (isDead && flags.Contains(header.TCPFlagSyn)) {
@@ -186,7 +193,7 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 // and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
 	for key, value := range table.entries {
-		isClosed := value.flags&^flagUnverified == flagsClosed
+		isClosed := value.flags&^(flagUnverified|flagHandshake) == flagsClosed
 		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
 			delete(table.entries, key)
 			continue

@@ -22,6 +22,7 @@ const (
 func newOpenTable() *Table {
 	table := &Table{}
 	table.TrackInbound(testKey, 1, header.TCPFlagSyn)
+	table.TrackOutbound(testKey, ack)
 	return table
 }
 
