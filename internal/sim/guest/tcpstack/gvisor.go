@@ -39,6 +39,7 @@ var (
 	endpointReceiver      = findField[unsafe.Pointer](endpointType, "rcv")
 	endpointHandshake     = findField[unsafe.Pointer](endpointType, "h")
 	endpointScoreboard    = findField[*tcp.SACKScoreboard](endpointType, "scoreboard")
+	endpointRecovery      = findField[tcpip.TCPRecovery](endpointType, "tcpRecovery")
 	endpointRoute         = findField[*stack.Route](endpointType, "route")
 	endpointProtocols     = findField[[]tcpip.NetworkProtocolNumber](endpointType, "effectiveNetProtos")
 	endpointFinWait2Timer = findField[tcpip.Timer](endpointType, "finWait2Timer")
@@ -52,6 +53,8 @@ var (
 	senderWriteHead = findField[unsafe.Pointer](senderType, "writeList", "writeList", "head")
 	senderWriteNext = findField[unsafe.Pointer](senderType, "writeNext")
 	senderWriteList = findEmbedded(senderType, "writeList")
+	senderState     = findField[tcp.TCPSenderState](senderType, "TCPSenderState")
+	senderPhase     = findField[tcpip.CongestionControlState](senderType, "state")
 	senderRTO       = findField[time.Duration](senderType, "TCPSenderState", "RTO")
 	senderRTT       = findField[tcp.TCPRTTState](senderType, "rtt", "TCPRTTState")
 	senderTimers    = [...]embedded{
@@ -117,6 +120,20 @@ func stopDisabledTimers(endpoint *tcp.Endpoint) {
 			checkTCPTimerExpiration(tcpTimer)
 		}
 	}
+}
+
+// selectLossDetection suspends RACK from a retransmission timeout until the flight of that time is
+// acknowledged, so that slow start retransmits it, as in Linux. gVisor's RACK would start a fast recovery
+// (against RFC 6675, section 5.1), count the lost segments as in flight, and send two for each timeout.
+func selectLossDetection(endpoint *tcp.Endpoint) {
+	sender := *endpointSender.in(unsafe.Pointer(endpoint))
+	state, phase := senderState.in(sender), *senderPhase.in(sender)
+	recovery := tcpip.TCPRACKLossDetection
+	// A duplicate ACK replaces RTORecovery with Disorder.
+	if (phase == tcpip.RTORecovery || phase == tcpip.Disorder) && state.FastRecovery.Last.InRange(state.SndUna, state.SndNxt) {
+		recovery = 0
+	}
+	*endpointRecovery.in(unsafe.Pointer(endpoint)) = recovery
 }
 
 // DiscardAmbiguousRTT applies Karn's algorithm to the handshake of a just accepted endpoint. gVisor

@@ -123,7 +123,9 @@ func (s *Stack) ProcessSegments() {
 			case tcp.StateClose, tcp.StateError:
 				drainClosingSegmentQueue(endpoint)
 			default:
+				selectLossDetection(endpoint)
 				handleConnected(endpoint)
+				selectLossDetection(endpoint)
 			}
 		}
 		stopDisabledTimers(endpoint)
