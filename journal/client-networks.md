@@ -49,6 +49,19 @@ Checked with default flags: ten clients were stopped, their link was taken down 
 | The guest printed one line | `client_timeout`, as designed: it is not idle |
 | Its VM was deleted | `client_timeout`, and `gateway_lost` after a 70 s outage. Both are wrong. |
 
-The gateway discarded the Reset frame after 30 s. A query for the cause would need a record of ended sessions and a new message. Instead the socket now stays for as long as the idle session would have, and TCP delivers the frame. A drain and `session delete` still close it, so their clients get the generic cause.
+The gateway discarded the Reset frame after 30 s. A query for the cause would need a record of ended sessions and a new message. Instead the socket now stays for as long as the idle session would have, and TCP delivers the frame. A drain and `session delete` still close it; see below.
 
 A second run of 12 minutes, with that change and with heartbeats by subscription, gave `vm_gone`, and an echo within 20 ms on all nine other sessions. That included the guest that had printed a line 30 s into the outage, probably because a subscribed session's silence starts to count later.
+
+### A drain or a deletion during the outage
+
+The returning client got a RST or a verdict, and reported `gateway_lost`: in all nine sessions of the three new test cases, although no gateway had failed.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the socket, as for a deleted VM | Gives the exact message. But a drain must end, and a deleted session would keep its descriptor and its row for 12 h. |
+| A record of ended sessions, and a query for it | It goes with the drained process, so the control plane would have to store it |
+| Chosen: the verdict's `retired` flag, and after a RST one query to the gateway itself | No new state or message, and it works with gateways of fc94469. The code is right; the message for a running gateway lists three possible causes. |
+| Ask only a broker, and take "no verdict" for "alive" | Wrong for 3 s after a kill, in a session that has just had an outage |
+
+Only the chosen option was built. The query must not happen when a gateway with 20,000 clients is killed, so it needs an outage of 10 s. The time since the last frame does not show one, because a subscribed session gets a frame only every 30 s. The client therefore uses the time since its last heartbeat of either kind, or, since the monotonic clock stops in a suspend, the wall time since the last frame minus that interval.
