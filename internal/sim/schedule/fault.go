@@ -37,7 +37,7 @@ func (s *Scheduler) triggerHostLoss(vm int, source hostBoot) {
 // replaceVMs replaces count VMs for a vm_delete_reuse fault, other than those that it already replaced.
 func (s *Scheduler) replaceVMs(index, count int, replaced map[int]bool) {
 	fault := s.workload.Faults[index]
-	candidates := selectIndexes(len(s.vms), func(vm int) bool {
+	candidates := workload.SelectIndexes(len(s.vms), func(vm int) bool {
 		state := s.vms[vm].state
 		return (state == vmIdle || state == vmChained) && !replaced[vm] && s.plan.VMs[vm].Hot == workload.NoIndex &&
 			(fault.NewOwner == workload.OwnerSameOverlay || s.plan.IsAloneInOverlay(vm))

@@ -74,7 +74,7 @@ func (s *Scheduler) getPreviousHost(vm int) int {
 }
 
 func (s *Scheduler) listHosts(state hostState) []int {
-	return selectIndexes(len(s.hosts), func(host int) bool { return s.hosts[host].state == state })
+	return workload.SelectIndexes(len(s.hosts), func(host int) bool { return s.hosts[host].state == state })
 }
 
 // updateEvacuations starts the reboot delay of emptied hosts, and keeps the phase's number of hosts

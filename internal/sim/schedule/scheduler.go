@@ -185,17 +185,6 @@ func (s *Scheduler) loseVM(vm, host int) {
 	s.emitAction(LoseVM{VM: vm, Host: host})
 }
 
-// selectIndexes returns the indexes below count that satisfy condition.
-func selectIndexes(count int, condition func(index int) bool) []int {
-	var indexes []int
-	for index := range count {
-		if condition(index) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
 // sampleElement returns a uniformly random element, or workload.NoIndex if there is none.
 func (s *Scheduler) sampleElement(candidates []int) int {
 	if len(candidates) == 0 {
@@ -212,5 +201,5 @@ func (s *Scheduler) sampleIndex(count int, condition func(index int) bool) int {
 			return index
 		}
 	}
-	return s.sampleElement(selectIndexes(count, condition))
+	return s.sampleElement(workload.SelectIndexes(count, condition))
 }

@@ -127,7 +127,7 @@ func (fleet *idealFleet) startTransfer(action Action, vm, source, destination in
 		fleet.busyVMs[vm] = false
 		if position == OnDestination {
 			fleet.hostOfVM[vm] = destination
-			fleet.require(len(selectIndexes(len(fleet.hostOfVM), func(vm int) bool { return fleet.hostOfVM[vm] == destination })) <=
+			fleet.require(len(workload.SelectIndexes(len(fleet.hostOfVM), func(vm int) bool { return fleet.hostOfVM[vm] == destination })) <=
 				fleet.definition.Fleet.MaxVMsPerHost, action, "a destination with capacity")
 		}
 		finish(fleet.now, vm, position)

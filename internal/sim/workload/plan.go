@@ -122,8 +122,8 @@ func sampleSubset(random *rand.Rand, candidates []int, fraction Fraction) map[in
 	return subset
 }
 
-// selectIndexes returns the indexes below count that satisfy condition.
-func selectIndexes(count int, condition func(index int) bool) []int {
+// SelectIndexes returns the indexes below count that satisfy condition.
+func SelectIndexes(count int, condition func(index int) bool) []int {
 	var indexes []int
 	for index := range count {
 		if condition(index) {
@@ -137,7 +137,7 @@ func (plan *Plan) addOverlays(workload *Workload) error {
 	random, skew := workload.NewRandom("overlays"), workload.Skew
 	sizes := computeOverlaySizes(workload.Fleet.VMCount, workload.Fleet.OverlayCount, skew.OverlaySizeZipfExponent)
 	shared := sampleSubset(random, random.Perm(len(sizes)), skew.SharedPrefixFraction)
-	small := sampleSubset(random, selectIndexes(len(sizes), func(index int) bool {
+	small := sampleSubset(random, SelectIndexes(len(sizes), func(index int) bool {
 		return sizes[index] <= maxSmallSubnetVMCount
 	}), skew.SmallSubnetFraction)
 	nextUniqueBase := uniqueBaseAddress
@@ -195,7 +195,7 @@ func (plan *Plan) IsAloneInOverlay(vm int) bool {
 func (plan *Plan) pinVMs(workload *Workload) error {
 	random := workload.NewRandom("pinned")
 	for _, owner := range []NewOwner{OwnerOtherTenant, OwnerSameOverlay} {
-		candidates := selectIndexes(len(plan.VMs), func(vm int) bool {
+		candidates := SelectIndexes(len(plan.VMs), func(vm int) bool {
 			return plan.VMs[vm].Hot == NoIndex && (owner == OwnerSameOverlay || plan.IsAloneInOverlay(vm))
 		})
 		deletedCount := 0
@@ -224,7 +224,7 @@ func (plan *Plan) assignWeights(workload *Workload) error {
 		weight = NewConstant(1)
 	}
 	// The fraction is of all VMs, but hot and pinned VMs have sessions.
-	candidates := selectIndexes(len(plan.VMs), func(vm int) bool {
+	candidates := SelectIndexes(len(plan.VMs), func(vm int) bool {
 		return plan.VMs[vm].Hot == NoIndex && !slices.Contains(plan.PinnedVMs, vm)
 	})
 	fraction := min(skew.VMWithoutSessionsFraction*float64(len(plan.VMs))/float64(max(len(candidates), 1)), 1)
