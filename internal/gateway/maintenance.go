@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 const (
@@ -42,9 +44,11 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 }
 
 func (inc *incarnation) countStalledSessions() {
+	var watched []model.VMID
+	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { watched = table.ListWatched() })
 	count := 0
 	for _, eventLoop := range inc.loops {
-		count += eventLoop.CountStalledSessions()
+		count += eventLoop.CountStalledSessions(watched)
 	}
 	inc.stalledCount.Store(uint32(count))
 }

@@ -39,6 +39,8 @@ type peerViews struct {
 	conflictWitnesses conflictWitnesses
 	// changed asks for a refresh before the next periodic one.
 	changed wait.Signal
+	// contactVersion is that of the mesh at the last refreshHeardHosts.
+	contactVersion uint64
 }
 
 func (views *peerViews) initialize() {
@@ -88,6 +90,11 @@ func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.Addr
 
 // refreshHeardHosts tells the locator which hosts are heard, and the brokers which of them also answer.
 func (inc *incarnation) refreshHeardHosts() {
+	version := inc.mesh.GetContactVersion()
+	if version == inc.peers.contactVersion {
+		return
+	}
+	inc.peers.contactVersion = version
 	hosts := inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST)
 	heard, names := make(map[string]bool, len(hosts)), make(map[string]bool, len(hosts))
 	for _, host := range hosts {

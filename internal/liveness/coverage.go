@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -20,7 +21,8 @@ const (
 	// A check's first fastRetryCount retries are retryInterval apart, and later ones HostInterval.
 	retryInterval  = 150 * time.Millisecond
 	fastRetryCount = 6
-	// controlCheckPeriod is the number of checks of data ports between two of the control port.
+	// controlCheckPeriod is the number of checks of data ports between two of the control port,
+	// unless that is suspect.
 	controlCheckPeriod = 8
 )
 
@@ -60,15 +62,23 @@ func (monitor *Monitor) newCoverage(host Node, running time.Duration) coverage {
 }
 
 // startCheck returns the request of the host's next check.
-func startCheck(host *peer, running time.Duration) Action {
+func (monitor *Monitor) startCheck(host *peer, running time.Duration) Action {
 	state := &host.coverage
 	port := ControlPort
-	if state.dataPortCount > 0 && (state.port == ControlPort || state.dataCheckCount%controlCheckPeriod != 0) {
+	isControlPortDue := state.dataCheckCount%controlCheckPeriod == 0 || monitor.isControlPortSuspect(running)
+	if state.dataPortCount > 0 && (state.port == ControlPort || !isControlPortDue) {
 		port = PortIndex(1 + state.dataCheckCount%state.dataPortCount)
 	}
 	state.check = check{index: state.index + 1, port: port, isPending: true, lastRequest: running}
 	host.lastSent = running
 	return newCheckRequest(host, port)
+}
+
+// isControlPortSuspect reports whether all gateways and control nodes, whose heartbeats arrive at that port, have missed one.
+func (monitor *Monitor) isControlPortSuspect(running time.Duration) bool {
+	return len(monitor.observers) > 0 && !slices.ContainsFunc(monitor.observers, func(observer *peer) bool {
+		return observer.isHeardWithin(missedHeartbeatThreshold, running)
+	})
 }
 
 func newCheckRequest(host *peer, port PortIndex) Action {
@@ -109,7 +119,7 @@ func (monitor *Monitor) appendHostHeartbeats(actions []Action, running, wallTime
 		case state.isPending && isDue(&host.lastSent, running, interval):
 			actions = append(actions, newCheckRequest(host, ControlPort))
 		case !state.isPending && host.isHeartbeatDue(running, wallTime, HostInterval):
-			actions = append(actions, startCheck(host, running))
+			actions = append(actions, monitor.startCheck(host, running))
 		}
 	}
 	return actions
@@ -138,7 +148,10 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 		state.dataCheckCount++
 	}
 	if state.dataCheckCount < state.dataPortCount || (port == ControlPort && state.dataPortCount > 0) {
-		return []Action{startCheck(host, running)}
+		return []Action{monitor.startCheck(host, running)}
+	}
+	if running >= state.validUntil {
+		monitor.contactVersion++
 	}
 	state.validUntil = running + HeardThreshold
 	return nil

@@ -32,6 +32,12 @@ func (f *coverageFixture) runTicks(duration time.Duration, blocked ...PortIndex)
 	for end := f.now + duration; f.now < end; f.now += observerTick {
 		for actions := f.Tick(nil, f.now, f.now); len(actions) > 0; actions = actions[1:] {
 			action := actions[0]
+			if action.To != coveredHostID {
+				if !slices.Contains(blocked, ControlPort) {
+					f.Hear(action.To, f.now)
+				}
+				continue
+			}
 			requestCount++
 			if !slices.Contains(blocked, action.Port) {
 				f.Hear(coveredHostID, f.now)
@@ -85,6 +91,33 @@ func TestHeardHostMustAnswerOnTheControlPort(t *testing.T) {
 				t.Errorf("AnswersDataPorts %t: IsAnswering is %t at %v and %t after a block of %v, expected true and false",
 					answersDataPorts, wasAnswering, start, isAnswering, timeout)
 			}
+		}
+	}
+}
+
+func TestSilentObserversAdvanceTheCheckOfTheControlPort(t *testing.T) {
+	for start := time.Second; start < 10*time.Second; start += 250 * time.Millisecond {
+		f := newCoverageFixture(4, true)
+		f.Add(Node{ID: 1, Role: ovgatev1.Role_ROLE_CONTROL}, 0)
+		f.runTicks(start)
+		wasAnswering := f.IsAnswering(coveredHostID, f.now)
+		f.runTicks(3*time.Second, ControlPort)
+		if isAnswering := f.IsAnswering(coveredHostID, f.now); !wasAnswering || isAnswering {
+			t.Errorf("IsAnswering is %t at %v and %t after a block of 3 s, expected true and false", wasAnswering, start, isAnswering)
+		}
+	}
+}
+
+func TestContactVersionChangesExactlyWithTheState(t *testing.T) {
+	f := newCoverageFixture(1, true)
+	for index, step := range []struct {
+		blocked       []PortIndex
+		expectsChange bool
+	}{{nil, true}, {nil, false}, {[]PortIndex{1}, true}, {[]PortIndex{ControlPort, 1}, true}, {[]PortIndex{ControlPort, 1}, false}, {nil, true}} {
+		version := f.GetContactVersion()
+		f.runTicks(5*time.Second, step.blocked...)
+		if hasChanged := f.GetContactVersion() != version; hasChanged != step.expectsChange {
+			t.Errorf("step %d: the version has changed: %t, expected %t", index, hasChanged, step.expectsChange)
 		}
 	}
 }

@@ -93,7 +93,11 @@ type peer struct {
 	suspicion     *suspicion
 	lacksMajority bool
 	coverage      coverage
+	// contact is the state at the last change of Monitor.contactVersion.
+	contact contact
 }
+
+type contact struct{ isHeard, isAnswering bool }
 
 func (sender *peer) isHeardWithin(threshold, running time.Duration) bool {
 	return sender.hasSpoken && running-sender.silentSince < threshold
@@ -114,6 +118,7 @@ type Monitor struct {
 	mayBeSuspected     bool
 	mayBecomeSuspected bool
 	lastContact        time.Duration // running time
+	contactVersion     uint64
 }
 
 // NewMonitor returns the Monitor of the incarnation self.
@@ -146,6 +151,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 	running := monitor.clock.Read(now)
 	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: monitor.newCoverage(node, running)}
 	monitor.peers[node.ID] = added
+	monitor.contactVersion++
 	list := monitor.getList(node.Role)
 	*list = append(*list, added)
 }
@@ -154,6 +160,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 func (monitor *Monitor) Remove(id model.IncarnationID) {
 	if removed := monitor.peers[id]; removed != nil {
 		delete(monitor.peers, id)
+		monitor.contactVersion++
 		list := monitor.getList(removed.Role)
 		*list = slices.DeleteFunc(*list, func(other *peer) bool { return other == removed })
 	}
@@ -169,8 +176,11 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 	if sender == nil {
 		return false
 	}
-	wasHeard := monitor.IsHeard(id, now)
 	running := monitor.clock.Read(now)
+	wasHeard := sender.isHeardWithin(HeardThreshold, running)
+	if !wasHeard {
+		monitor.contactVersion++
+	}
 	sender.hasSpoken, sender.silentSince, sender.suspicion = true, running, nil
 	monitor.lastContact = running
 	return !wasHeard
@@ -188,6 +198,20 @@ func (monitor *Monitor) GetSilence(id model.IncarnationID, now time.Duration) ti
 		return monitor.clock.Read(now) - found.silentSince
 	}
 	return 0
+}
+
+// GetContactVersion returns a number that changes with the set of peers, and with any result of
+// IsHeard or IsAnswering. After a timeout it changes at the next Tick.
+func (monitor *Monitor) GetContactVersion() uint64 { return monitor.contactVersion }
+
+func (monitor *Monitor) updateContacts(peers []*peer, running time.Duration) {
+	for _, other := range peers {
+		current := contact{isHeard: other.isHeardWithin(HeardThreshold, running), isAnswering: running < other.coverage.validUntil}
+		if current != other.contact {
+			other.contact = current
+			monitor.contactVersion++
+		}
+	}
 }
 
 // ListUnheard yields the peers for which IsHeard is false.
@@ -213,6 +237,8 @@ func (monitor *Monitor) IsIsolated(now time.Duration) bool {
 func (monitor *Monitor) Tick(actions []Action, now, wallTime time.Duration) []Action {
 	monitor.clock.Advance(now)
 	running := monitor.clock.Read(now)
+	monitor.updateContacts(monitor.hosts, running)
+	monitor.updateContacts(monitor.observers, running)
 	if monitor.self.Role == ovgatev1.Role_ROLE_HOST {
 		return monitor.tickHost(actions, running)
 	}

@@ -52,3 +52,10 @@ func (mesh *Mesh) IsAnswering(host *Peer) bool {
 	defer mesh.mutex.RUnlock()
 	return host != nil && mesh.monitor.IsAnswering(host.Incarnation, mesh.getTime())
 }
+
+// GetContactVersion returns a number that changes with the set of peers, and with any result of IsHeard or IsAnswering.
+func (mesh *Mesh) GetContactVersion() uint64 {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.monitor.GetContactVersion()
+}

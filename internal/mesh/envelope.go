@@ -10,7 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"math"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -29,10 +29,9 @@ const (
 	kindHello       = 1
 	kindMessage     = 2
 
-	prefixSize       = 2
-	envelopeSize     = prefixSize + 8 + 8
-	macSize          = 16
-	replayWindowSize = 64
+	prefixSize   = 2
+	envelopeSize = prefixSize + 8 + 8
+	macSize      = 16
 )
 
 var (
@@ -57,12 +56,11 @@ func ParseMessage(payload []byte) (*ovgatev1.MeshMessage, error) {
 
 // channel authenticates the messages between two incarnations. Each direction has its own key.
 type channel struct {
-	mutex           sync.Mutex
-	send, receive   hash.Hash
-	sendCounter     uint64
-	highestReceived uint64
-	receivedBitmap  uint64 // bit n stands for the counter highestReceived-n
-	sum             [sha256.Size]byte
+	mutex         sync.Mutex
+	send, receive hash.Hash
+	sendCounter   uint64
+	received      replayWindow
+	sum           [sha256.Size]byte
 	// ticketKey is immutable. Tickets go in one direction, so both ends use the same key.
 	ticketKey []byte
 	getSealer func() (cipher.AEAD, error)
@@ -94,17 +92,19 @@ func newChannel(self *Identity, peer model.IncarnationID, peerKey []byte, firstC
 	}, nil
 }
 
-// sealMessage returns the whole datagram for an encoded MeshMessage.
-func (c *channel) sealMessage(sender model.IncarnationID, body []byte) []byte {
+// appendSealed appends the whole datagram for an encoded MeshMessage to buffer.
+func (c *channel) appendSealed(buffer []byte, sender model.IncarnationID, body []byte) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sendCounter++
-	datagram := tunnel.AppendControlHeader(make([]byte, 0, tunnel.ControlHeaderSize+envelopeSize+len(body)+macSize))
-	datagram = append(datagram, protocolVersion, kindMessage)
-	datagram = binary.BigEndian.AppendUint64(datagram, uint64(sender))
-	datagram = binary.BigEndian.AppendUint64(datagram, c.sendCounter)
-	datagram = append(datagram, body...)
-	return append(datagram, c.computeMAC(c.send, datagram[tunnel.ControlHeaderSize:])...)
+	buffer = slices.Grow(buffer, tunnel.ControlHeaderSize+envelopeSize+len(body)+macSize)
+	buffer = tunnel.AppendControlHeader(buffer)
+	payloadOffset := len(buffer)
+	buffer = append(buffer, protocolVersion, kindMessage)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(sender))
+	buffer = binary.BigEndian.AppendUint64(buffer, c.sendCounter)
+	buffer = append(buffer, body...)
+	return append(buffer, c.computeMAC(c.send, buffer[payloadOffset:])...)
 }
 
 // authenticatePayload accepts each payload of the peer once. isEnvelope(payload) must hold.
@@ -115,16 +115,9 @@ func (c *channel) authenticatePayload(payload []byte) error {
 	if !hmac.Equal(c.computeMAC(c.receive, payload[:macOffset]), payload[macOffset:]) {
 		return errBadMAC
 	}
-	counter := binary.BigEndian.Uint64(payload[prefixSize+8:])
-	if counter > c.highestReceived {
-		c.receivedBitmap <<= counter - c.highestReceived
-		c.highestReceived = counter
-	}
-	age := c.highestReceived - counter
-	if age >= replayWindowSize || c.receivedBitmap&(1<<age) != 0 {
+	if !c.received.acceptCounter(binary.BigEndian.Uint64(payload[prefixSize+8:])) {
 		return errReplayed
 	}
-	c.receivedBitmap |= 1 << age
 	return nil
 }
 
@@ -132,7 +125,7 @@ func (c *channel) authenticatePayload(payload []byte) error {
 func (c *channel) rejectEarlierCounters() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.receivedBitmap = math.MaxUint64
+	c.received.rejectEarlierCounters()
 }
 
 func (c *channel) computeMAC(mac hash.Hash, data []byte) []byte {

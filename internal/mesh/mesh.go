@@ -79,6 +79,7 @@ type Mesh struct {
 	registration atomic.Pointer[ovgatev1.Signed]
 	helloInput   *rate.Limiter
 	helloOutput  *rate.Limiter
+	refused      refusedEndpoints
 	// mayBeSuspected and mayBecomeSuspected copy the monitor's, for readers that must not wait for the mutex.
 	mayBeSuspected, mayBecomeSuspected atomic.Bool
 
@@ -121,16 +122,23 @@ func getWallTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
 // Run sends heartbeats and queries until ctx ends.
 func (mesh *Mesh) Run(ctx context.Context) {
 	var actions []liveness.Action
-	var silence silenceInput
+	var publishedVersion uint64
+	checks := newCheckSender(mesh)
 	for {
 		mesh.mutex.Lock()
 		actions = mesh.monitor.Tick(actions[:0], mesh.getTime(), getWallTime())
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		mesh.mayBecomeSuspected.Store(mesh.monitor.MayBecomeSuspected())
 		repeated := mesh.tickVerdictsLocked()
+		version := mesh.monitor.GetContactVersion()
 		mesh.mutex.Unlock()
-		silence = mesh.publishSilentAddresses(silence)
+		if version != publishedVersion {
+			publishedVersion = version
+			mesh.publishSilentAddresses()
+		}
+		actions = slices.DeleteFunc(actions, checks.queueRequest)
 		mesh.performActions(actions)
+		checks.flushRequests()
 		for _, signed := range repeated {
 			mesh.broadcastVerdict(signed)
 		}
@@ -160,13 +168,24 @@ func (mesh *Mesh) Send(peer *Peer, message *ovgatev1.MeshMessage) {
 }
 
 func (mesh *Mesh) sendMessage(socket *tunnel.Socket, peer *Peer, destination netip.AddrPort, message *ovgatev1.MeshMessage) {
-	body, encodeErr := proto.Marshal(message)
+	if datagram := mesh.sealMessage(&sealBuffers{}, peer, message); datagram != nil {
+		socket.Send(destination, datagram)
+	}
+}
+
+type sealBuffers struct{ body, datagram []byte }
+
+// sealMessage returns a datagram that is valid until the next use of buffers, or nil after logging an error.
+func (mesh *Mesh) sealMessage(buffers *sealBuffers, peer *Peer, message *ovgatev1.MeshMessage) []byte {
+	body, encodeErr := proto.MarshalOptions{}.MarshalAppend(buffers.body[:0], message)
 	channel, channelErr := peer.getChannel()
 	if err := errors.Join(encodeErr, channelErr); err != nil {
 		slog.Warn("control message not sent", "peer", peer.Name, "error", err)
-		return
+		return nil
 	}
-	socket.Send(destination, channel.sealMessage(mesh.identity.Incarnation, body))
+	buffers.body = body
+	buffers.datagram = channel.appendSealed(buffers.datagram[:0], mesh.identity.Incarnation, body)
+	return buffers.datagram
 }
 
 // SendTo is Send for the peer at endpoint. If none is known there, it sends a Hello instead,
@@ -232,6 +251,7 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 		slog.Debug("hello refused", "source", source, "error", err)
 	}
 	if peer == nil || peer.Endpoint != source {
+		mesh.refused.addEndpoint(source, mesh.getTime())
 		mesh.reportDrop("hello_refused")
 		return
 	}
@@ -251,7 +271,7 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex,
 	var pending *candidate
 	if sender == nil {
 		if pending = mesh.getCandidate(source, senderID); pending == nil {
-			if !mesh.notifyDeadSender(senderID, source) {
+			if !mesh.notifyDeadSender(senderID, source) && !mesh.refused.hasEndpoint(source, mesh.getTime()) {
 				mesh.Introduce(source)
 			}
 			mesh.reportDrop("unknown_sender")

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -267,9 +268,19 @@ func FuzzAuthenticatedBody(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		network.queue, host.drops = nil, nil
-		host.Handle(gateway.socket.Endpoint(), sender.sealMessage(gateway.identity.Incarnation, body)[tunnel.ControlHeaderSize:])
+		host.Handle(gateway.socket.Endpoint(), sender.appendSealed(nil, gateway.identity.Incarnation, body)[tunnel.ControlHeaderSize:])
 		if host.verdictCount > 0 || len(network.queue) > 1 || slices.Contains(host.drops, "control_bad_mac") {
 			t.Errorf("body %x caused %d verdicts, %d answers and the drops %v", body, host.verdictCount, len(network.queue), host.drops)
 		}
 	})
+}
+
+func TestRefusedNodeIsIntroducedOnlyOnce(t *testing.T) {
+	network, gateway, host := startPair(t)
+	gateway.Revoke(&ovgatev1.Revocation{Name: "h", IssuedBeforeUnix: time.Now().Add(time.Minute).Unix()})
+	host.sendProbe(gateway)
+	network.deliverAll()
+	if expected := []string{"control_unknown_sender", "control_hello_refused", "control_unknown_sender"}; !slices.Equal(gateway.drops, expected) {
+		t.Errorf("the drops are %v, expected %v", gateway.drops, expected)
+	}
 }

@@ -1,31 +1,17 @@
 package mesh
 
 import (
-	"slices"
-
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// silenceInput determines the silent addresses.
-type silenceInput struct {
-	tableVersion uint64
-	unheard      []model.IncarnationID
-}
-
-// publishSilentAddresses tells the sockets on which machines no peer is heard, unless its input
-// equals previous. It returns that input.
-func (mesh *Mesh) publishSilentAddresses(previous silenceInput) silenceInput {
+// publishSilentAddresses tells the sockets on which machines no peer is heard.
+func (mesh *Mesh) publishSilentAddresses() {
 	now := mesh.getTime()
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
-	input := silenceInput{tableVersion: mesh.peers.version, unheard: slices.Collect(mesh.monitor.ListUnheard(now))}
-	if input.tableVersion == previous.tableVersion && slices.Equal(input.unheard, previous.unheard) {
-		return input
-	}
 	silent := tunnel.AddressSet{}
-	for _, id := range input.unheard {
+	for id := range mesh.monitor.ListUnheard(now) {
 		// Without a gateway at either end there are no heartbeats, so silence means nothing.
 		if peer := mesh.peers.byIncarnation[id]; peer.Role == ovgatev1.Role_ROLE_GATEWAY || mesh.credentials.Role == ovgatev1.Role_ROLE_GATEWAY {
 			silent[peer.Endpoint.Addr()] = true
@@ -42,5 +28,4 @@ func (mesh *Mesh) publishSilentAddresses(previous silenceInput) silenceInput {
 	for _, socket := range mesh.dataSockets {
 		socket.SetSilentAddresses(silent)
 	}
-	return input
 }

@@ -3,6 +3,8 @@
 package locator
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
@@ -106,6 +108,9 @@ func (table *Table) CountRoutes(host string) (count int) {
 	}
 	return count
 }
+
+// ListWatched returns the VMs with users that are paused, do not answer, or are on an unheard host.
+func (table *Table) ListWatched() []model.VMID { return slices.Collect(maps.Keys(table.watched)) }
 
 // GetLocation returns the newest known location, which is zero for an unknown VM.
 func (table *Table) GetLocation(vm model.VMID) (location model.Location) {

@@ -9,6 +9,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 // inspectionBatchSize bounds the time for which a listing holds up the loop.
@@ -51,11 +52,15 @@ func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovg
 	return descriptions
 }
 
-// CountStalledSessions returns the number of sessions whose VM is paused or whose host is silent.
-func (loop *Loop) CountStalledSessions() (count int) {
+// CountStalledSessions returns the number of sessions to those of vms that are paused or whose host is silent.
+func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
+	if len(vms) == 0 {
+		return 0
+	}
 	loop.runTaskAndWait(func() {
-		for _, r := range loop.routes {
-			if loop.getRouteStallReason(r) == "" {
+		for _, vm := range vms {
+			r := loop.routes[vm]
+			if r == nil || loop.getRouteStallReason(r) == "" {
 				continue
 			}
 			for _, leg := range r.legs {
