@@ -88,7 +88,7 @@ func (checker *checker) explainFailedAssignment(session *session, failedAssignme
 		isExempt := slices.ContainsFunc(checker.Faults, func(fault Fault) bool {
 			return fault.Gateway == gateway && fault.endsCoverage() && fault.Start <= session.openTime && fault.exemptsAttempt(session.attempt)
 		})
-		if !isExempt {
+		if !isExempt && !checker.isNewlyPartitioned(session) {
 			return gateway + " accepted the attempt and did not reach the running VM"
 		}
 	}

@@ -21,6 +21,8 @@ type vmHistory struct {
 	VM
 	pauses    []*Pause
 	blackouts intervalSet
+	// partitions are the times on a host that was cut off.
+	partitions intervalSet
 }
 
 type targetKey struct{ tenant, target string }
@@ -38,6 +40,8 @@ type checker struct {
 	// By gateway name.
 	freezes  map[string]intervalSet
 	failures map[string]intervalSet // Freezes, kills and machine losses.
+	// hostPartitions is by host name.
+	hostPartitions map[string]intervalSet
 	// phaseHasFault is indexed by phase.
 	phaseHasFault []bool
 	// clockErrors holds the error bound of each sample that spans two machines.
@@ -71,6 +75,7 @@ func Check(input Input) (*Report, error) {
 	checker.measureReconnects()
 	checker.measurePauses()
 	checker.measureStalls()
+	checker.measureRecoveries()
 	checker.measureFrames()
 	checker.summarizeClocks()
 	checker.addRunnerFigures()
@@ -129,6 +134,7 @@ func (checker *checker) indexInput() error {
 			Type: fault.Type, Gateway: fault.Gateway, AtS: checker.toSeconds(fault.Start), EndS: checker.toSeconds(fault.End),
 		})
 	}
+	checker.indexPartitions()
 	return nil
 }
 

@@ -54,6 +54,8 @@ type VM struct {
 	traffic.VM
 	ID  model.VMID
 	Hot bool
+	// FirstHost is the host on which it was created.
+	FirstHost string
 	// GoneTime is just before the VM's deletion or its host's loss, or 0 if it runs at the end.
 	GoneTime int64
 }
@@ -79,6 +81,7 @@ type Pause struct {
 type Fault struct {
 	Type    workload.FaultType
 	Gateway string
+	Hosts   []string // For FaultHostPartition.
 	// ScheduledTime identifies a fault in which several machines take part. It is 0 for the others.
 	ScheduledTime int64
 	// Start is just before the action. For a drain, it is the time of the acknowledgment.
@@ -96,7 +99,7 @@ type FailedMigration struct {
 	Cause               string
 }
 
-// HostOutage is the time from a host's scheduled reboot or loss until it ran again.
+// HostOutage is the time from a host's scheduled reboot, loss or partition until it was back.
 type HostOutage struct {
 	Host       string
 	Start, End int64

@@ -91,6 +91,8 @@ func (report *Report) writeDetails(table io.Writer) {
 	writeDistribution(table, "connect in ramp-up", report.RampUpConnect)
 	writeDistribution(table, "reconnect", report.Reconnect)
 	writeDistribution(table, "attempts' wait for CPU time", report.AttemptCPUWait)
+	writeDistribution(table, "recovery from a partition, client to guest", report.RecoveryToGuest)
+	writeDistribution(table, "recovery from a partition, guest to client", report.RecoveryToClient)
 	writeDistribution(table, "restore overrun", report.RestoreOverrun)
 	writeDistribution(table, "resume delay", report.ResumeDelay)
 	writeDistribution(table, "generator lag, clients", report.ClientGeneratorLag)

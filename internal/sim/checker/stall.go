@@ -55,7 +55,7 @@ func (checker *checker) measurePauses() {
 	for _, pause := range checker.Pauses {
 		phase, _ := checker.findPhase(pause.PauseTime)
 		checker.report.Phases[phase].MigrationCount++
-		delays = append(delays, pause.PauseTime-pause.ScheduledTime)
+		delays = append(delays, checker.measurePauseDelay(&pause))
 		agentWaits = append(agentWaits, pause.RunningTime-pause.ResumeTime)
 		if overrun := pause.ResumeTime - pause.PauseTime - int64(pause.Blackout); overrun > 0 {
 			overruns = append(overruns, overrun)
@@ -79,8 +79,8 @@ func (checker *checker) measureStalls() {
 func (checker *checker) appendSamples(samples []sample, session *session, isBulk bool) []sample {
 	// Earlier blackouts and the pause's own end before every interval that is measured.
 	excluded := session.vm.blackouts
-	if freezes := checker.freezes[session.attempt.Gateway]; len(freezes) > 0 {
-		excluded = newIntervalSet(excluded, freezes)
+	if freezes := checker.freezes[session.attempt.Gateway]; len(freezes)+len(session.vm.partitions) > 0 {
+		excluded = newIntervalSet(excluded, freezes, session.vm.partitions)
 	}
 	for index, pause := range session.vm.pauses {
 		if session.openTime > pause.ResumeTime || session.endTime < pause.PauseTime {
@@ -288,6 +288,9 @@ func (checker *checker) measureFrames() {
 					report.Traffic.MessageCount++
 				}
 				if class != workload.StallInteractive || frame.isInWindow || failures.overlaps(interval{frame.scheduledTime, frame.deliveryTime}) {
+					continue
+				}
+				if slices.ContainsFunc(session.vm.partitions, frame.isAffectedByPartition) {
 					continue
 				}
 				if phase, isInPhase := checker.findPhase(frame.scheduledTime); isInPhase {

@@ -92,7 +92,9 @@ func CheckShares(directories []string, external ExternalFaults) (*checker.Report
 			return nil, fmt.Errorf("%d directories are from machine %q, expected 1", resultCount, machine.Name)
 		}
 	}
-	merged.Input.Faults = append(merged.Input.Faults, external.convertFaults()...)
+	if err := external.addFaults(&merged.Input, merged.Topology); err != nil {
+		return nil, err
+	}
 	return checkInput(merged.Input)
 }
 

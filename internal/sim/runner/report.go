@@ -63,7 +63,10 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		input.GatewayMemoryPerSessionKiB = float64(growthBytes) / 1024 / float64(sessionCount)
 	}
 	for _, record := range history.vms {
-		input.VMs = append(input.VMs, checker.VM{VM: record.describeForTraffic(), ID: record.ID, Hot: record.Hot != workload.NoIndex, GoneTime: record.goneTime})
+		input.VMs = append(input.VMs, checker.VM{
+			VM: record.describeForTraffic(), ID: record.ID, Hot: record.Hot != workload.NoIndex,
+			FirstHost: cluster.HostName(record.Host), GoneTime: record.goneTime,
+		})
 	}
 	var timeoutCount uint64
 	for _, statistics := range history.statistics {

@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/sim/record"
+	"github.com/ovgate/ovgate/internal/sim/workload"
+)
+
+// FaultHostPartition cuts Fault.Hosts off from all other machines. Only an external fault has this type.
+const FaultHostPartition workload.FaultType = "host_partition"
+
+// recoveryTimeout is the promised stall. It counts from the end of a partition as from a resume.
+const recoveryTimeout = 2 * time.Second
+
+// indexPartitions sets the times at which each VM was on a host that was cut off.
+func (checker *checker) indexPartitions() {
+	checker.hostPartitions = map[string]intervalSet{}
+	for _, fault := range checker.Faults {
+		for _, host := range fault.Hosts {
+			checker.hostPartitions[host] = newIntervalSet(checker.hostPartitions[host], []interval{fault.getInterval()})
+		}
+	}
+	for _, vm := range checker.vms {
+		host, arrivalTime := vm.FirstHost, int64(0)
+		addStay := func(departureTime int64) {
+			for _, span := range checker.hostPartitions[host] {
+				if span.overlaps(interval{arrivalTime, departureTime}) {
+					vm.partitions = append(vm.partitions, interval{max(span.start, arrivalTime), min(span.end, departureTime)})
+				}
+			}
+		}
+		for _, pause := range vm.pauses {
+			if !pause.Aborted {
+				addStay(pause.ResumeTime)
+				host, arrivalTime = pause.Destination, pause.ResumeTime
+			}
+		}
+		addStay(never)
+		vm.partitions = newIntervalSet(vm.partitions)
+	}
+}
+
+// isNewlyPartitioned reports whether a VM of the attempt's target was cut off before the attempt
+// ended, and at most coverageExemption before it began.
+func (checker *checker) isNewlyPartitioned(session *session) bool {
+	for _, vm := range checker.targetVMs[session.getTargetKey()] {
+		for _, span := range vm.partitions {
+			if span.overlaps(interval{session.attempt.ScheduledTime, session.openTime}) && (Fault{Start: span.start}).exemptsAttempt(session.attempt) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isAffectedByPartition selects the frames that a stall window would hold if span were a blackout.
+func (frame *frame) isAffectedByPartition(span interval) bool {
+	return frame.deliveryTime > span.start && frame.scheduledTime < span.end+int64(windowDuration)
+}
+
+// measurePauseDelay omits the time in which a host of this or an earlier migration of the VM was cut off.
+func (checker *checker) measurePauseDelay(pause *Pause) int64 {
+	var excluded intervalSet
+	for _, other := range checker.vms[pause.VM].pauses {
+		if other.PauseTime <= pause.PauseTime && other.ResumeTime >= pause.ScheduledTime {
+			excluded = newIntervalSet(excluded, checker.hostPartitions[other.Source], checker.hostPartitions[other.Destination])
+		}
+	}
+	return excluded.measureOutside(pause.ScheduledTime, pause.PauseTime)
+}
+
+// measureRecoveries takes one sample for each partition, interactive session and direction. Data from the
+// guest may also wait for its backed-off retransmission timer, which is at most the partition's duration.
+func (checker *checker) measureRecoveries() {
+	const name = "late_recoveries"
+	var stalls [2][]int64
+	lateCount := 0
+	for _, session := range checker.sessions {
+		if _, class := checker.getKind(session); !session.isOpened() || class != workload.StallInteractive {
+			continue
+		}
+		for _, span := range session.vm.partitions {
+			for sender, timeout := range [2]int64{record.Client: int64(recoveryTimeout), record.Guest: int64(recoveryTimeout) + span.end - span.start} {
+				waits := session.listRecoveryWaits(record.Side(sender), span)
+				if len(waits) == 0 {
+					continue
+				}
+				stall := slices.Max(waits)
+				stalls[sender] = append(stalls[sender], stall)
+				if stall > timeout {
+					lateCount++
+					checker.addExample(name, session, "the "+record.Side(sender).String()+"'s data waited for "+toMilliseconds(stall).String()+" ms")
+				}
+			}
+		}
+	}
+	checker.report.RecoveryToGuest = summarizeDurations(stalls[record.Client])
+	checker.report.RecoveryToClient = summarizeDurations(stalls[record.Guest])
+	if lateCount > 0 {
+		checker.report.addViolation(true, "%d streams continued too late after a host_partition, first %s", lateCount, checker.report.Examples[name][0])
+	}
+}
+
+func (session *session) listRecoveryWaits(sender record.Side, span interval) (waits []int64) {
+	excluded := newIntervalSet(session.vm.blackouts, session.vm.partitions)
+	for _, frame := range session.sides[sender].frames {
+		waitEnd := window{truncationTime: session.truncationTime}.getWaitEnd(&frame)
+		if frame.isAffectedByPartition(span) && waitEnd > span.end {
+			waits = append(waits, excluded.measureOutside(max(frame.scheduledTime, span.end), waitEnd))
+		}
+	}
+	return waits
+}

@@ -1,0 +1,61 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/sim/record"
+)
+
+// addPartition cuts host off from 10 to 20 s. The scenario's VM starts on host-0.
+func (s *scenario) addPartition(host string) {
+	s.input.VMs[0].FirstHost = "host-0"
+	s.input.Faults = append(s.input.Faults, Fault{Type: FaultHostPartition, Hosts: []string{host}, Start: toTime(10000), End: toTime(20000)})
+}
+
+func TestPartitionExemptsOnlyItsFirstAssignments(t *testing.T) {
+	for name, test := range map[string]struct {
+		host                   string
+		startMs, expectedCount int64
+		hasMoved               bool
+	}{
+		"at_the_start":     {"host-0", 9900, 0, false},
+		"before":           {"host-0", 7000, 1, false},
+		"after_5_s":        {"host-0", 15001, 1, false},
+		"other_host":       {"host-1", 10100, 1, false},
+		"moved_to_it":      {"host-1", 10100, 0, true},
+		"moved_away_first": {"host-0", 10100, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.addPartition(test.host)
+			if test.hasMoved {
+				s.addPause(1000, 1100)
+				s.input.Pauses[0].Destination = "host-1"
+			}
+			s.input.Assignments = []Assignment{{Gateway: "gateway-0", SessionID: "id", ClientEndpoint: "client", Tenant: "tenant", Target: "vm"}}
+			s.attemptSession(s.newSlot(), test.startMs, test.startMs+2000, func(attempt *record.Attempt) {
+				attempt.Code, attempt.GatewayDials[0].ClientEndpoint = "ingress_unavailable", "client"
+			})
+			s.check(map[string]int64{countAssignmentsWithoutCoverage: test.expectedCount})
+		})
+	}
+}
+
+func TestRecoveryCountsFromTheEndOfAPartition(t *testing.T) {
+	for _, test := range []struct {
+		toGuestMs, toClientMs int64
+		expectedLateCount     int
+	}{{2000, 12000, 0}, {2001, 100, 1}, {100, 12001, 1}} {
+		s := newScenario(t)
+		s.addPartition("host-0")
+		s.addPause(8000, 8100)
+		s.input.Pauses[0].Aborted = true
+		s.openSession(interactive, 0).addFrame(record.Client, 11000, 20000+test.toGuestMs).addFrame(record.Guest, 11000, 20000+test.toClientMs).closeInVerification()
+		report := s.check(nil)
+		expectEqual(t, "RecoveryToGuest.Max", report.RecoveryToGuest.Max, Milliseconds(test.toGuestMs))
+		expectEqual(t, "RecoveryToClient.Max", report.RecoveryToClient.Max, Milliseconds(test.toClientMs))
+		expectEqual(t, "the number of late recoveries", len(report.Examples["late_recoveries"]), test.expectedLateCount)
+		expectEqual(t, "UnaffectedLatency.Max", report.Phases[0].UnaffectedLatency.Max, 1)
+		expectStalls(t, report, "client_to_guest", Milliseconds(test.toGuestMs))
+	}
+}
