@@ -105,6 +105,13 @@ func (path *Path) measureCongestion(receipt Receipt) {
 	state.sampledAt = now
 }
 
+// confirmDelay follows a first late receipt with a probe, since the queue grows until the flows are paced.
+func (path *Path) confirmDelay() {
+	if path.congestion.lateSince != 0 && path.congestion.excessDelay == 0 {
+		path.RequestProbe()
+	}
+}
+
 // recordDelivery takes the ACK of the data before position, which was first sent at sentAt.
 func (path *Path) recordDelivery(position uint64, sentAt time.Duration) {
 	if path.scheduler.getTime()-sentAt <= path.getToleratedRoundTrip() {

@@ -174,6 +174,7 @@ func (path *Path) HandleReceipt(receipt Receipt) {
 	path.measureCongestion(receipt)
 	path.applyReceipt(receipt, min(roundTrip-path.minRoundTrip, receipt.BusyTime))
 	path.advanceMTUSearch(receipt)
+	path.confirmDelay()
 }
 
 func (path *Path) applyReceipt(receipt Receipt, queueingDelay time.Duration) {
