@@ -114,9 +114,15 @@ func loadSessionLog(machines []Machine, timeline traffic.Timeline) (*sessionLog,
 			return nil, fmt.Errorf("record file %s is from machine %q, whose clock is unrelated to that of machine %q", loader.path, loader.hostName, expected)
 		}
 		log.orphanEvents = append(log.orphanEvents, loader.orphanEvents...)
-		for side, lags := range loader.lags {
-			log.lags[side] = append(log.lags[side], lags...)
+	}
+	// Appending would need several times the memory for hundreds of millions of values.
+	for side := range log.lags {
+		var parts [][]int64
+		for index := range loaders {
+			parts = append(parts, loaders[index].lags[side])
+			loaders[index].lags[side] = nil
 		}
+		log.lags[side] = slices.Concat(parts...)
 	}
 	for index := range shards {
 		for id, session := range shards[index].sessions {

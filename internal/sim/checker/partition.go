@@ -23,21 +23,22 @@ func (checker *checker) indexPartitions() {
 		}
 	}
 	for _, vm := range checker.vms {
-		host, arrivalTime := vm.FirstHost, int64(0)
-		addStay := func(departureTime int64) {
+		addStay := func(host string, stay interval) {
 			for _, span := range checker.hostPartitions[host] {
-				if span.overlaps(interval{arrivalTime, departureTime}) {
-					vm.partitions = append(vm.partitions, interval{max(span.start, arrivalTime), min(span.end, departureTime)})
+				if span.overlaps(stay) {
+					vm.partitions = append(vm.partitions, interval{max(span.start, stay.start), min(span.end, stay.end)})
 				}
 			}
 		}
+		host, arrivalTime := vm.FirstHost, int64(0)
 		for _, pause := range vm.pauses {
-			if !pause.Aborted {
-				addStay(pause.ResumeTime)
-				host, arrivalTime = pause.Destination, pause.ResumeTime
+			if pause.Aborted {
+				continue
 			}
+			addStay(host, interval{arrivalTime, pause.ResumeTime})
+			host, arrivalTime = pause.Destination, pause.PauseTime
 		}
-		addStay(never)
+		addStay(host, interval{arrivalTime, never})
 		vm.partitions = newIntervalSet(vm.partitions)
 	}
 }

@@ -144,6 +144,7 @@ func (out *outgoingMigration) waitForPauseTime() error {
 
 func (out *outgoingMigration) transferState() error {
 	if <-out.opened; out.openError != nil {
+		out.result.RestoredTime = monotime.Now() // As for a failed transfer. No agent takes part in either.
 		return out.openError
 	}
 	state, err := out.machine.instance.export(out.deviceSocket)
