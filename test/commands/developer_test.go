@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -120,23 +119,7 @@ func startProxy(t *testing.T, destinations map[string]string) (string, *sync.Map
 			return
 		}
 		requested.Store(request.Host, true)
-		upstream, err := net.Dial("tcp", destination)
-		if err != nil {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer upstream.Close()
-		downstream, _, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		defer downstream.Close()
-		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(upstream, downstream)
-			_ = upstream.(*net.TCPConn).CloseWrite()
-		}()
-		_, _ = io.Copy(downstream, upstream)
+		harness.ServeTunnel(writer, func() (net.Conn, error) { return net.Dial("tcp", destination) })
 	}))
 	t.Cleanup(server.Close)
 	return server.URL, requested

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os/exec"
@@ -91,22 +90,7 @@ func (bed *testbed) startProxy() string {
 }
 
 func (bed *testbed) serveTunnel(writer http.ResponseWriter, request *http.Request) {
-	upstream, err := bed.dialFromClient(request.Context(), "tcp", request.Host)
-	if err != nil {
-		writer.WriteHeader(http.StatusBadGateway)
-		return
-	}
-	defer upstream.Close()
-	downstream, _, err := http.NewResponseController(writer).Hijack()
-	if err != nil {
-		return
-	}
-	// Both copies end with the tunnel.
-	go func() {
-		defer downstream.Close()
-		_, _ = io.Copy(downstream, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), upstream))
-	}()
-	_, _ = io.Copy(upstream, downstream)
+	harness.ServeTunnel(writer, func() (net.Conn, error) { return bed.dialFromClient(request.Context(), "tcp", request.Host) })
 }
 
 // idleProcess is `ovgate connect` with one idle session through the victim.
