@@ -33,3 +33,25 @@ func TestRemoveClosedKeepsWhatMayStillNeedAReset(t *testing.T) {
 		}
 	}
 }
+
+func TestConnectionWithAnUnansweredFINStaysForItsReset(t *testing.T) {
+	for name, isRetransmitted := range map[string]bool{"first transmission": false, "retransmission": true} {
+		table := newOpenTable()
+		table.TrackSYN(testKey, 100)
+		sendGuestFIN := func(now time.Duration) {
+			table.TrackOutbound(testKey, fin)
+			table.TrackGuestSequence(testKey, 1, 2, now)
+		}
+		if isRetransmitted {
+			sendGuestFIN(time.Second)
+		}
+		table.TrackInbound(testKey, 1, fin)
+		sendGuestFIN(2 * time.Second)
+		table.RemoveClosed(time.Minute)
+		table.Sweep()
+		table.Sweep()
+		if tickles := listTickles(table); len(tickles) != 1 {
+			t.Errorf("%s: the verdict causes %d tickles, expected 1", name, len(tickles))
+		}
+	}
+}

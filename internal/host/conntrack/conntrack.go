@@ -55,6 +55,8 @@ type entry struct {
 	resetCount uint8
 	// hasUnansweredACK is set if the last tickle was an ACK, and no usable answer has followed.
 	hasUnansweredACK bool
+	// isClosing lasts from the guest's FIN, or a retransmission after it, until the gateway's next packet.
+	isClosing bool
 	// initialSequence is that of the SYN that TrackSYN has seen on this host, or 0.
 	initialSequence seqnum.Value
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
@@ -65,6 +67,11 @@ type entry struct {
 }
 
 func (value entry) isDead() bool { return value.flags&flagDead != 0 }
+
+// hasEnded reports whether the guest would gain nothing from a reset.
+func (value entry) hasEnded() bool {
+	return value.flags&^(flagUnverified|flagHandshake) == flagsClosed && !value.isClosing
+}
 
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
@@ -164,11 +171,13 @@ func (table *Table) TrackGuestSequence(key Key, start, end seqnum.Value, now tim
 		return isTracked, 0
 	}
 	if value.guestSentAt != 0 && start.LessThan(value.guestNext) {
-		return true, now - value.guestSentAt
+		retransmissionDelay = now - value.guestSentAt
+	} else {
+		value.guestNext, value.guestSentAt = end, now
 	}
-	value.guestNext, value.guestSentAt = end, now
+	value.isClosing = value.flags&flagGuestFin != 0
 	table.entries[key] = value
-	return true, 0
+	return true, retransmissionDelay
 }
 
 // TrackGuestAck records the acknowledgment number of a segment from the guest, and reports whether
@@ -193,8 +202,7 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 // and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
 	for key, value := range table.entries {
-		isClosed := value.flags&^(flagUnverified|flagHandshake) == flagsClosed
-		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
+		if (value.hasEnded() && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
 			delete(table.entries, key)
 			continue
 		}
@@ -217,7 +225,7 @@ func (table *Table) Sweep() (tickles []Tickle) {
 // whose guest sent its FIN before the time finishedBefore. Sweep would remove them later.
 func (table *Table) RemoveClosed(finishedBefore time.Duration) {
 	maps.DeleteFunc(table.entries, func(_ Key, value entry) bool {
-		return value.flags == flagsClosed && value.initialSequence != 0 && value.guestSentAt < finishedBefore
+		return value.hasEnded() && value.initialSequence != 0 && value.guestSentAt < finishedBefore
 	})
 }
 
