@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime"
 	"strconv"
 	"syscall"
 
@@ -159,9 +158,6 @@ func (p *process) runGateway(ctx context.Context) error {
 func (p *process) runHost(ctx context.Context) error {
 	if p.cluster.Config().StandaloneAgent != "" {
 		return p.runHypervisor(ctx, host.NewClient(cluster.AgentSocket))
-	}
-	if isCrowded := p.cluster.Config().HostCount > runtime.NumCPU(); isCrowded && len(p.cluster.Config().Traffic) > 0 {
-		adviseHugeHeap()
 	}
 	config := host.DefaultConfig()
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
