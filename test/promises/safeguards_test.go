@@ -40,13 +40,13 @@ var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining():", "cas
 
 var safeguards = map[string]safeguard{
 	// A host delivers by VNI and address.
-	"vm_id_check": {rulePackets, []edit{{"host/inbound.go", "if target = agent.attachments[id]; target != nil {", `
-		for _, candidate := range agent.attachments {
+	"vm_id_check": {rulePackets, []edit{{"host/datapath/inbound.go", "batch.target = batch.plane.GetAttachment(batch.header.VM)", `
+		batch.target = nil
+		for _, candidate := range batch.plane.ListAttachments() {
 			if candidate.vm.VNI == inbound.vni && candidate.address == inbound.Destination {
-				target = candidate
+				batch.target = candidate
 			}
-		}
-		if target != nil {`}}},
+		}`}}},
 	// Every node believes the location that arrives last.
 	"epoch_comparison": {ruleEpoch, []edit{
 		{"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"},
@@ -63,7 +63,7 @@ var safeguards = map[string]safeguard{
 		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
 		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\tif !c.isPaused {\n\t\treturn\n\t}"},
 		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
-		{"host/inbound.go", "action == placement.ActionBuffer && !agent.buffers.add(id, *inbound, now)", "action == placement.ActionBuffer"},
+		{"host/datapath/inbound.go", "action == placement.ActionBuffer && !plane.bufferPacket(id, inbound)", "action == placement.ActionBuffer"},
 	}},
 	"verdict":     {ruleClientReset, []edit{{"liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},
@@ -75,9 +75,9 @@ var safeguards = map[string]safeguard{
 	// A guest's firewall drops the only kind of tickle that remains.
 	"tickle_syn": {ruleGuestReset, []edit{{"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
 	// An agent believes the connections in its state file.
-	"agents_unverified_entries": {ruleSurvival, []edit{{"host/state.go", "connections.AddUnverified(", "connections.Decode("}}},
+	"agents_unverified_entries": {ruleSurvival, []edit{{"host/datapath/attachment.go", "connections.AddUnverified(", "connections.Decode("}}},
 	// An agent resets a connection whose gateway it does not know.
-	"agents_positive_evidence": {ruleGuestSurvival, []edit{{"host/outbound.go", `return "no_gateway"`, `
+	"agents_positive_evidence": {ruleGuestSurvival, []edit{{"host/datapath/outbound.go", `return "no_gateway"`, `
 		if outbound.TCP != nil {
 			attached.answerWithReset(&outbound)
 		}
