@@ -61,8 +61,9 @@ type watch struct {
 	incarnation uint64
 
 	// Guarded by the monitor's mutex.
-	sessions  map[*Conn]*silence
-	witnesses [2]string // from brokers and from the gateway, each of the last session that had one
+	sessions     map[*Conn]*silence
+	witnessLists [2]string // from brokers and from the gateway, each of the last session that had one
+	witnesses    []string
 }
 
 // evidence is what the queries of a watch have shown. All times are values of readClock.
@@ -122,9 +123,10 @@ func (monitor *monitor) add(conn *Conn) {
 	for index, list := range [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses} {
 		// A session that has not opened has no list from its gateway.
 		if list.Value() != "" {
-			current.witnesses[index] = list.Value()
+			current.witnessLists[index] = list.Value()
 		}
 	}
+	current.witnesses = current.mergeWitnesses()
 }
 
 func (monitor *monitor) remove(conn *Conn) {
@@ -249,12 +251,17 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 	return ok
 }
 
-// listWitnesses returns sorted endpoints. They include the watched gateway's only if there is no other.
+// listWitnesses returns a slice that nobody modifies.
 func (monitor *monitor) listWitnesses(watch *watch) []string {
 	monitor.mutex.Lock()
-	lists := watch.witnesses
-	monitor.mutex.Unlock()
-	endpoints := slices.DeleteFunc(strings.Fields(lists[0]+" "+lists[1]), func(endpoint string) bool { return endpoint == watch.endpoint })
+	defer monitor.mutex.Unlock()
+	return watch.witnesses
+}
+
+// mergeWitnesses returns sorted endpoints. They include the watched gateway's only if there is no other.
+func (watch *watch) mergeWitnesses() []string {
+	endpoints := strings.Fields(watch.witnessLists[0] + " " + watch.witnessLists[1])
+	endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == watch.endpoint })
 	if len(endpoints) == 0 {
 		return []string{watch.endpoint}
 	}

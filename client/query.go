@@ -171,7 +171,8 @@ type querier struct {
 
 // startRound starts the queries that are due. They end with ctx.
 func (q *querier) startRound(ctx context.Context, answeredAt time.Duration) {
-	next := q.schedule.planRound(readClock(), answeredAt, len(q.pendingStreams) > 0)
+	witnesses := q.monitor.listWitnesses(q.watch)
+	next := q.schedule.planRound(readClock(), answeredAt, len(witnesses), len(q.pendingStreams) > 0)
 	if next == (round{}) {
 		return
 	}
@@ -186,13 +187,12 @@ func (q *querier) startRound(ctx context.Context, answeredAt time.Duration) {
 			q.startQuery(ctx, query{transportStream, endpoint})
 		}
 	}
-	witnesses := q.monitor.listWitnesses(q.watch)
 	if index := slices.Index(witnesses, q.lastWitness); next.repeatsWitness && index >= 0 {
 		q.offset = index
 	}
 	for index := range min(len(witnesses), max(datagramCount, streamCount)) {
 		queryEndpoint(witnesses[q.offset%len(witnesses)], index < streamCount)
-		q.offset++
+		q.offset = (q.offset + computeStride(len(witnesses))) % len(witnesses)
 	}
 	if next.asksGateway {
 		// The gateway has probably failed, so a connection to it is the last resort.

@@ -13,6 +13,10 @@ const (
 	// verdictSilence it normally has the verdict.
 	minWitnessSilence = 400 * time.Millisecond
 	verdictSilence    = 3300 * time.Millisecond
+	// Once all witnesses have been asked, pollInterval separates the rounds, except in the verdictMargin
+	// that follows the expected time of a verdict.
+	pollInterval  = time.Second
+	verdictMargin = 2 * time.Second
 	// After outageDelay without any answer, the client's own network is down, and outageInterval separates the rounds.
 	outageDelay    = 3 * time.Second
 	outageInterval = 2 * queryInterval
@@ -53,8 +57,11 @@ type querySchedule struct {
 	roundAt   time.Duration
 	// roundSize is the number of witnesses in the round at roundAt.
 	roundSize int
+	// askedCount is the sum of all rounds' sizes.
+	askedCount int
 	// verdictAt is 0, or the earliest time at which a witness that does not hear the gateway expects the verdict.
 	verdictAt time.Duration
+	hasAnswer bool
 	// isGatewayHeard is set once any answer shows that the gateway ran during the silence. It may then
 	// be on the losing side of a partition, and only some witnesses learn its verdict.
 	isGatewayHeard bool
@@ -67,6 +74,7 @@ type querySchedule struct {
 // recordAnswer takes an answer without a verdict, from a witness that has not heard the gateway for
 // witnessSilence. That counts from the query's start, since the answer may have waited in the socket.
 func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport queryTransport, witnessSilence time.Duration) {
+	schedule.hasAnswer = true
 	if transport == transportDatagram {
 		schedule.unansweredCount = 0
 	}
@@ -77,8 +85,10 @@ func (schedule *querySchedule) recordAnswer(startedAt time.Duration, transport q
 		schedule.isGatewayHeard = true
 		return
 	}
-	expectedAt := startedAt + max(0, verdictSilence-witnessSilence)
-	schedule.verdictAt = min(cmp.Or(schedule.verdictAt, expectedAt), expectedAt)
+	expectedAt := startedAt + verdictSilence - witnessSilence
+	if startedAt < expectedAt+verdictMargin {
+		schedule.verdictAt = min(cmp.Or(schedule.verdictAt, expectedAt), expectedAt)
+	}
 }
 
 // getRoundDelay returns the time from now until the next call of planRound.
@@ -91,13 +101,20 @@ func (schedule *querySchedule) getRoundDelay(now time.Duration) time.Duration {
 
 // planRound returns the queries that are due. answeredAt is the time of the last answer, or the watch's
 // start. The caller has read the answer to each datagram of the previous round, or found its socket empty.
-func (schedule *querySchedule) planRound(now, answeredAt time.Duration, hasPendingStream bool) (next round) {
+func (schedule *querySchedule) planRound(now, answeredAt time.Duration, witnessCount int, hasPendingStream bool) (next round) {
+	if now >= schedule.verdictAt+verdictMargin {
+		schedule.verdictAt = 0
+	}
+	isVerdictDue := schedule.verdictAt != 0 && now >= schedule.verdictAt
+	isPolling := schedule.hasAnswer && schedule.askedCount >= max(witnessCount, maxRoundSize) && !isVerdictDue
 	isOutage := now-answeredAt >= outageDelay && schedule.streamedAt != 0
 	switch {
 	case isOutage && now-schedule.roundAt < outageInterval-timerSlack:
 		return round{}
 	case isOutage:
 		schedule.roundSize = outageRoundSize
+	case isPolling && now-schedule.roundAt < pollInterval-timerSlack:
+		return round{}
 	case schedule.isGatewayHeard:
 		schedule.roundSize = maxRoundSize
 	case now < schedule.verdictAt:
@@ -109,6 +126,7 @@ func (schedule *querySchedule) planRound(now, answeredAt time.Duration, hasPendi
 		schedule.roundSize = min(max(2*schedule.roundSize, 1), maxRoundSize)
 	}
 	schedule.roundAt = now
+	schedule.askedCount += schedule.roundSize
 	next.asksGateway = isOutage || schedule.roundSize == maxRoundSize
 	if schedule.isProxied {
 		next.queryCounts[transportStream] = schedule.roundSize
@@ -124,4 +142,19 @@ func (schedule *querySchedule) planRound(now, answeredAt time.Duration, hasPendi
 		schedule.streamedAt = cmp.Or(schedule.streamedAt, now)
 	}
 	return next
+}
+
+// computeStride returns the distance between consecutive choices in a sorted list of witnessCount endpoints.
+// Adjacent ones often fail together, as the processes of a machine do. The choices reach every endpoint.
+func computeStride(witnessCount int) int {
+	// The golden section spreads any number of choices evenly.
+	for stride := max(witnessCount*382/1000, 1); ; stride++ {
+		divisor, remainder := witnessCount, stride
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return stride
+		}
+	}
 }

@@ -24,7 +24,7 @@ func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [t
 	schedule := querySchedule{isProxied: scenario.isProxied}
 	answeredAt, askedCount := scenario.silenceTime, 0
 	for now = scenario.silenceTime; now < time.Minute; now += schedule.getRoundDelay(now) + scenario.clientDelay {
-		next := schedule.planRound(now, answeredAt, scenario.hasPendingStream)
+		next := schedule.planRound(now, answeredAt, witnessCount, scenario.hasPendingStream)
 		for transport, count := range next.queryCounts {
 			counts[transport] += count
 		}
@@ -81,5 +81,30 @@ func TestQueriesSlowDownDuringAnOutage(t *testing.T) {
 	duration, counts := scheduleScenario{firstTransport: transportCount, silenceTime: time.Second}.runUntilVerdict()
 	if rate := float64(counts[transportDatagram]) / duration.Seconds(); rate < 5 || rate > 8 {
 		t.Errorf("the client sent %.1f datagrams a second, expected 5 to 8", rate)
+	}
+}
+
+func TestQueriesSlowDownWhileNoVerdictIsDue(t *testing.T) {
+	for name, scenario := range map[string]scheduleScenario{
+		"all witnesses hear the gateway": {silenceTime: time.Second, losingCount: 8},
+		"no quorum":                      {silenceTime: time.Second, verdictTime: time.Hour},
+	} {
+		duration, counts := scenario.runUntilVerdict()
+		rate := float64(counts[transportDatagram]) / duration.Seconds()
+		if rate < 8 || rate > 10 || counts[transportStream]+counts[transportBroker] > 0 {
+			t.Errorf("%s: the queries in %v are %v, expected only 8 to 10 datagrams a second", name, duration, counts)
+		}
+	}
+}
+
+func TestStrideReachesEveryWitness(t *testing.T) {
+	for witnessCount := 1; witnessCount <= 200; witnessCount++ {
+		indexes := map[int]bool{}
+		for choice := range witnessCount {
+			indexes[choice*computeStride(witnessCount)%witnessCount] = true
+		}
+		if len(indexes) != witnessCount {
+			t.Errorf("the stride reaches %d witnesses, expected %d", len(indexes), witnessCount)
+		}
 	}
 }
