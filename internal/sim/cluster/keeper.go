@@ -32,7 +32,7 @@ func (c *Cluster) startKeeper(reservation *net.TCPListener) error {
 	defer reservationFile.Close()
 	command := exec.Command(executable, KeeperCommand, c.directory)
 	command.ExtraFiles = []*os.File{reservationFile}
-	c.lifeline, err = c.spawnProcess(keeperName, command, func(processRecord, error) {})
+	c.lifeline, err = c.spawnProcess(keeperName, command, startInOwnSession, func(processRecord, error) {})
 	return err
 }
 

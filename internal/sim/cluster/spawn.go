@@ -89,7 +89,7 @@ func (c *Cluster) spawnNodeProcess(process Process) error {
 	if err := errors.Join(os.MkdirAll(command.Dir, 0o700), os.MkdirAll(process.DataDirectory, 0o700)); err != nil {
 		return err
 	}
-	input, err := c.spawnProcess(process.getLabel(), command, func(record processRecord, exitErr error) {
+	input, err := c.spawnProcess(process.getLabel(), command, c.getStartFunction(process.Role), func(record processRecord, exitErr error) {
 		c.mutex.Lock()
 		isExpected := c.expectedExits[record]
 		delete(c.expectedExits, record)
@@ -107,7 +107,6 @@ func (c *Cluster) spawnNodeProcess(process Process) error {
 
 func (c *Cluster) getCoreCount(role Role) int {
 	config, machineCoreCount := &c.state.Config, runtime.GOMAXPROCS(0)
-	isCrowded := len(c.LocalNames(RoleHost)) > machineCoreCount
 	switch role {
 	case RoleHost:
 		if config.HostCount > machineCoreCount {
@@ -116,7 +115,7 @@ func (c *Cluster) getCoreCount(role Role) int {
 		}
 		return cmp.Or(config.HostCoreCount, defaultHostCoreCount)
 	case RoleGateway:
-		if isCrowded {
+		if c.hasMoreHostsThanCores() {
 			// Hosts and clients need the rest, and each further event loop finds smaller batches.
 			machineCoreCount = machineCoreCount * 3 / 8
 		}
@@ -126,13 +125,28 @@ func (c *Cluster) getCoreCount(role Role) int {
 	return machineCoreCount
 }
 
+func (c *Cluster) getStartFunction(role Role) func(*exec.Cmd) error {
+	if !c.options.SharesSession {
+		return startInOwnSession
+	}
+	niceness := scheduling.ServerNiceness
+	if role == RoleHost && c.hasMoreHostsThanCores() {
+		niceness = scheduling.HostNiceness
+	}
+	return func(command *exec.Cmd) error { return scheduling.StartProcess(command, niceness) }
+}
+
+func (c *Cluster) hasMoreHostsThanCores() bool {
+	return len(c.LocalNames(RoleHost)) > runtime.GOMAXPROCS(0)
+}
+
 func startInOwnSession(command *exec.Cmd) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return command.Start()
 }
 
 // spawnProcess starts command, records it, and returns its standard input.
-func (c *Cluster) spawnProcess(label string, command *exec.Cmd, onExit func(processRecord, error)) (*os.File, error) {
+func (c *Cluster) spawnProcess(label string, command *exec.Cmd, start func(*exec.Cmd) error, onExit func(processRecord, error)) (*os.File, error) {
 	log, err := os.OpenFile(c.getLogPath(label), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -144,10 +158,6 @@ func (c *Cluster) spawnProcess(label string, command *exec.Cmd, onExit func(proc
 	}
 	defer inputReader.Close()
 	command.Stdin, command.Stdout, command.Stderr = inputReader, log, log
-	start := startInOwnSession
-	if c.options.SharesSession && label != keeperName {
-		start = scheduling.StartProcess
-	}
 	if err := start(command); err != nil {
 		input.Close()
 		return nil, fmt.Errorf("start %s: %w", label, err)

@@ -8,21 +8,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func getPolicy(t *testing.T, pid int) uint32 {
+func getAttributes(t *testing.T, pid int) unix.SchedAttr {
 	t.Helper()
 	attributes, err := unix.SchedGetAttr(pid, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return attributes.Policy
+	return *attributes
 }
 
 func TestProcessSharesSessionWithBatchPolicy(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	originalPolicy := getPolicy(t, 0)
+	original := getAttributes(t, 0)
 	command := exec.Command("sleep", "60")
-	if err := StartProcess(command); err != nil {
+	if err := StartProcess(command, HostNiceness); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -30,11 +30,12 @@ func TestProcessSharesSessionWithBatchPolicy(t *testing.T) {
 		_ = command.Wait()
 	})
 	pid := command.Process.Pid
-	if policy := getPolicy(t, pid); policy != unix.SCHED_BATCH {
-		t.Errorf("policy of the child is %d, expected SCHED_BATCH", policy)
+	expectedNice := min(original.Nice+int32(HostNiceness), 19)
+	if child := getAttributes(t, pid); child.Policy != unix.SCHED_BATCH || child.Nice != expectedNice {
+		t.Errorf("the child has policy %d and nice value %d, expected SCHED_BATCH and %d", child.Policy, child.Nice, expectedNice)
 	}
-	if policy := getPolicy(t, 0); policy != originalPolicy {
-		t.Errorf("policy of the caller is %d, expected %d", policy, originalPolicy)
+	if caller := getAttributes(t, 0); caller != original {
+		t.Errorf("attributes of the caller are %+v, expected %+v", caller, original)
 	}
 	ownSession, _ := unix.Getsid(0)
 	if session, err := unix.Getsid(pid); err != nil || session != ownSession {
