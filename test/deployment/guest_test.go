@@ -104,7 +104,11 @@ func (g *guest) migrate(hostName string) {
 // migrateToOtherHost alternates between the first two hosts.
 func (g *guest) migrateToOtherHost() {
 	g.site.t.Helper()
-	g.migrate(map[string]string{"host-0": "host-1", "host-1": "host-0"}[g.hostName])
+	g.migrate(g.getOtherHostName())
+}
+
+func (g *guest) getOtherHostName() string {
+	return map[string]string{"host-0": "host-1", "host-1": "host-0"}[g.hostName]
 }
 
 // session is an `ovgate connect` process whose echo of random messages is checked without a break.

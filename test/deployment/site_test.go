@@ -58,7 +58,7 @@ exec nsenter --target "$(cat "$LOG_DIRECTORY/${1#root@}.pid")" --net --mount --p
 type site struct {
 	t         *testing.T
 	directory string
-	// blocks holds the shell blocks of docs/deploy.md, by their first comment up to a comma.
+	// blocks holds the manual's shell blocks, by their first comment up to a comma.
 	blocks map[string]string
 	pids   map[string]string
 	guest  *guest
@@ -74,8 +74,10 @@ func createSite(t *testing.T) *site {
 	}
 	s := &site{t: t, directory: t.TempDir(), blocks: map[string]string{}, pids: map[string]string{}, clientMachine: "admin"}
 	t.Cleanup(s.checkLogs)
-	for _, match := range blockPattern.FindAllStringSubmatch(readFile(t, harness.GetRepositoryRoot(t), "docs", "deploy.md"), -1) {
-		s.blocks[match[1]] = match[2]
+	for _, page := range []string{"deploy.md", "operations.md", "control-store.md"} {
+		for _, match := range blockPattern.FindAllStringSubmatch(readFile(t, harness.GetRepositoryRoot(t), "docs", page), -1) {
+			s.blocks[match[1]] = match[2]
+		}
 	}
 	executable, err := os.Executable()
 	requireNoError(t, err)

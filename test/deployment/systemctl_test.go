@@ -21,7 +21,7 @@ import (
 func runSystemctl(arguments []string) error {
 	unit := arguments[len(arguments)-1]
 	switch verb := strings.Join(arguments[:len(arguments)-1], " "); verb {
-	case "enable --now":
+	case "enable --now", "start":
 		return startUnit(unit)
 	case "disable --now --no-block":
 		return signalUnit(unit, syscall.SIGTERM)
