@@ -33,7 +33,45 @@ A destination that waits for the guest to run would leave the source as the owne
 | The VM's address on the second interface | 512 ms |
 | The same, with the MAC address in the offer | 114 ms |
 
-The cost is that a new session to a suspended VM fails after 5 s instead of waiting.
+At first the VM then stayed `running`, so a new session failed after 5 s instead of waiting.
+
+| Option | Verdict |
+| --- | --- |
+| A new location state | Gateways of fc94469 refuse it |
+| The ordinary pause, with the host as its own destination | It signs a grant, disconnects the port and forwards packets to itself. The gateway's preloaded data would be lost, and it assumes delivery. |
+| (e+1, paused, owner) while the VM stays attached, then (e+1, running, owner) | Chosen. Gateways and the directory need no change. |
+
+It applies to every stop without a destination, also through QMP. The guest's first frame ends it, so no lost event can leave it in force. An arriving guest is exempt, because its last known state may be older than its first frame.
+
+## A second migration with the same offer
+
+If the destination's agent died between its announcement and its first write, the next host got the same grant and the same epoch. The gateways refused it, and the session hung until `vm place` (90 s in the test, which then gave up).
+
+| Option | Verdict |
+| --- | --- |
+| Write before announcing | The write waits for the end of libvirt's job, which would become part of every stall |
+| Let the key choose its epoch | An old key could no longer be voided by a higher epoch |
+| A second grant that every destination uses after its write | Needs no evidence, but gives every migration a second resume, in the middle of the repair of the guest's timers |
+| The same, only after an answer has shown another host at the first grant's epoch | Chosen. An ordinary migration is unchanged. |
+
+The ownership rule already allows it: the signer may take the VM back at the next epoch, so its grant for the epoch after that counts. Only one host replaces the offer, and only that one uses the spare grant. So one spare grant suffices for any number of migrations in between. Its cost is that the key of the previous offer stays valid, just as the previous owner's right does, until the new owner states a higher location.
+
+## The agent crashed libvirtd
+
+One run of the suite lost a migration with "client socket is closed", just after the destination's agent had been stopped. In a loop of starts and SIGTERMs without any domain, libvirtd died with SIGSEGV at the 398th, after logging "could not find event callback 32644" from `remoteClientFreePrivateCallbacks` on a worker thread. That function frees a client's subscriptions, and `remoteClientCloseFunc` calls it without a lock.
+
+The first guess was that only the library's calls to end the subscriptions raced with the close. Omitting those would have left the fault for every SIGKILL. A small client that closes its socket within 150 µs of its last call showed the whole kind, in 25 s for each row and 50 s for the last:
+
+| Subscriptions | Call in progress at the close | Connections | Crashes of libvirtd |
+| --- | --- | --- | --- |
+| 5 | The five that end them | 8,221 | 79 |
+| 5 | A listing | 8,168 | 67 |
+| 4 | A fifth subscription | 14,785 | 14 |
+| 0 | A first subscription | 26,802 | 9 |
+| 5 | None | 13,770 | 0 |
+| 0 | A listing | 59,010 | 0 |
+
+Probably a worker whose reply fails and the event loop both close the client. So the agent has two sockets, as in the last two rows, and SIGTERM waits for the subscriptions' replies. The loop then ran 2,500 times without a crash. A SIGKILL during the five subscriptions remains, with a chance of about 1 in 1,000 if it hits one. One socket for each subscription would not remove that.
 
 ## Stops and starts
 
@@ -55,6 +93,8 @@ A stop is final, and the exit of QEMU looks the same after a migration to a host
 | `ingress`, repaired at the netlink notification | Fails in the same way: the agent adds its qdisc between libvirt's two `tc` commands |
 | `ingress`, repaired after one query of the domain, which waits for libvirt's lock | Works. The shell stalls for 10 to 203 ms, until a retransmission. |
 
+libvirt's policer ends the classification of the frames that it passes, so the agent's filters must precede it, and sessions bypassed `--outbound`. With a limit of 200 kB/s, a transfer ran at 6.1 MB/s. A `tbf` qdisc on the agent's own device gives 196 kB/s, also after a migration. It is a second bucket. Sharing libvirt's action would need a change to its result, in a filter that libvirt owns.
+
 The agent redirects all of a domain's TAP devices, and lets ARP find the one with the VM's address. Choosing the first would fail after a replug, which puts the interface last.
 
 The default port stays 6081. A default that depends on `--libvirt` would change the endpoint of a host that already has VMs. The error for an occupied port names the remedy.
@@ -73,7 +113,7 @@ The longest time without an echo in a migration, with the blackout and beside an
 
 ## Limits
 
-- The test machine's kernel lacks Geneve, `act_police`, `sch_sfq` and `cls_fw`. A VXLAN device holds port 6081 instead, and libvirt's `tc` ignores the failure of those three. So no bandwidth limit was measured. KVM and vhost-net were not used.
-- A destination whose agent dies between its announcement and its first write leaves a used offer. A further migration then needs `vm place`, after which the sessions continued in a trial. Writing before announcing would put the end of libvirt's job into every stall.
+- The test machine's kernel lacks Geneve, `act_police`, `sch_sfq` and `cls_fw`. A VXLAN device holds port 6081 instead, and libvirt's `tc` ignores the failure of those three. One run of the steps for the port, the adoption and `domiftune` passed with the real modules, inside a QEMU guest with Debian's 6.1 kernel. Its time limits were raised for the nested emulation; the stalls were 97 to 310 ms. libvirt's own limits were not measured. KVM and vhost-net were not used.
+- `vm place` is still needed if the next agent also dies, between its write and its use of the spare grant, and the domain leaves that host too before the agent is back.
 - A destination that refuses a migration before the copy begins, and does not tell the source, keeps a valid key until the next migration.
 - A domain with an offer in its definition keeps its ID if the agent misses its stop and then first sees it suspended or resumed. The guest resets the old connections.
