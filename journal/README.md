@@ -14,6 +14,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [client-networks.md](client-networks.md) | Clients on laptops and behind proxies |
 | [client-stream.md](client-stream.md) | The client's stream |
 | [cold-start.md](cold-start.md) | Starting the whole fleet at once |
+| [connections-after-a-cut.md](connections-after-a-cut.md) | Connections that did not end after a gateway's loss or a cut |
 | [control-message-overload.md](control-message-overload.md) | Repeats must not sustain an overload |
 | [control-writes.md](control-writes.md) | How control nodes write to the store |
 | [coverage.md](coverage.md) | When a gateway covers a host |
@@ -30,6 +31,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [fleet-scale.md](fleet-scale.md) | The whole fleet on separate machines |
 | [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
+| [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
 | [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
 | [hot-vm-resume.md](hot-vm-resume.md) | The resume of a VM with thousands of sessions |
 | [hypervisor-stand-in.md](hypervisor-stand-in.md) | The hypervisor stand-in |

@@ -73,6 +73,7 @@ checksums itself, and the test delivers batches.
 - Congestion control is Reno, and every received batch is acknowledged at once, without a delayed ACK.
 - When gVisor retransmits a FIN in LAST-ACK or CLOSING, it moves to FIN-WAIT-1, and then stays in
   FIN-WAIT-2 for 60 s. The open connection count treats that state as closed once the peer's FIN has arrived.
+- RACK is [suspended](connections-after-a-cut.md) during the recovery from a timeout, so a retransmission that is lost in it may need another timeout.
 - The retransmission timeout count includes zero-window probes.
 - The guest answers only TCP, and opens no connection of its own.
 
