@@ -44,6 +44,9 @@ const (
 	flagUnverified
 	// flagHandshake lasts from the gateway's SYN until the guest's first segment without a SYN.
 	flagHandshake
+	// flagDisowned marks a dead connection that the guest has disowned. Its entry stays until the second Sweep,
+	// because a tickle SYN may still reach the listener, whose SYN-ACKs need a RST.
+	flagDisowned
 	flagsClosed = flagGatewayFin | flagGuestFin
 )
 
@@ -73,13 +76,22 @@ func (value entry) hasEnded() bool {
 	return value.flags&^(flagUnverified|flagHandshake) == flagsClosed && !value.isClosing
 }
 
+func (value entry) isDisowned() bool { return value.flags&flagDisowned != 0 }
+
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
 	entries map[Key]entry
 }
 
 // Len returns the number of connections, including recently closed ones.
-func (table *Table) Len() int { return len(table.entries) }
+func (table *Table) Len() (count int) {
+	for _, value := range table.entries {
+		if !value.isDisowned() {
+			count++
+		}
+	}
+	return count
+}
 
 func (table *Table) setEntry(key Key, value entry) {
 	if table.entries == nil {
@@ -154,7 +166,11 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 		next.flags &^= flagHandshake
 	}
 	// A SYN-ACK in answer to a tickle SYN comes from a listener, so the connection has ended.
-	if flags.Contains(header.TCPFlagRst) || (isDead && flags.Contains(header.TCPFlagSyn)) {
+	if isDead && flags.Intersects(header.TCPFlagRst|header.TCPFlagSyn) {
+		next.flags |= flagDisowned
+		next.idleCount, next.resetCount = 0, 0
+	}
+	if flags.Contains(header.TCPFlagRst) && !isDead {
 		delete(table.entries, key)
 	} else if next != previous {
 		table.entries[key] = next
@@ -202,7 +218,8 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 // and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
 	for key, value := range table.entries {
-		if (value.hasEnded() && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
+		isClosed := value.hasEnded() || value.isDisowned()
+		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
 			delete(table.entries, key)
 			continue
 		}
@@ -273,7 +290,7 @@ func (table *Table) AddUnverified(data []byte) error {
 	var saved Table
 	err := saved.Decode(data)
 	for key, value := range saved.entries {
-		if _, found := table.entries[key]; !found {
+		if _, found := table.entries[key]; !found && !value.isDisowned() {
 			table.setEntry(key, entry{incarnation: value.incarnation, flags: (value.flags & flagsClosed) | flagUnverified, idleCount: idleSweepCount})
 		}
 	}

@@ -121,6 +121,34 @@ func TestUnansweredTickleACKIsFollowedByASYN(t *testing.T) {
 	}
 }
 
+// Each case leaves the guest's listener with a half-open connection, whose SYN-ACK it repeats.
+func TestListenerIsResetAfterTheGuestDisownedTheConnection(t *testing.T) {
+	for name, firstAnswer := range map[string]header.TCPFlags{
+		"the tickle ACK is answered after the tickle SYN was sent": header.TCPFlagRst,
+		"a pause drops the RST for the first SYN-ACK":              header.TCPFlagSyn | ack,
+	} {
+		source := newOpenTable()
+		listTickles(source)
+		listTickles(source)
+		source.TrackOutbound(testKey, firstAnswer)
+		var table Table
+		if err := table.Decode(source.Encode()); err != nil {
+			t.Fatal(err)
+		}
+		if tickles := slices.Concat(listTickles(&table), table.Sweep()); len(tickles) > 0 {
+			t.Errorf("%s: the tickles are %v, expected none", name, tickles)
+		}
+		if _, isDead := table.TrackOutbound(testKey, header.TCPFlagSyn|ack); !isDead {
+			t.Errorf("%s: the SYN-ACK gets no RST", name)
+		}
+		table.Sweep()
+		table.Sweep()
+		if size := len(table.Encode()); size != 0 {
+			t.Errorf("%s: the table has %d bytes after two sweeps, expected 0", name, size)
+		}
+	}
+}
+
 func TestSavedEntryDoesNotReplaceATrackedOne(t *testing.T) {
 	var table Table
 	table.TrackInbound(testKey, 2, ack)

@@ -68,7 +68,7 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 				value.resetCount = 0
 			}
 		}
-		if value.resetCount < maxResetCount {
+		if value.resetCount < maxResetCount && !value.isDisowned() {
 			tickles = append(tickles, value.takeTickle(key))
 			value.resetCount++
 			table.entries[key] = value
