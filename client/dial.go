@@ -151,7 +151,7 @@ func (client *Client) requestTickets(ctx context.Context, target Target, needsSt
 		Target: target.Name, Port: uint32(target.Port), Tenant: client.selectTenant(target), NeedsFallback: true, NeedsStandby: needsStandby,
 	}
 	tickets, _, failure := callBrokers(ctx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
-		return client.brokers.service.IssueTickets(ctx, request)
+		return client.brokers.getService().IssueTickets(ctx, request)
 	})
 	if failure == nil {
 		client.applyRevocations(tickets.Revocations)
@@ -281,7 +281,7 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 	socket, err := client.options.dialServer(ctx, offer.Endpoint, waitForHandshakeTurn)
 	if err == nil {
 		fallback := client.holdFallback(plan.target, plan.tickets, offer)
-		tlsConfig := client.newGatewayTLS(plan.tickets.AdmissionHint, plan.resumed, fallback)
+		tlsConfig := client.newGatewayTLS(plan, offer.Incarnation, fallback)
 		conn := newConn(socket, tlsConfig, client.monitor, Info{Gateway: offer.Gateway, Incarnation: offer.Incarnation, GatewayEndpoint: offer.Endpoint})
 		conn.fallback = fallback
 		if err = conn.runHandshake(ctx); err == nil {

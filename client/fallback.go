@@ -44,18 +44,19 @@ func (slot *sessionSlot) Get(string) (*tls.ClientSessionState, bool) {
 
 func (slot *sessionSlot) Put(_ string, state *tls.ClientSessionState) { slot.state.Store(state) }
 
-// newGatewayTLS returns the configuration of one connection. resumed may be nil, and so may fallback,
-// which receives the gateway's TLS session ticket.
-func (client *Client) newGatewayTLS(admissionHint string, resumed *tls.ClientSessionState, fallback *heldFallback) *tls.Config {
+// newGatewayTLS returns the configuration of one connection to incarnation. fallback, which may be nil,
+// receives the gateway's TLS session ticket.
+func (client *Client) newGatewayTLS(plan gatewayPlan, incarnation uint64, fallback *heldFallback) *tls.Config {
 	config := client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	config.NextProtos = []string{frame.ALPN}
 	config.DynamicRecordSizingDisabled = true
 	// Go computes P-256 in assembly, which makes this hybrid cheaper than the one with X25519.
 	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 	switch {
-	case resumed != nil:
+	case plan.resumed != nil:
+		config.ServerName = frame.FormatFallbackName(incarnation, config.ServerName)
 		config.ClientSessionCache = &sessionSlot{}
-		config.ClientSessionCache.Put("", resumed)
+		config.ClientSessionCache.Put("", plan.resumed)
 		// The resumed secret has post-quantum secrecy. A full handshake with this curve would not.
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 		config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -68,7 +69,7 @@ func (client *Client) newGatewayTLS(admissionHint string, resumed *tls.ClientSes
 		config.ClientSessionCache = &fallback.session
 		config.ServerName = frame.FormatFallbackName(fallback.tickets.Offers[0].Incarnation, config.ServerName)
 	}
-	config.ServerName = admission.FormatServerName(admissionHint, config.ServerName)
+	config.ServerName = admission.FormatServerName(plan.tickets.AdmissionHint, config.ServerName)
 	return config
 }
 

@@ -49,6 +49,12 @@ func Release(conn *tls.Conn) bool {
 	return admitted.controller.removeConnection(admitted)
 }
 
+// RefuseHello closes the connection with ReasonUnavailable. It is for the tls.Config.GetConfigForClient
+// of a Controller, which precedes the key exchange.
+func RefuseHello(hello *tls.ClientHelloInfo) {
+	hello.Conn.(*admittedConn).sendRefusal(ReasonUnavailable)
+}
+
 // receiveWithoutBlocking takes what the socket holds. It leaves any error to the next read.
 func (conn *admittedConn) receiveWithoutBlocking(buffer []byte) {
 	raw, err := conn.Conn.(syscall.Conn).SyscallConn()

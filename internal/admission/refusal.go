@@ -11,12 +11,13 @@ import (
 // Reason names why a Controller closed a connection.
 type Reason string
 
-// The reasons. The client receives a retry delay for the first four.
+// The reasons. The client receives a retry delay for the first five.
 const (
 	ReasonFull             Reason = "full"
 	ReasonOverloaded       Reason = "overloaded"
 	ReasonQueueFull        Reason = "queue_full"
 	ReasonQueueTimeout     Reason = "queue_timeout"
+	ReasonUnavailable      Reason = "unavailable"
 	ReasonEvicted          Reason = "evicted"
 	ReasonHandshakeTimeout Reason = "handshake_timeout"
 	ReasonHandshakeSize    Reason = "handshake_too_large"

@@ -3,10 +3,16 @@ package gateway
 import (
 	"crypto/tls"
 	"log/slog"
+	"net"
+	"slices"
 
+	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/model"
 )
+
+// extensionPreSharedKey is the TLS extension of a resumption (RFC 8446, section 4.2.11).
+const extensionPreSharedKey = 41
 
 // newClientTLS returns the configuration of the client listener. Its TLS session tickets are for the
 // fallback gateway that the client's server name selects. Their secret comes from a hybrid key exchange,
@@ -16,14 +22,30 @@ func (inc *incarnation) newClientTLS() *tls.Config {
 	config.SessionTicketsDisabled = false
 	config.WrapSession = inc.sealTLSSession
 	config.UnwrapSession = inc.openTLSSession
+	config.GetConfigForClient = inc.admitResumption
 	return config
+}
+
+// admitResumption refuses a client whose fallback ticket would be refused after the key exchange. During
+// a control-plane outage, all clients of a lost gateway repeat theirs until it ends.
+func (inc *incarnation) admitResumption(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !slices.Contains(hello.Extensions, extensionPreSharedKey) {
+		return nil, nil
+	}
+	expected, isNamed := frame.ParseFallbackName(hello.ServerName)
+	isForPredecessor := isNamed && model.IncarnationID(expected) != inc.id
+	if isForPredecessor || inc.gate.getStatus().isDraining() || inc.subscription.CheckAccess(nil) != nil {
+		admission.RefuseHello(hello)
+		return nil, net.ErrClosed
+	}
+	return nil, nil
 }
 
 func (inc *incarnation) sealTLSSession(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 	// An error would end the handshake, and a ticket cannot be empty.
 	unusable := []byte{0}
 	reader, ok := frame.ParseFallbackName(connection.ServerName)
-	if !ok {
+	if !ok || connection.DidResume {
 		return unusable, nil
 	}
 	state, err := session.Bytes()

@@ -16,7 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/test/harness"
 )
 
@@ -226,8 +230,55 @@ func TestGatewayRefusesOutdatedFallbackTicket(t *testing.T) {
 			u := startUser(t)
 			u.killGateway(u.openSession(test.target))
 			test.change(u)
+			path := u.listTicketFiles()[0]
+			withoutTLS := readWithoutTLSSession(t, path)
+			u.expectAttempt(test.target, test.expected, true)
+			// The gateway may have refused the resumption, without seeing the ticket.
+			for _, kept := range u.listTicketFiles() {
+				check(t, os.Remove(kept))
+			}
+			check(t, os.WriteFile(path, withoutTLS, 0o600))
 			u.expectAttempt(test.target, test.expected, true)
 			u.expectGatewayRefusal()
+		})
+	}
+}
+
+// readWithoutTLSSession returns the content of a ticket file that needs a full handshake.
+func readWithoutTLSSession(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(path)
+	var stored ovgatev1.StoredFallback
+	check(t, errors.Join(err, proto.Unmarshal(content, &stored)))
+	stored.TlsState = nil
+	content, err = proto.Marshal(&stored)
+	check(t, err)
+	return content
+}
+
+func TestUnusableFallbackTicketCostsNoKeyExchange(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(u *user){
+		"gateway_draining": func(u *user) { u.RunOvgate("gateway", "drain", fallbackGateway) },
+		"control_plane_down": func(u *user) {
+			u.RunSim("node", "kill", "control-0")
+			time.Sleep(feed.MaxAccessAge)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const attemptCount = 2
+			u := startUser(t)
+			u.killGateway(u.openSession(vmTarget))
+			change(u)
+			for range attemptCount {
+				u.expectAttempt(vmTarget, "ingress_unavailable", true)
+			}
+			// The gateway counts a refusal after sending it.
+			harness.WaitUntil(t, harness.IOTimeout, func() error {
+				if count := harness.SumMetric(t, u.GetNode(fallbackGateway), "ovgate_gateway_refusals_total", `reason="unavailable"`); count != attemptCount {
+					return fmt.Errorf("the gateway refused %v handshakes, expected %d", count, attemptCount)
+				}
+				return nil
+			})
 		})
 	}
 }
