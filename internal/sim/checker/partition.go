@@ -14,7 +14,7 @@ const FaultHostPartition workload.FaultType = "host_partition"
 // recoveryTimeout is the promised stall. It counts from the end of a partition as from a resume.
 const recoveryTimeout = 2 * time.Second
 
-// indexPartitions sets the times at which each VM was on a host that was cut off.
+// indexPartitions sets the times at which each VM was on a host that was cut off, or paused for a move from or to one.
 func (checker *checker) indexPartitions() {
 	checker.hostPartitions = map[string]intervalSet{}
 	for _, fault := range checker.Faults {
@@ -32,6 +32,12 @@ func (checker *checker) indexPartitions() {
 		}
 		host, arrivalTime := vm.FirstHost, int64(0)
 		for _, pause := range vm.pauses {
+			// Neither hypervisor may run the VM until they have reached each other again.
+			for _, span := range slices.Concat(checker.hostPartitions[pause.Source], checker.hostPartitions[pause.Destination]) {
+				if span.overlaps(interval{pause.PauseTime, pause.RunningTime}) {
+					vm.partitions = append(vm.partitions, interval{max(span.start, pause.PauseTime), pause.RunningTime})
+				}
+			}
 			if pause.Aborted {
 				continue
 			}

@@ -59,3 +59,14 @@ func TestRecoveryCountsFromTheEndOfAPartition(t *testing.T) {
 		expectStalls(t, report, "client_to_guest", Milliseconds(test.toGuestMs))
 	}
 }
+
+func TestCommitAcrossAPartitionIsNoStall(t *testing.T) {
+	for host, expected := range map[string]Milliseconds{"host-1": 50, "host-2": 13050} {
+		s := newScenario(t)
+		s.addPartition(host)
+		s.addPause(9900, 10000)
+		s.input.Pauses[0].Destination, s.input.Pauses[0].RunningTime = "host-1", toTime(23000)
+		s.openSession(interactive, 0).addFrame(record.Client, 9950, 23050).closeInVerification()
+		expectStalls(t, s.check(nil), "client_to_guest", expected)
+	}
+}
