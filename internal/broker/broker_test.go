@@ -339,6 +339,18 @@ func TestSelectionFollowsFreeCapacityAndPrefersDistinctNodes(t *testing.T) {
 	}
 }
 
+func TestCongestionLowersAGatewaysWeightWithinABound(t *testing.T) {
+	getWeight := func(rate uint32) uint64 {
+		gateway := Gateway{Observation: Observation{Report: &ovgatev1.ReportGatewayRequest{SessionCapacity: 1, CongestionRate: rate}}}
+		return gateway.getWeight()
+	}
+	for rate, divisor := range map[uint32]uint64{9: 1, 30: 4, math.MaxUint32: 16} {
+		if weight := getWeight(rate); weight == 0 || weight*divisor != getWeight(0) {
+			t.Errorf("the weight is %d at the congestion rate %d, expected %d divided by %d", weight, rate, getWeight(0), divisor)
+		}
+	}
+}
+
 func TestTicketExpiresOnTheGatewaysClock(t *testing.T) {
 	now := time.Now()
 	gateway := Gateway{Observation: Observation{Report: &ovgatev1.ReportGatewayRequest{UptimeMs: 5000}, ReportedAt: now.Add(-time.Second)}}

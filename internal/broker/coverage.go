@@ -118,7 +118,7 @@ func (gateway *Gateway) computeTicketExpiry(now time.Time) uint64 {
 }
 
 // selectGateways draws up to maxOfferCount of candidates without replacement, in proportion to
-// their free capacity. A second incarnation of a node is drawn only if no other node is left.
+// their weights. A second incarnation of a node is drawn only if no other node is left.
 // It reorders candidates.
 func selectGateways(candidates []*Gateway, random *rand.Rand) []*Gateway {
 	for index := range min(len(candidates), maxOfferCount) {
@@ -133,7 +133,7 @@ func selectGateways(candidates []*Gateway, random *rand.Rand) []*Gateway {
 		if eligibleCount > 0 {
 			remaining = remaining[:eligibleCount]
 		}
-		drawn := drawByFreeCapacity(remaining, random)
+		drawn := drawByWeight(remaining, random)
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 	}
 	return candidates[:min(len(candidates), maxOfferCount)]
@@ -143,12 +143,27 @@ func (gateway *Gateway) hasSameNode(other *Gateway) bool {
 	return gateway.Record.Registration.Name == other.Record.Registration.Name
 }
 
-// drawByFreeCapacity returns an index of gateways, each of which has free capacity.
-func drawByFreeCapacity(gateways []*Gateway, random *rand.Rand) (drawn int) {
+// Each congestionRateStep of a gateway's congestion rate adds one to the divisor of its weight.
+const (
+	congestionRateStep = 10
+	maxWeightDivisor   = 16
+)
+
+// getWeight follows the free capacity, and falls if the gateway's link is saturated. It stays
+// positive, because that may be so for all gateways, or have its cause at the hosts.
+func (gateway *Gateway) getWeight() uint64 {
+	report := gateway.Report
+	divisor := min(1+uint64(report.CongestionRate)/congestionRateStep, maxWeightDivisor)
+	return uint64(report.SessionCapacity-report.SessionCount) * maxWeightDivisor / divisor
+}
+
+// drawByWeight returns an index of gateways, each of which has free capacity.
+func drawByWeight(gateways []*Gateway, random *rand.Rand) (drawn int) {
 	var total uint64
 	for index, gateway := range gateways {
-		free := uint64(gateway.Report.SessionCapacity - gateway.Report.SessionCount)
-		if total += free; random.Uint64N(total) < free {
+		weight := gateway.getWeight()
+		total += weight
+		if random.Uint64N(total) < weight {
 			drawn = index
 		}
 	}

@@ -72,6 +72,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		PublicPorts:         inc.getPublicPorts(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
 		StalledSessionCount: inc.stalledCount.Load(),
+		CongestionRate:      inc.congestionRate.Load(),
 
 		AcceptsConditionalTickets: true,
 	}

@@ -57,15 +57,16 @@ type incarnation struct {
 	clientSocket *tunnel.Socket
 	cookieKey    frame.CookieKey
 
-	mesh         *mesh.Mesh
-	subscription *feed.Subscription
-	reporter     *feed.Reporter
-	loops        []*monitoredLoop
-	dispatcher   *loop.Dispatcher
-	gate         *gate
-	locations    *locations
-	peers        peerViews
-	stalledCount atomic.Uint32
+	mesh           *mesh.Mesh
+	subscription   *feed.Subscription
+	reporter       *feed.Reporter
+	loops          []*monitoredLoop
+	dispatcher     *loop.Dispatcher
+	gate           *gate
+	locations      *locations
+	peers          peerViews
+	stalledCount   atomic.Uint32
+	congestionRate atomic.Uint32
 	// public is nil without a public address.
 	public *public.Server
 }

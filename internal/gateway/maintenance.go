@@ -32,6 +32,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 		case <-ticks:
 			inc.gate.expireTickets(inc.getTime())
 			inc.countStalledSessions()
+			inc.updateCongestionRate()
 			drain := inc.gate.getStatus().drain
 			if drain.GetDraining() && drain.DeadlineUnixMs != 0 && inc.subscription.GetContactAge() <= maxDeadlineContactAge {
 				inc.resetFraction(deadline.getResetFraction(drain.DeadlineUnixMs, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))

@@ -38,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		}
 		return 0
 	})
+	addGauge("congestion_rate", "Recent receipts a second that showed a congested path to a host.", func(inc *incarnation) float64 { return float64(inc.congestionRate.Load()) })
 	addGauge("heard_hosts", "Hosts that answer heartbeats.", func(inc *incarnation) float64 { return float64(len(inc.peers.heardHosts.Load().names)) })
 	addGauge("feed_lag_seconds", "Age of the oldest gap or backlog in the directory feed.", func(inc *incarnation) float64 { return inc.subscription.Lag().Seconds() })
 	newCounterOptions := func(name, help string) prometheus.CounterOpts {

@@ -25,3 +25,16 @@ func (inc *incarnation) updateFleetLoopCount() {
 		}
 	}
 }
+
+// congestionDecay halves the congestion rate in 3 s. Pacing makes a saturated link's queue come and go faster.
+const congestionDecay = 0.89
+
+// updateCongestionRate runs in each maintenanceInterval. Brokers give a gateway with a high rate fewer new sessions.
+func (inc *incarnation) updateCongestionRate() {
+	count := 0
+	for _, loop := range inc.loops {
+		count += loop.TakeCongestedReceiptCount()
+	}
+	rate := max(float64(count)/maintenanceInterval.Seconds(), congestionDecay*float64(inc.congestionRate.Load()))
+	inc.congestionRate.Store(uint32(rate))
+}

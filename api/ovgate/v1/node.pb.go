@@ -308,8 +308,10 @@ type ReportGatewayRequest struct {
 	LostPorts []*ReleasedPort `protobuf:"bytes,31,rep,name=lost_ports,json=lostPorts,proto3" json:"lost_ports,omitempty"`
 	// The gateway checks Ticket.conditions.
 	AcceptsConditionalTickets bool `protobuf:"varint,50,opt,name=accepts_conditional_tickets,json=acceptsConditionalTickets,proto3" json:"accepts_conditional_tickets,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The recent number of receipts a second that showed a congested path to a host.
+	CongestionRate uint32 `protobuf:"varint,70,opt,name=congestion_rate,json=congestionRate,proto3" json:"congestion_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
@@ -473,6 +475,13 @@ func (x *ReportGatewayRequest) GetAcceptsConditionalTickets() bool {
 		return x.AcceptsConditionalTickets
 	}
 	return false
+}
+
+func (x *ReportGatewayRequest) GetCongestionRate() uint32 {
+	if x != nil {
+		return x.CongestionRate
+	}
+	return 0
 }
 
 // ReleasedPort is a public port in quarantine.
@@ -1213,7 +1222,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\x98\x06\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xc1\x06\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1238,7 +1247,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x05drain\x18\x1e \x01(\v2\x10.ovgate.v1.DrainR\x05drain\x126\n" +
 	"\n" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +
-	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\"h\n" +
+	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\x12'\n" +
+	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\"h\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +

@@ -4,3 +4,6 @@ package loop
 func (loop *Loop) SetFleetLoopCount(count int) {
 	loop.postTask(func() { loop.scheduler.SetFleetLoopCount(count) })
 }
+
+// TakeCongestedReceiptCount returns the number of receipts on congested paths since its last call.
+func (loop *Loop) TakeCongestedReceiptCount() int { return loop.scheduler.TakeCongestedReceiptCount() }

@@ -103,6 +103,14 @@ func (path *Path) measureCongestion(receipt Receipt) {
 		link.addSample(isLost)
 	}
 	state.sampledAt = now
+	if path.IsCongested() {
+		path.scheduler.congestedReceiptCount.Add(1)
+	}
+}
+
+// TakeCongestedReceiptCount returns the number of receipts on congested paths since its last call. It is safe for concurrent use.
+func (scheduler *Scheduler) TakeCongestedReceiptCount() int {
+	return int(scheduler.congestedReceiptCount.Swap(0))
 }
 
 // confirmDelay follows a first late receipt with a probe, since the queue grows until the flows are paced.

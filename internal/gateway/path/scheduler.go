@@ -14,6 +14,7 @@
 package path
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/timerwheel"
@@ -37,16 +38,18 @@ func convertToSize(cost, segmentSize int) int {
 	return (cost*segmentSize + segmentSize + PacketCost - 1) / (segmentSize + PacketCost)
 }
 
-// Scheduler holds the paths of one event loop. Nothing in this package is safe for concurrent use.
+// Scheduler holds the paths of one event loop. Nothing in this package is safe for concurrent use,
+// unless it says so.
 type Scheduler struct {
 	getTime func() time.Duration
 	timers  *timerwheel.Wheel
 	// ready holds the paths that may have both waiting flows and window space.
 	ready fifo[*Path]
 	// initialWindow is this loop's share of fleetWindow.
-	initialWindow   int
-	silentPathCount int
-	linkLoss        linkLoss
+	initialWindow         int
+	silentPathCount       int
+	linkLoss              linkLoss
+	congestedReceiptCount atomic.Int64
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
