@@ -24,7 +24,6 @@ type Dispatcher struct {
 	stoppedCount           atomic.Int32
 
 	// The remaining fields belong to the goroutine in Run.
-	goroutines sync.WaitGroup
 	// descriptors holds wakeDescriptor, and then the epoll descriptor of each element of shared.
 	shared      []*Loop
 	descriptors []unix.PollFd
@@ -47,6 +46,10 @@ func NewDispatcher(loops []*Loop) (*Dispatcher, error) {
 
 // Run serves sessions until every loop has stopped.
 func (d *Dispatcher) Run() {
+	var goroutines sync.WaitGroup
+	for _, loop := range d.loops {
+		goroutines.Go(func() { d.runDetached(loop) })
+	}
 	var yielder yielder
 	for int(d.stoppedCount.Load()) < len(d.loops) {
 		d.waitForWork()
@@ -54,7 +57,7 @@ func (d *Dispatcher) Run() {
 		// Every condition for which a loop sets this is read again before the next wait.
 		d.needsRound.Store(false)
 	}
-	d.goroutines.Wait()
+	goroutines.Wait()
 	unix.Close(d.wakeDescriptor)
 }
 
@@ -113,14 +116,14 @@ func (d *Dispatcher) runRound() time.Duration {
 			continue
 		}
 		if d.policy.shouldDetach(now) && canDetach {
-			d.detachLoop(loop)
+			loop.detach()
 			continue
 		}
 		loop.runIteration(loop.waitForEvents(0))
 		now = d.getTime()
 		isBusy := d.policy.recordIteration(now) || loop.hasBacklog()
 		if loop.isStopping || (isBusy && canDetach) {
-			d.detachLoop(loop)
+			loop.detach()
 		}
 	}
 	return now
@@ -135,24 +138,30 @@ func (loop *Loop) announceWork(itemCount int) {
 	}
 	for _, other := range d.loops {
 		if other != loop && other.dispatcher.Load() != nil {
-			d.detachLoop(other)
+			other.detach()
 		}
 	}
 }
 
-func (d *Dispatcher) detachLoop(loop *Loop) {
+// detach passes a shared loop to its own goroutine.
+func (loop *Loop) detach() {
 	loop.dispatcher.Store(nil)
-	d.goroutines.Go(func() {
+	loop.detached <- struct{}{}
+}
+
+// runDetached is a loop's own goroutine. It outlives each return to d, and so keeps its grown stack.
+func (d *Dispatcher) runDetached(loop *Loop) {
+	for range loop.detached {
 		loop.runWhileBusy()
 		if loop.isStopping {
-			d.stoppedCount.Add(1)
-			loop.wakeDispatcher(d)
-			loop.shutDown()
-			return
+			break
 		}
 		loop.dispatcher.Store(d)
 		loop.wakeDispatcher(d)
-	})
+	}
+	d.stoppedCount.Add(1)
+	loop.wakeDispatcher(d)
+	loop.shutDown()
 }
 
 // wakeDispatcher has no effect after the loop's shutDown, which precedes the closing of the descriptor.
@@ -165,15 +174,15 @@ func (loop *Loop) wakeDispatcher(d *Dispatcher) {
 // runWhileBusy returns when the loop stops, or needs no thread of its own.
 func (loop *Loop) runWhileBusy() {
 	var yielder yielder
-	loop.now = time.Since(loop.config.StartTime)
-	meter := loadMeter{periodStart: loop.now}
+	end := time.Since(loop.config.StartTime)
+	budget := idleBudget{iterationEnd: end}
 	for !loop.isStopping {
-		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, loop.now+detachedPeriod) - loop.now)
+		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, end+budget.getTimeout()) - end)
 		start := time.Since(loop.config.StartTime)
 		loop.runIteration(events)
-		end := time.Since(loop.config.StartTime)
-		meter.busyTime += end - start
-		if load, hasEnded := meter.endPeriodIfDue(detachedPeriod, end); hasEnded && load < minDetachedLoad {
+		end = time.Since(loop.config.StartTime)
+		budget.recordIteration(start, end)
+		if len(events) == 0 && !loop.hasBacklog() && budget.getTimeout() == 0 {
 			return
 		}
 		yielder.yieldIfDue(end)
