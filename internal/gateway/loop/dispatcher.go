@@ -24,6 +24,7 @@ type Dispatcher struct {
 	stoppedCount           atomic.Int32
 
 	// The remaining fields belong to the goroutine in Run.
+	goroutines sync.WaitGroup
 	// descriptors holds wakeDescriptor, and then the epoll descriptor of each element of shared.
 	shared      []*Loop
 	descriptors []unix.PollFd
@@ -46,10 +47,6 @@ func NewDispatcher(loops []*Loop) (*Dispatcher, error) {
 
 // Run serves sessions until every loop has stopped.
 func (d *Dispatcher) Run() {
-	var goroutines sync.WaitGroup
-	for _, loop := range d.loops {
-		goroutines.Go(func() { d.runDetached(loop) })
-	}
 	var yielder yielder
 	for int(d.stoppedCount.Load()) < len(d.loops) {
 		d.waitForWork()
@@ -57,7 +54,7 @@ func (d *Dispatcher) Run() {
 		// Every condition for which a loop sets this is read again before the next wait.
 		d.needsRound.Store(false)
 	}
-	goroutines.Wait()
+	d.goroutines.Wait()
 	unix.Close(d.wakeDescriptor)
 }
 
@@ -116,14 +113,14 @@ func (d *Dispatcher) runRound() time.Duration {
 			continue
 		}
 		if d.policy.shouldDetach(now) && canDetach {
-			loop.detach()
+			d.detachLoop(loop)
 			continue
 		}
 		loop.runIteration(loop.waitForEvents(0))
 		now = d.getTime()
 		isBusy := d.policy.recordIteration(now) || loop.hasBacklog()
 		if loop.isStopping || (isBusy && canDetach) {
-			loop.detach()
+			d.detachLoop(loop)
 		}
 	}
 	return now
@@ -138,30 +135,24 @@ func (loop *Loop) announceWork(itemCount int) {
 	}
 	for _, other := range d.loops {
 		if other != loop && other.dispatcher.Load() != nil {
-			other.detach()
+			d.detachLoop(other)
 		}
 	}
 }
 
-// detach passes a shared loop to its own goroutine.
-func (loop *Loop) detach() {
+func (d *Dispatcher) detachLoop(loop *Loop) {
 	loop.dispatcher.Store(nil)
-	loop.detached <- struct{}{}
-}
-
-// runDetached is a loop's own goroutine. It outlives each return to d, and so keeps its grown stack.
-func (d *Dispatcher) runDetached(loop *Loop) {
-	for range loop.detached {
+	d.goroutines.Go(func() {
 		loop.runWhileBusy()
 		if loop.isStopping {
-			break
+			d.stoppedCount.Add(1)
+			loop.wakeDispatcher(d)
+			loop.shutDown()
+			return
 		}
 		loop.dispatcher.Store(d)
 		loop.wakeDispatcher(d)
-	}
-	d.stoppedCount.Add(1)
-	loop.wakeDispatcher(d)
-	loop.shutDown()
+	})
 }
 
 // wakeDispatcher has no effect after the loop's shutDown, which precedes the closing of the descriptor.
@@ -174,15 +165,15 @@ func (loop *Loop) wakeDispatcher(d *Dispatcher) {
 // runWhileBusy returns when the loop stops, or needs no thread of its own.
 func (loop *Loop) runWhileBusy() {
 	var yielder yielder
-	end := time.Since(loop.config.StartTime)
-	budget := idleBudget{iterationEnd: end}
+	loop.now = time.Since(loop.config.StartTime)
+	meter := loadMeter{periodStart: loop.now}
 	for !loop.isStopping {
-		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, end+budget.getTimeout()) - end)
+		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, loop.now+detachedPeriod) - loop.now)
 		start := time.Since(loop.config.StartTime)
 		loop.runIteration(events)
-		end = time.Since(loop.config.StartTime)
-		budget.recordIteration(start, end)
-		if len(events) == 0 && !loop.hasBacklog() && budget.getTimeout() == 0 {
+		end := time.Since(loop.config.StartTime)
+		meter.busyTime += end - start
+		if load, hasEnded := meter.endPeriodIfDue(detachedPeriod, end); hasEnded && load < minDetachedLoad {
 			return
 		}
 		yielder.yieldIfDue(end)

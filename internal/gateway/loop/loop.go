@@ -107,9 +107,8 @@ type Loop struct {
 	sessionCount                    atomic.Int32
 	// needsIteration and isSleeping let wake skip its system call while the loop runs.
 	needsIteration, isSleeping atomic.Bool
-	// dispatcher is nil while the loop runs on its own goroutine, which waits for detached.
+	// dispatcher is nil while the loop has its own goroutine.
 	dispatcher   atomic.Pointer[Dispatcher]
-	detached     chan struct{}
 	probe        delayProbe
 	overlayCosts overlayCosts
 
@@ -148,7 +147,6 @@ type Loop struct {
 func New(config Config) (*Loop, error) {
 	loop := &Loop{
 		config:       config,
-		detached:     make(chan struct{}, 1),
 		events:       make([]unix.EpollEvent, maxEventCount),
 		receiver:     config.Socket.NewReceiver(receiveBatchSize),
 		sender:       config.Socket.NewSender(),
