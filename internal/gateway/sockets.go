@@ -44,7 +44,7 @@ func (p *process) openSockets() (_ *sockets, err error) {
 	}()
 	options := tunnel.SocketOptions{Interceptor: p.options.TunnelInterceptor}
 	clientConfig := net.ListenConfig{KeepAlive: -1, Control: configureClientListener}
-	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{}); err != nil {
+	if s.clients, s.verdictQueries, err = s.listenOnPair(clientConfig, netip.MustParseAddrPort(p.config.Listen), tunnel.SocketOptions{MostlySends: true}); err != nil {
 		return nil, daemon.WrapSettingError("listen", err)
 	}
 	cluster := netip.MustParseAddrPort(p.config.ClusterListen)

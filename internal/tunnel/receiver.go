@@ -47,7 +47,7 @@ func (socket *Socket) NewReceiver(batchSize int) *Receiver {
 // Poll handles one batch without waiting, and reports whether more datagrams may be queued.
 // The caller must not close the socket concurrently.
 func (receiver *Receiver) Poll(handle DatagramHandler) bool {
-	count := receiver.receiveBatch(uintptr(receiver.socket.descriptor))
+	count := receiver.receiveBatch()
 	receiver.dispatchBatch(count, handle)
 	return count == len(receiver.headers)
 }
@@ -57,20 +57,20 @@ func (receiver *Receiver) Run(handle DatagramHandler, endBatch func()) {
 	// Read waits for the next readiness edge whenever the function returns false. A short batch
 	// has emptied the queue, which saves the system call that would return EAGAIN. After a full
 	// one the function returns true, so that Read notices a closed socket.
-	processBatch := func(descriptor uintptr) bool {
-		count := receiver.receiveBatch(descriptor)
+	processBatch := func(uintptr) bool {
+		count := receiver.receiveBatch()
 		receiver.dispatchBatch(count, handle)
 		if count > 0 && endBatch != nil {
 			endBatch()
 		}
 		return count == len(receiver.headers)
 	}
-	for receiver.socket.raw.Read(processBatch) == nil {
+	for receiver.socket.readRaw.Read(processBatch) == nil {
 	}
 }
 
-func (receiver *Receiver) receiveBatch(descriptor uintptr) int {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&receiver.headers[0])), uintptr(len(receiver.headers)), unix.MSG_DONTWAIT, 0, 0)
+func (receiver *Receiver) receiveBatch() int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(receiver.socket.descriptor), uintptr(unsafe.Pointer(&receiver.headers[0])), uintptr(len(receiver.headers)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		receiver.wasBatchFull = false
 		return 0

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -164,31 +165,41 @@ func (sender *Sender) extendLastMessage(destination netip.AddrPort, size int) bo
 
 // Flush transmits the queued datagrams.
 func (sender *Sender) Flush() {
-	socket, count := sender.socket, 0
-	for _, message := range sender.grouper.groupMessages(sender.pending, sender.arena) {
-		data := message.data
-		if !message.destination.Addr().Is4() ||
-			socket.interceptor != nil && socket.interceptor.Intercept(message.destination, data, message.segmentSize, socket.send) {
-			continue
-		}
-		if socket.isSilent(message.destination) {
-			socket.sendDirectly(message.destination, data, message.segmentSize)
-			continue
-		}
-		fillSendSlot(&sender.headers[count], &sender.slots[count], message.destination, data, message.segmentSize)
-		if count++; count == sendBatchSize {
-			sender.sendHeaders(count)
-			count = 0
-		}
+	if len(sender.pending) == 0 {
+		return
 	}
-	sender.sendHeaders(count)
+	messages := sender.grouper.groupMessages(sender.pending, sender.arena)
+	silent := sender.socket.getSilentAddresses()
+	sender.sendSelection(messages, sender.socket.raw, func(address netip.Addr) bool { return !silent[address] })
+	if len(silent) > 0 {
+		sender.sendSelection(messages, sender.socket.silentRaw, func(address netip.Addr) bool { return silent[address] })
+	}
 	sender.arena, sender.pending = sender.arena[:0], sender.pending[:0]
 }
 
-func (sender *Sender) sendHeaders(count int) {
+// sendSelection sends the messages for which isSelected reports true through raw.
+func (sender *Sender) sendSelection(messages []outgoingMessage, raw syscall.RawConn, isSelected func(netip.Addr) bool) {
+	socket, count := sender.socket, 0
+	for _, message := range messages {
+		if address := message.destination.Addr(); !address.Is4() || !isSelected(address) {
+			continue
+		}
+		if socket.interceptor != nil && socket.interceptor.Intercept(message.destination, message.data, message.segmentSize, socket.send) {
+			continue
+		}
+		fillSendSlot(&sender.headers[count], &sender.slots[count], message.destination, message.data, message.segmentSize)
+		if count++; count == sendBatchSize {
+			sender.sendHeaders(raw, count)
+			count = 0
+		}
+	}
+	sender.sendHeaders(raw, count)
+}
+
+func (sender *Sender) sendHeaders(raw syscall.RawConn, count int) {
 	if count > 0 {
 		sender.ready = sender.headers[:count]
-		_ = sender.socket.raw.Control(sender.transmit)
+		_ = raw.Control(sender.transmit)
 	}
 }
 

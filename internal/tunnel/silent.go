@@ -22,9 +22,11 @@ type AddressSet map[netip.Addr]bool
 // SetSilentAddresses names the machines that may be down. The caller must not change addresses afterwards.
 func (socket *Socket) SetSilentAddresses(addresses AddressSet) { socket.silent.Store(&addresses) }
 
-func (socket *Socket) isSilent(destination netip.AddrPort) bool {
-	addresses := socket.silent.Load()
-	return addresses != nil && (*addresses)[destination.Addr()]
+func (socket *Socket) getSilentAddresses() AddressSet {
+	if addresses := socket.silent.Load(); addresses != nil {
+		return *addresses
+	}
+	return nil
 }
 
 // openSilentDescriptor shares the endpoint only while it binds, so no other process can bind it too.

@@ -31,6 +31,8 @@ type SocketOptions struct {
 	// ExternalPoll keeps the descriptor out of the Go network poller, for a caller that has its
 	// own epoll loop. Such a socket does not support Receiver.Run.
 	ExternalPoll bool
+	// MostlySends keeps a sent datagram from waking a thread of the Go runtime. A received one costs slightly more.
+	MostlySends bool
 }
 
 // Socket is an IPv4 UDP socket with segmentation offload in both directions. Its methods are
@@ -42,6 +44,9 @@ type Socket struct {
 	endpoint    netip.AddrPort
 	interceptor Interceptor
 	send        SendFunc
+	// readRaw waits for input. It belongs to readPoller with SocketOptions.MostlySends, and otherwise to file.
+	readRaw    syscall.RawConn
+	readPoller *os.File
 
 	silent     atomic.Pointer[AddressSet]
 	silentFile *os.File
@@ -54,7 +59,7 @@ func Listen(endpoint netip.AddrPort, options SocketOptions) (*Socket, error) {
 		return nil, fmt.Errorf("listen on UDP %s: the underlay needs an IPv4 address", endpoint)
 	}
 	flags := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
-	if !options.ExternalPoll {
+	if !options.ExternalPoll && !options.MostlySends {
 		flags |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors with the poller.
 	}
 	descriptor, err := unix.Socket(unix.AF_INET, flags, 0)
@@ -63,7 +68,12 @@ func Listen(endpoint netip.AddrPort, options SocketOptions) (*Socket, error) {
 	}
 	socket := &Socket{file: os.NewFile(uintptr(descriptor), "tunnel"), descriptor: descriptor, interceptor: options.Interceptor}
 	socket.send = socket.sendDirectly
-	if err := socket.bindEndpoint(endpoint); err != nil {
+	err = socket.bindEndpoint(endpoint)
+	socket.readRaw = socket.raw
+	if err == nil && options.MostlySends {
+		err = socket.openReadPoller()
+	}
+	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("listen on UDP %s: %w", endpoint, err)
 	}
@@ -111,7 +121,11 @@ func (socket *Socket) Descriptor() int { return socket.descriptor }
 
 // Close closes the socket and ends Receiver.Run.
 func (socket *Socket) Close() error {
-	return errors.Join(socket.silentFile.Close(), socket.file.Close())
+	var err error
+	if socket.readPoller != nil {
+		err = socket.readPoller.Close() // This waits until Receiver.Run no longer uses the descriptor.
+	}
+	return errors.Join(err, socket.silentFile.Close(), socket.file.Close())
 }
 
 // Send transmits one datagram and does not retain it.
@@ -132,7 +146,7 @@ func (socket *Socket) sendDirectly(destination netip.AddrPort, message []byte, s
 	linkSendSlot(&headers[0], &slot)
 	fillSendSlot(&headers[0], &slot, destination, message, segmentSize)
 	raw := socket.raw
-	if socket.isSilent(destination) {
+	if socket.getSilentAddresses()[destination.Addr()] {
 		raw = socket.silentRaw
 	}
 	_ = raw.Control(func(descriptor uintptr) { sendMessages(descriptor, headers[:]) })
