@@ -9,17 +9,32 @@ import (
 	"time"
 )
 
-const slotCount = 512
+const (
+	slotCount = 512
+	// chunkCapacity gives a chunk 256 bytes.
+	chunkCapacity = 15
+)
 
 // Timer is an object that a Wheel visits.
 type Timer interface {
 	HandleTimer()
 }
 
+// chunk is a part of a slot. All slots share the chunks, because a burst of periodic timers passes
+// through every slot in turn, and would leave each with a slice of its size.
+type chunk struct {
+	next   *chunk
+	count  int
+	timers [chunkCapacity]Timer
+}
+
+type slot struct{ first, last *chunk }
+
 // Wheel is not safe for concurrent use. Every time is monotonic.
 type Wheel struct {
 	resolution time.Duration
-	slots      [slotCount][]Timer
+	slots      [slotCount]slot
+	freeChunks *chunk
 	occupied   [slotCount / 64]uint64
 	// nextTick is the first tick that has not been visited.
 	nextTick uint64
@@ -34,10 +49,45 @@ func New(resolution time.Duration) *Wheel { return &Wheel{resolution: resolution
 func (wheel *Wheel) Schedule(timer Timer, due time.Duration) time.Duration {
 	tick := min(max(uint64((due+wheel.resolution-1)/wheel.resolution), wheel.nextTick), wheel.nextTick+slotCount-2)
 	index := tick % slotCount
-	wheel.slots[index] = append(wheel.slots[index], timer)
+	wheel.appendTimer(&wheel.slots[index], timer)
 	wheel.occupied[index/64] |= 1 << (index % 64)
 	wheel.count++
 	return time.Duration(tick) * wheel.resolution
+}
+
+func (wheel *Wheel) appendTimer(target *slot, timer Timer) {
+	switch {
+	case target.last == nil:
+		target.first = wheel.acquireChunk()
+		target.last = target.first
+	case target.last.count == chunkCapacity:
+		target.last.next = wheel.acquireChunk()
+		target.last = target.last.next
+	}
+	target.last.timers[target.last.count] = timer
+	target.last.count++
+}
+
+func (wheel *Wheel) acquireChunk() *chunk {
+	acquired := wheel.freeChunks
+	if acquired == nil {
+		return &chunk{}
+	}
+	wheel.freeChunks = acquired.next
+	acquired.next = nil
+	return acquired
+}
+
+// visitChunk frees visited, and returns its successor.
+func (wheel *Wheel) visitChunk(visited *chunk) *chunk {
+	wheel.count -= visited.count
+	for _, timer := range visited.timers[:visited.count] {
+		timer.HandleTimer()
+	}
+	next := visited.next
+	*visited = chunk{next: wheel.freeChunks}
+	wheel.freeChunks = visited
+	return next
 }
 
 // Advance makes the visits that are due at now.
@@ -49,15 +99,13 @@ func (wheel *Wheel) Advance(now time.Duration) {
 			return
 		}
 		index := wheel.nextTick % slotCount
-		timers := wheel.slots[index]
+		due := wheel.slots[index].first
+		wheel.slots[index] = slot{}
 		wheel.nextTick++
-		wheel.count -= len(timers)
 		wheel.occupied[index/64] &^= 1 << (index % 64)
-		for _, timer := range timers {
-			timer.HandleTimer()
+		for due != nil {
+			due = wheel.visitChunk(due)
 		}
-		clear(timers)
-		wheel.slots[index] = timers[:0]
 	}
 }
 

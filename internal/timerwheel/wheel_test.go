@@ -41,3 +41,27 @@ func TestEachVisitHappensAtTheReturnedTime(t *testing.T) {
 		t.Errorf("%d visits, expected 2000", visitCount)
 	}
 }
+
+func TestBurstsInDifferentSlotsShareTheirMemory(t *testing.T) {
+	const burstSize = 1000
+	wheel, now, visitCount := New(time.Millisecond), time.Duration(0), 0
+	var timers []Timer
+	for index := range burstSize {
+		timers = append(timers, timerFunc(func() {
+			if visitCount%burstSize != index {
+				t.Fatalf("visit %d went to timer %d, expected the order of Schedule", visitCount, index)
+			}
+			visitCount++
+		}))
+	}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		now += time.Millisecond
+		for _, timer := range timers {
+			wheel.Schedule(timer, now)
+		}
+		wheel.Advance(now)
+	})
+	if expected := int(now.Milliseconds()) * burstSize; allocationCount != 0 || visitCount != expected {
+		t.Errorf("got %v allocations for each burst and %d visits, expected 0 and %d", allocationCount, visitCount, expected)
+	}
+}
