@@ -172,7 +172,11 @@ func (s *socket) writeSocket(data []byte) int {
 	if len(data) == 0 || !s.checkWritable() {
 		return len(data)
 	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+	flags := uintptr(unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT)
+	if s.isFinishing {
+		flags |= unix.MSG_MORE // shutDownIfFlushed follows, and its FIN joins the last segment.
+	}
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
 	switch errno {
 	case 0:
 		return int(count)
