@@ -206,5 +206,5 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 func (inc *incarnation) EndSession(summary *ovgatev1.Session, reason string) {
 	inc.gate.releaseSession()
 	inc.metrics.closes.WithLabelValues(reason).Inc()
-	auditClose(summary, reason)
+	inc.closeAuditor.addClose(summary, reason)
 }

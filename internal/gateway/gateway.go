@@ -37,6 +37,7 @@ type process struct {
 	credentials     *pki.Credentials
 	controls        *feed.Client
 	metrics         *metrics
+	closeAuditor    closeAuditor
 	current         atomic.Pointer[incarnation]
 }
 
@@ -64,6 +65,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
 	p.descriptorLimit -= min(config.Public.CountDescriptors(), p.descriptorLimit/2)
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
+	p.closeAuditor.handler = slog.Default().Handler()
+	defer p.closeAuditor.flushCloses()
 
 	registry := daemon.NewRegistry(credentials.ExpiresAt)
 	p.metrics = newMetrics(registry, &p.current)
