@@ -85,6 +85,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	defer stopWatching()
 	go credentials.Watch(watchContext, config.Credentials, nil)
 	config.applyMemoryLimit(p.descriptorLimit)
+	adviseHugePages()
 	go adjustGCPercent(watchContext)
 
 	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", monitoring.Addr)

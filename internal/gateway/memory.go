@@ -3,9 +3,13 @@ package gateway
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -16,7 +20,29 @@ const (
 	// A heap counts as large from largeHeapSize live bytes on, until it has shrunk to half of that.
 	largeHeapSize     = 32 << 20
 	heapCheckInterval = 500 * time.Millisecond
+	// The heap uses huge pages from hugePageHeapStart to hugePageHeapEnd bytes. Its first part holds the
+	// loops' receive buffers, most of which never become resident. The end covers loop.MaxSessionCount.
+	hugePageHeapStart = 64 << 20
+	hugePageHeapEnd   = 1 << 30
+	// hugePageBlockSize bounds what the runtime clears if a block begins in memory that was in use.
+	hugePageBlockSize = 8 << 20
 )
+
+// adviseHugePages asks for transparent huge pages at the addresses into which the heap will grow,
+// because a message touches a dozen objects of its session, each in another small page. The runtime has
+// no such setting, but it reuses the addresses of freed blocks. It touches a block only at that reuse.
+var adviseHugePages = sync.OnceFunc(func() {
+	var blocks [][]byte
+	for size := int64(hugePageBlockSize); size < min(debug.SetMemoryLimit(-1), hugePageHeapEnd); size += hugePageBlockSize {
+		block := make([]byte, hugePageBlockSize)
+		blocks = append(blocks, block)
+		if size > hugePageHeapStart {
+			_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // It fails only on a kernel without huge pages.
+		}
+	}
+	runtime.KeepAlive(blocks)
+	debug.FreeOSMemory()
+})
 
 // adjustGCPercent runs until ctx ends. It leaves an operator's GOGC in effect.
 func adjustGCPercent(ctx context.Context) {

@@ -1,6 +1,10 @@
 package gateway
 
-import "testing"
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 func TestGCPercentHasHysteresis(t *testing.T) {
 	percent := smallHeapGCPercent
@@ -16,5 +20,21 @@ func TestGCPercentHasHysteresis(t *testing.T) {
 		if percent = chooseGCPercent(percent, step.liveBytes); percent != step.expected {
 			t.Fatalf("the percentage is %d at %d live bytes, expected %d", percent, step.liveBytes, step.expected)
 		}
+	}
+}
+
+func TestHugePageAdviceLeavesNoResidentMemory(t *testing.T) {
+	getPeakSize := func() int64 {
+		var usage unix.Rusage
+		if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+			t.Fatal(err)
+		}
+		return usage.Maxrss << 10
+	}
+	before := getPeakSize()
+	adviseHugePages()
+	adviseHugePages()
+	if growth := getPeakSize() - before; growth > hugePageHeapStart {
+		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, hugePageHeapStart)
 	}
 }
