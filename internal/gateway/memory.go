@@ -20,10 +20,8 @@ const (
 	// A heap counts as large from largeHeapSize live bytes on, until it has shrunk to half of that.
 	largeHeapSize     = 32 << 20
 	heapCheckInterval = 500 * time.Millisecond
-	// The heap uses huge pages from hugePageHeapStart to hugePageHeapEnd bytes. Its first part holds the
-	// loops' receive buffers, most of which never become resident. The end covers loop.MaxSessionCount.
-	hugePageHeapStart = 64 << 20
-	hugePageHeapEnd   = 1 << 30
+	// The heap uses huge pages from largeHeapSize to hugePageHeapEnd bytes, which hold loop.MaxSessionCount sessions.
+	hugePageHeapEnd = 1 << 30
 	// hugePageBlockSize bounds what the runtime clears if a block begins in memory that was in use.
 	hugePageBlockSize = 8 << 20
 )
@@ -36,7 +34,7 @@ var adviseHugePages = sync.OnceFunc(func() {
 	for size := int64(hugePageBlockSize); size < min(debug.SetMemoryLimit(-1), hugePageHeapEnd); size += hugePageBlockSize {
 		block := make([]byte, hugePageBlockSize)
 		blocks = append(blocks, block)
-		if size > hugePageHeapStart {
+		if size > largeHeapSize {
 			_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // It fails only on a kernel without huge pages.
 		}
 	}

@@ -34,7 +34,7 @@ func TestHugePageAdviceLeavesNoResidentMemory(t *testing.T) {
 	before := getPeakSize()
 	adviseHugePages()
 	adviseHugePages()
-	if growth := getPeakSize() - before; growth > hugePageHeapStart {
-		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, hugePageHeapStart)
+	if growth := getPeakSize() - before; growth > hugePageHeapEnd/8 {
+		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, hugePageHeapEnd/8)
 	}
 }

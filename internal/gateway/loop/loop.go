@@ -38,6 +38,8 @@ const (
 	maxEventCount    = 8192
 	eventBatchSize   = 256
 	receiveBatchSize = 64
+	// A batch takes several system calls of receiveBufferCount messages, each of which needs 64 KiB.
+	receiveBufferCount = 8
 	// receiveBatchLimit and receivePacketLimit end an iteration's tunnel batches, so that clients get a turn.
 	// They cover the answers to eventBatchSize client events, so that new work cannot crowd them out.
 	receiveBatchLimit  = 16
@@ -148,7 +150,7 @@ func New(config Config) (*Loop, error) {
 	loop := &Loop{
 		config:       config,
 		events:       make([]unix.EpollEvent, maxEventCount),
-		receiver:     config.Socket.NewReceiver(receiveBatchSize),
+		receiver:     config.Socket.NewReceiver(receiveBufferCount),
 		sender:       config.Socket.NewSender(),
 		strayResets:  rate.NewLimiter(strayResetRate, strayResetRate),
 		ports:        newPortTable(config.Index, config.LoopCount),
@@ -257,7 +259,7 @@ func (loop *Loop) runIteration(events []unix.EpollEvent) {
 		// Sending first lets the guests work while the loop relays their earlier answers.
 		loop.flushTunnel()
 		loop.now = time.Since(loop.config.StartTime)
-		hasDatagrams = loop.receiver.Poll(loop.handleDatagram)
+		hasDatagrams = loop.receiveBatch()
 	}
 	if !hasDatagrams {
 		loop.tunnelReadUntil = loop.now

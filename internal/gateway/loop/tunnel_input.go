@@ -14,6 +14,16 @@ import (
 // senderProbeInterval limits the probes that a VM's packets from a newer location cause.
 const senderProbeInterval = 10 * time.Millisecond
 
+// receiveBatch handles up to receiveBatchSize messages, and reports whether more may be queued.
+func (loop *Loop) receiveBatch() bool {
+	for range receiveBatchSize / receiveBufferCount {
+		if !loop.receiver.Poll(loop.handleDatagram) {
+			return false
+		}
+	}
+	return true
+}
+
 // handleDatagram checks the identity of a guest's packet before TCP sees it.
 func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 	var outer tunnel.Header
