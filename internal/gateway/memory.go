@@ -16,7 +16,7 @@ const (
 	// The garbage collector lets the heap grow by a percentage of its live size. Sessions are most of a
 	// large heap and handshakes most of the garbage, so a large heap needs less than the default.
 	smallHeapGCPercent = 100
-	largeHeapGCPercent = 50
+	largeHeapGCPercent = 40
 	// A heap counts as large from largeHeapSize live bytes on, until it has shrunk to half of that.
 	largeHeapSize     = 32 << 20
 	heapCheckInterval = 500 * time.Millisecond
