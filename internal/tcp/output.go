@@ -20,6 +20,8 @@ type Status struct {
 	BacklogSize int
 
 	HasSentNewData bool
+	// IsPreloading means that no timer would notice the loss of the outstanding data.
+	IsPreloading bool
 	// OutstandingSize is the data that is sent and unacknowledged, and PipeSize the part of it that is in the network.
 	OutstandingSize, PipeSize int
 	// OldestSentAt and LatestSentAt are the last send times of the first and the last outstanding byte.

@@ -26,6 +26,7 @@ func (c *Conn) flushPreload(allowance Allowance, now time.Duration, status *Stat
 	if now < c.preloadEnd && c.isHoldingAck() {
 		c.flushData(allowance.DataSize, now)
 		c.send.describeData(status)
+		status.IsPreloading = true
 	}
 }
 

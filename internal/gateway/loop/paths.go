@@ -86,6 +86,17 @@ func (p *hostPath) OnRecovery() {
 	for r := range p.routes {
 		if r.isRunning() {
 			p.loop.resumeRoute(r)
+		} else {
+			r.cancelPreload()
+		}
+	}
+}
+
+// cancelPreload makes the resume retransmit what was sent during the pause.
+func (r *route) cancelPreload() {
+	for _, leg := range r.legs {
+		if leg.conn != nil {
+			leg.conn.Preload(0)
 		}
 	}
 }

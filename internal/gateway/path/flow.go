@@ -123,6 +123,9 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	if status.WindowIncrement > 0 {
 		flow.recordWindowUpdate(&status)
 	}
+	if status.IsPreloading {
+		flow.checkMTU()
+	}
 	path.probeIfDue()
 	if status.HasSentNewData || (status.WindowIncrement > 0 && status.IsGuestBacklogged) {
 		path.sampleIfDue()
