@@ -16,13 +16,15 @@ import (
 	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/wait"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
 // createFollowers precedes the metrics, which read the set.
 func (agent *Agent) createFollowers(ctx context.Context, config Config) {
 	agent.followers = qemu.NewSet(ctx, qemu.Config{
-		Agent: followerAgent{agent}, DataDirectory: config.DataDirectory, IngressRanges: config.parseIngressRanges(), Logger: agent.logger,
+		Agent: followerAgent{agent, ctx}, DataDirectory: config.DataDirectory, IngressRanges: config.parseIngressRanges(), Logger: agent.logger,
 		WaitForDomain: func(uuid string) { agent.domains.WaitForDomain(uuid) },
 	})
 }
@@ -30,7 +32,7 @@ func (agent *Agent) createFollowers(ctx context.Context, config Config) {
 // restoreFollowers follows the processes of an earlier agent, and then libvirt if that is configured.
 func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credentials *pki.Credentials) error {
 	agent.domains = libvirt.NewManager(ctx, libvirt.Config{
-		SocketPath: config.LibvirtSocket, Agent: followerAgent{agent}, Followers: agent.followers,
+		SocketPath: config.LibvirtSocket, Agent: followerAgent{agent, ctx}, Followers: agent.followers,
 		Mesh: agent.mesh, Controls: agent.controls, Credentials: credentials, Logger: agent.logger,
 	})
 	agent.closers = append(agent.closers, agent.followers.Close)
@@ -42,7 +44,11 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 }
 
 // followerAgent implements qemu.Agent and libvirt.Agent.
-type followerAgent struct{ *Agent }
+type followerAgent struct {
+	*Agent
+	// ctx ends with the agent.
+	ctx context.Context
+}
 
 func (agent followerAgent) GetEntry(id model.VMID) placement.Entry {
 	entry, _ := agent.getVM(id)
@@ -76,12 +82,27 @@ func (agent followerAgent) PauseVM(id model.VMID, destination model.Host) (connt
 	if err != nil || attached == nil {
 		return conntrack.Table{}, err
 	}
-	attached.ForwardOverdueSegments(model.Location{VM: id, Epoch: epoch, Host: destination})
+	if len(attached.GetOverdueSegments()) > 0 {
+		agent.goroutines.Go(func() {
+			agent.forwardOverdueSegments(attached, model.Location{VM: id, Epoch: epoch, Host: destination})
+		})
+	}
 	paused, err := decodeTransfer(handoff)
 	if err != nil {
 		return conntrack.Table{}, err
 	}
 	return paused.connections, nil
+}
+
+// forwardOverdueSegments sends them to the host of next for as long as that pause lasts, since the destination's buffer expires.
+func (agent followerAgent) forwardOverdueSegments(attached *datapath.Attachment, next model.Location) {
+	const interval = tunnel.MaxBufferAge * 2 / 3
+	for isRunning := true; isRunning; isRunning = wait.Sleep(agent.ctx, interval) {
+		if entry := agent.GetEntry(next.VM); entry.Role != placement.RolePaused || entry.Location.Epoch != next.Epoch {
+			return
+		}
+		attached.ForwardOverdueSegments(next)
+	}
 }
 
 func (agent followerAgent) ReleaseVM(id model.VMID) error {

@@ -71,9 +71,12 @@ func TestVMLeavesAHostAfterAnOutage(t *testing.T) {
 func createGuestVariants(t *testing.T, fleet *duplex.Fleet, firewall string) []*duplex.Guest {
 	addFirewall := []string{testenv.RequireProgram(t, "nft"), firewall}
 	disableTimestamps := []string{"sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_timestamps"}
+	// BBR would also send lost data without a copy or ICMP.
+	selectReno := []string{"sh", "-c", `"$0" route change $("$0" route show default) congctl reno`, testenv.RequireProgram(t, "ip")}
 	guests := []*duplex.Guest{fleet.Guest}
 	for name, commands := range map[string][][]string{
 		"firewall":               {addFirewall},
+		"firewall-reno":          {addFirewall, selectReno},
 		"no-timestamps":          {disableTimestamps},
 		"firewall-no-timestamps": {addFirewall, disableTimestamps},
 	} {

@@ -38,6 +38,8 @@ func TestGuestTimers(t *testing.T) {
 		t.Run("stepped clock with tcp_timestamps="+timestamps, s.testSteppedClock)
 	}
 	s.runInGuest(t, "echo 1 > /proc/sys/net/ipv4/tcp_timestamps")
+	// Unlike BBR, CUBIC sends no lost data without ICMP.
+	s.runInGuest(t, `/sbin/ip route replace default via 10.1.0.1 congctl cubic cwnd lock 4`)
 	t.Run("cut", s.testMigrationAfterCut)
 	t.Run("agent outage", s.testMigrationAfterAgentOutage)
 }
@@ -203,6 +205,7 @@ func (s *scenario) migrateAfterOutage(t *testing.T, beginOutage func(destination
 	beginOutage(destination)
 	time.Sleep(outageDuration)
 	source.startBlackout(t, destination)
+	time.Sleep(tunnel.MaxBufferAge)
 	source.switchOver(t, "completed")
 	s.requireReplyAfterResume(t, destination, session, replySize)
 }

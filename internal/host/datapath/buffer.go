@@ -27,19 +27,16 @@ type packetBuffers struct {
 
 type packetQueue struct {
 	packets []inboundPacket
-	size    int
-	// createdAt is the arrival of the first packet.
-	createdAt time.Time
+	// arrivalTimes has an element for each of packets.
+	arrivalTimes []time.Time
+	size         int
 }
 
 // add copies inbound to the queue of id, and reports whether it had room.
 func (buffers *packetBuffers) add(id model.VMID, inbound inboundPacket, now time.Time) bool {
-	if buffers.isStale(id, now) {
-		buffers.take(id) // The guest has run on its source since that pause.
-	}
 	queue := buffers.queues[id]
 	if queue == nil {
-		queue = &packetQueue{createdAt: now}
+		queue = &packetQueue{}
 		buffers.queues[id] = queue
 	}
 	size := len(inbound.Data) + bufferedPacketOverhead
@@ -47,15 +44,28 @@ func (buffers *packetBuffers) add(id model.VMID, inbound inboundPacket, now time
 		return false
 	}
 	queue.packets = append(queue.packets, inbound)
+	queue.arrivalTimes = append(queue.arrivalTimes, now)
 	queue.size += size
 	buffers.size += size
 	buffers.peakSize = max(buffers.peakSize, buffers.size)
 	return true
 }
 
-func (buffers *packetBuffers) isStale(id model.VMID, now time.Time) bool {
+// removeStalePackets returns their number. The guest may have run on its source since they arrived.
+func (buffers *packetBuffers) removeStalePackets(id model.VMID, now time.Time) (count int) {
 	queue := buffers.queues[id]
-	return queue != nil && now.Sub(queue.createdAt) > tunnel.MaxBufferAge
+	if queue == nil {
+		return 0
+	}
+	for ; count < len(queue.packets) && now.Sub(queue.arrivalTimes[count]) > tunnel.MaxBufferAge; count++ {
+		size := len(queue.packets[count].Data) + bufferedPacketOverhead
+		queue.size -= size
+		buffers.size -= size
+	}
+	clear(queue.packets[:count])
+	queue.packets = queue.packets[count:]
+	queue.arrivalTimes = queue.arrivalTimes[count:]
+	return count
 }
 
 // take removes and returns the packets of id, in the order of their arrival.
@@ -73,7 +83,9 @@ func (buffers *packetBuffers) take(id model.VMID) []inboundPacket {
 func (plane *Plane) bufferPacket(id model.VMID, inbound inboundPacket) bool {
 	plane.mutex.Lock()
 	defer plane.mutex.Unlock()
-	return plane.buffers.add(id, inbound, plane.GetTime())
+	now := plane.GetTime()
+	plane.CountDrops("buffer_stale", plane.buffers.removeStalePackets(id, now))
+	return plane.buffers.add(id, inbound, now)
 }
 
 // DropCancelledBuffers discards the packets of the VMs that table does not expect.
@@ -90,9 +102,7 @@ func (plane *Plane) DropCancelledBuffers(table *placement.Table) {
 // takeBufferLocked removes the buffer of a VM that resumes. It returns the packets for the guest, and
 // the guest's own from ForwardOverdueSegments. The caller holds Plane.mutex.
 func (plane *Plane) takeBufferLocked(id model.VMID) (inbound []inboundPacket, overdueSegments [][]byte) {
-	if plane.buffers.isStale(id, plane.GetTime()) {
-		plane.CountDrops("buffer_stale", len(plane.buffers.take(id)))
-	}
+	plane.CountDrops("buffer_stale", plane.buffers.removeStalePackets(id, plane.GetTime()))
 	buffered := plane.buffers.take(id)
 	inbound = buffered[:0]
 	for _, held := range buffered {
