@@ -165,15 +165,15 @@ func (loop *Loop) wakeDispatcher(d *Dispatcher) {
 // runWhileBusy returns when the loop stops, or needs no thread of its own.
 func (loop *Loop) runWhileBusy() {
 	var yielder yielder
-	loop.now = time.Since(loop.config.StartTime)
-	meter := loadMeter{periodStart: loop.now}
+	end := time.Since(loop.config.StartTime)
+	budget := idleBudget{iterationEnd: end}
 	for !loop.isStopping {
-		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, loop.now+detachedPeriod) - loop.now)
+		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, end+budget.getTimeout()) - end)
 		start := time.Since(loop.config.StartTime)
 		loop.runIteration(events)
-		end := time.Since(loop.config.StartTime)
-		meter.busyTime += end - start
-		if load, hasEnded := meter.endPeriodIfDue(detachedPeriod, end); hasEnded && load < minDetachedLoad {
+		end = time.Since(loop.config.StartTime)
+		budget.recordIteration(start, end)
+		if len(events) == 0 && !loop.hasBacklog() && budget.getTimeout() == 0 {
 			return
 		}
 		yielder.yieldIfDue(end)

@@ -51,12 +51,14 @@ func TestTasksRunWhileLoopsChangeThreads(t *testing.T) {
 				// A long task detaches a shared loop, and short ones let it return.
 				expectsShared := index%2 == 1
 				for isShared := !expectsShared; isShared != expectsShared; time.Sleep(time.Duration(index) * 10 * time.Microsecond) {
-					loop.runTaskAndWait(func() {
-						isShared = loop.dispatcher.Load() != nil
+					isNextIterationShared := make(chan bool)
+					loop.postTask(func() {
 						if !expectsShared {
 							time.Sleep(maxRoundTime)
 						}
+						loop.postTask(func() { isNextIterationShared <- loop.dispatcher.Load() != nil })
 					})
+					isShared = <-isNextIterationShared
 				}
 			}
 		})
@@ -99,5 +101,23 @@ func TestLoopsLeaveABusyDispatcher(t *testing.T) {
 	now = runPeriod(&policy, now, 1)
 	if first, second := policy.shouldDetach(now), policy.shouldDetach(now); !first || second {
 		t.Errorf("after a saturated period the decisions are %t and %t, expected only the first loop to leave", first, second)
+	}
+}
+
+func TestOnlyABusyLoopWaitsOnItsOwnThread(t *testing.T) {
+	const interval = 500 * time.Microsecond
+	var budget idleBudget
+	var now time.Duration
+	for _, step := range []struct {
+		load            float64
+		expectedTimeout time.Duration
+	}{{0.5, 0}, {0.7, maxIdleBudget}, {1, maxIdleBudget}, {0.5, 0}} {
+		for range 100 {
+			now += interval
+			budget.recordIteration(now-time.Duration(step.load*float64(interval)), now)
+		}
+		if timeout := budget.getTimeout(); timeout != step.expectedTimeout {
+			t.Errorf("the timeout at a load of %.1f is %s, expected %s", step.load, timeout, step.expectedTimeout)
+		}
 	}
 }

@@ -9,9 +9,9 @@ const (
 	maxRoundTime  = time.Millisecond
 	sharedPeriod  = 20 * time.Millisecond
 	maxSharedLoad = 0.95
-	// It returns after a detachedPeriod with a load below minDetachedLoad.
-	detachedPeriod  = 5 * time.Millisecond
+	// It returns when it has no input and has used up its idleBudget.
 	minDetachedLoad = 0.6
+	maxIdleBudget   = 2 * time.Millisecond
 	// maxRoundItemCount messages take about maxRoundTime.
 	maxRoundItemCount = receiveBatchSize
 )
@@ -60,4 +60,20 @@ func (policy *sharingPolicy) recordIteration(now time.Duration) (isLong bool) {
 	policy.meter.busyTime += duration
 	policy.iterationEnd = now
 	return duration >= maxRoundTime
+}
+
+// idleBudget is the time for which a detached loop may wait on its own thread. It grows at a load
+// above minDetachedLoad, and shrinks below that.
+type idleBudget struct{ remaining, iterationEnd time.Duration }
+
+func (budget *idleBudget) recordIteration(start, end time.Duration) {
+	earned := time.Duration(float64(end-start) * (1 - minDetachedLoad) / minDetachedLoad)
+	idleTime := start - budget.iterationEnd
+	budget.remaining = min(max(0, budget.remaining-idleTime)+earned, maxIdleBudget)
+	budget.iterationEnd = end
+}
+
+// getTimeout returns whole milliseconds, which are the unit of epoll_wait.
+func (budget *idleBudget) getTimeout() time.Duration {
+	return budget.remaining.Truncate(time.Millisecond)
 }
