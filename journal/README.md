@@ -12,6 +12,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [client-failover.md](client-failover.md) | Finding a broker and a gateway that answer |
 | [client-leg-credit.md](client-leg-credit.md) | Credit in both directions |
 | [client-networks.md](client-networks.md) | Clients on laptops and behind proxies |
+| [client-run-queue.md](client-run-queue.md) | Stalls inside the client's process |
 | [client-stream.md](client-stream.md) | The client's stream |
 | [cold-start.md](cold-start.md) | Starting the whole fleet at once |
 | [connections-after-a-cut.md](connections-after-a-cut.md) | Connections that did not end after a gateway's loss or a cut |
