@@ -61,7 +61,7 @@ These runs have the full fleet and ramp-up, and then 80 s with a drain, a gatewa
 | 14 | 65 ms for nodes and 260 ms for clients | The same, with a p99 that is 60 ms higher. Not kept. |
 | 15 | Row 13 with the whole workload | 531 attempts took over 10 s at the end of the ramp-up, while the hypervisor took 438 CPU-seconds of the run. The other promises held. Two further runs were stopped after ramp-ups without such a backlog. |
 | 16 | 1 s for clients during the ramp-up, and probes at once; the whole workload | The ramp-up's slowest connect took 1.9 s. But the reconnects after the machine loss took 18.7 s instead of 7.6, with 1,121 attempts over 10 s and a stall of 2.3 s. Why that stampede was slower is unknown. Alarms that had been set in the ramp-up also kept its coarse tick. |
-| 17 | 80 ms for nodes, 320 ms for clients and 960 ms in the ramp-up, which now ends on time (in use) | Every promise held with seeds 404, 405 and 406 ([capacity.md](../docs/capacity.md#300000-sessions-on-one-machine)). A quarter of the CPU time was idle in the steady state, and at least 4% in any 5 s. |
+| 17 | 80 ms for nodes, 320 ms for clients and 960 ms in the ramp-up, which now ends on time (in use) | Every promise held with seeds 404, 405 and 406 ([capacity.md](../docs/capacity.md)). A quarter of the CPU time was idle in the steady state, and at least 4% in any 5 s. |
 
 Rows 10 to 17 tuned the generator to this workload with seed 404, and rows 13, 16 and 17 each followed a failed run of the whole workload. [test-change-review.md](test-change-review.md) lists what a batched run makes easier and harder for the product.
 
