@@ -7,17 +7,20 @@ were not kept. So the faults were sought with a small workload that makes rare s
 1,200 migrations a minute, 1% loss, a killed gateway, and two of seven hosts cut off for 10 s, with 25% loss around the cut's end. Each guest printed the
 state of what remained, and a capture gave that connection's packets.
 
-Its first runs left 6, 9, 3, 6 and 3 connections. There were three causes, all in the agent. The first two fit the large runs, where no gateway had a
-session. After the first and the third were fixed, four runs left 0, 0, 0 and 1, which showed the second.
+Its first runs left 6, 9, 3, 6 and 3 connections. There were three causes. The first two fit the large runs, where no gateway had a
+session. After the first and the third were fixed, four runs left 0, 0, 0 and 1, which showed the second. A variant with duplicates and guests
+that push data then left 5, 5, 2 and 1, from two gaps in the first fix. With those closed, the same four seeds left none.
 
 ## A handshake that the gateway did not finish
 
 A guest in SYN-RECEIVED answers a tickle ACK with a RST, because the acknowledgment number is wrong, and keeps the connection. The agent took that RST as the
 confirmation and forgot the entry. Linux and gVisor both do that. No application has such a connection, and the guest's SYN-ACK timer ends it.
 
-The exact RST needs the SYN's sequence number, for which the handoff's record has no room. A flag fits: until the guest's first segment without a SYN, a dead
-connection gets the tickle SYN that already exists for firewalls, and its answer states the number. The state file does not have the flag, so after an agent's
-restart the guest's timer remains.
+The exact RST needs the SYN's sequence number, for which the handoff's record has no room. A flag fits: until the guest sends or acknowledges data, a dead
+connection gets the tickle SYN that already exists for firewalls, and its answer states the number. The first version cleared the flag at any segment without
+a SYN, but a guest in SYN-RECEIVED also sends bare ACKs. The state file does not have the flag, so after an agent's restart the guest's timer remains.
+
+A live gateway made the same mistake when it gave up a handshake with a cut-off host. It knows its SYN, so it now sends the exact RST before each tickle.
 
 ## A FIN that the gateway did not acknowledge
 

@@ -52,15 +52,16 @@ An **idle host** with 16 gateways is worse than in fc94469: 1.2, 1.5 and 1.4 ms 
 
 | Share of the process | Simulated host | Agent with a TAP |
 | --- | --- | --- |
-| Sleeping and waking: `epoll_pwait`, the context switch, Go's scheduler | 25% | 22% |
-| `sendmmsg`, with the peer's reception or the interrupt to it | 11% | 27% |
-| `recvmmsg` | 4% | 5% |
+| Sleeping and waking: `epoll_pwait`, the context switch, Go's scheduler | 19% | 22% |
+| `sendmmsg`, with the peer's reception or the interrupt to it | 12% | 27% |
+| `recvmmsg` | 5% | 5% |
 | `writev`, which runs the guest's TCP, and `read` | | 22% |
-| The guest: gVisor and the application | 40% | |
+| The guest: gVisor and the application | 44% | |
 | The agent's own code, and the rest | 20% | 24% |
 
 Garbage collection and the monitor thread have 1% each, and no Go function has more than 3%. The same guest answers in 8 µs in a loop. The rest is
-cache misses, since each wake-up finds the caches filled by other processes. `perf` attached to a process adds to the first row.
+cache misses, since each wake-up finds the caches filled by other processes. These profiles are of whole CPUs: `perf` attached to the processes
+tripled the share of the context switch.
 
 One loop over all descriptors would save one `epoll_pwait` and one `read`, an estimated 3%, and up to 7% more on a real host. It would put all VMs' bulk
 traffic on one core, and was not built. Only a data path in the kernel removes the wake-ups. A prototype with tc-eBPF halved a host's cost of an unbatched round
@@ -77,7 +78,7 @@ trip (113 to 51 µs). It bypasses the connection table, the copies of guests' se
 | Huge pages for the code, from outside | | 1.00 | No |
 | Huge pages for the heap, from outside | | 0.91, 0.91 | |
 | The same by `madvise` at the start (bc0e979) | Simulator | 0.94, from three periods with each half | No |
-| A time slice of 20 ms instead of 0.5 ms | Simulator | 0.97, one period | No |
+| A time slice of 3 or 20 ms instead of 0.5 ms, for all processes in turns of 150 ms | Simulator | 0.972 ± 0.011; 0.980 ± 0.014; other roles unchanged | No: under 1% of a run, for longer waits |
 | Each host on a fixed CPU | Simulator | 0.93, one period | No: it [raises the p99](simulator-cost.md) |
 
 The omitted ACKs were 6,000 of the 25,900 datagrams a second that one gateway's hosts send in `storm.yaml`, so the gateway gains too. gVisor acknowledges

@@ -54,13 +54,19 @@ func TestStreamSurvivesMigrations(t *testing.T) {
 	}
 }
 
-// acceptIdleConnections returns the guest's side of count new connections.
+// acceptIdleConnections returns the guest's side of count new connections. Every second one has carried
+// data, and so gets a tickle ACK instead of a SYN.
 func acceptIdleConnections(t *testing.T, dial func() net.Conn, listener net.Listener, count int) (connections []net.Conn) {
-	for range count {
-		dial()
+	for index := range count {
+		dialed := dial()
 		accepted, err := listener.Accept()
 		requireSuccess(t, err)
 		t.Cleanup(func() { accepted.Close() })
+		if index%2 == 0 {
+			_, writeErr := accepted.Write([]byte{1})
+			_, readErr := dialed.Read(make([]byte, 1))
+			requireSuccess(t, errors.Join(writeErr, readErr))
+		}
 		connections = append(connections, accepted)
 	}
 	return connections
@@ -129,8 +135,13 @@ func (path testPath) sendToListener(sequence, acknowledgment uint32, flags heade
 	}.Encode()
 	tcp := header.TCP(data[header.IPv4MinimumSize:])
 	tcp.SetAckNumber(acknowledgment)
+	tcp.SetWindowSize(0xffff) // In the checksum, this equals the zero that it replaces.
 	tcp.SetChecksum(^checksum.Checksum(tcp[8:12], ^tcp.Checksum()))
 	path.gateway.data.Send(path.agent.Host().Endpoint, encodeDatagram(path.gateway.newHeader(path.vm, 1), data[:]))
+}
+
+func (path testPath) receiveSegment(t *testing.T) header.TCP {
+	return header.IPv4(receiveValue(t, path.gateway.packets).data).Payload()
 }
 
 func TestVerdictEndsAnUnfinishedHandshake(t *testing.T) {
@@ -140,7 +151,11 @@ func TestVerdictEndsAnUnfinishedHandshake(t *testing.T) {
 			port, _ := startGuest(t)
 			path := newTestPath(t, port)
 			path.sendToListener(1, 0, header.TCPFlagSyn)
-			reply := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload())
+			reply := path.receiveSegment(t)
+			// A bare ACK, which a segment outside the window causes, does not end the handshake.
+			path.sendToListener(1<<30, 0, header.TCPFlagSyn)
+			for path.receiveSegment(t).Flags() != header.TCPFlagAck {
+			}
 			destination := path.cluster.startHost("b")
 			migrateVM(t, path.agent, destination, path.vm, port)
 			path.agent = destination
@@ -151,7 +166,7 @@ func TestVerdictEndsAnUnfinishedHandshake(t *testing.T) {
 			path.gateway = path.cluster.startGateway("gateway-1", ingressAddress)
 			path.gateway.greet(path.agent)
 			path.sendToListener(2, reply.SequenceNumber()+1, header.TCPFlagAck|header.TCPFlagFin)
-			if flags := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload()).Flags(); !flags.Contains(header.TCPFlagRst) {
+			if flags := path.receiveSegment(t).Flags(); !flags.Contains(header.TCPFlagRst) {
 				t.Fatalf("the guest answered with the flags %q, expected a RST", flags)
 			}
 		})
@@ -167,11 +182,17 @@ func TestVerdictResetsConnectionWhoseWindowContainsZero(t *testing.T) {
 			path := newTestPath(t, port)
 			path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
 			path.sendToListener(initialSequence, 0, header.TCPFlagSyn)
-			reply := header.TCP(header.IPv4(receiveValue(t, path.gateway.packets).data).Payload())
+			reply := path.receiveSegment(t)
 			path.sendToListener(initialSequence+1, reply.SequenceNumber()+1, header.TCPFlagAck)
 			accepted, err := listener.Accept()
 			requireSuccess(t, err)
 			defer accepted.Close()
+			// A connection that has carried no data would get a SYN.
+			_, err = accepted.Write([]byte{1})
+			requireSuccess(t, err)
+			for len(path.receiveSegment(t).Payload()) == 0 {
+			}
+			path.sendToListener(initialSequence+1, reply.SequenceNumber()+2, header.TCPFlagAck)
 
 			requireSuccess(t, errors.Join(path.agent.mesh.AddVerdict(path.gateway.verdict), accepted.SetDeadline(time.Now().Add(testTimeout))))
 			if _, err := accepted.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "reset") {

@@ -64,6 +64,11 @@ func (c *Conn) GetProbeNumbers() (sequence, acknowledgment uint32) {
 	return uint32(c.send.getProbeSequence()), uint32(c.receive.next)
 }
 
+// GetHandshakeEnd reports whether the connection awaits its SYN-ACK, and returns the sequence number after the SYN.
+func (c *Conn) GetHandshakeEnd() (sequence uint32, isAwaited bool) {
+	return uint32(c.send.next), c.state == stateSynSent
+}
+
 // getProbeSequence returns an old sequence number, which makes the guest repeat its ACK and window.
 func (s *sender) getProbeSequence() seqnum.Value {
 	if s.isUnconfirmed {

@@ -33,6 +33,9 @@ type guestLeg struct {
 	resetRoundCount uint16
 	// The tickles carry the connection's own numbers, since a guest's firewall drops others.
 	tickleSequence, tickleAcknowledgment uint32
+	// handshakeEnd is the sequence number after the SYN, if isHandshakeAborted.
+	handshakeEnd       uint32
+	isHandshakeAborted bool
 }
 
 // connectGuest opens a connection to the session's current target.
@@ -172,6 +175,7 @@ func (leg *guestLeg) OnClosed(err error) {
 
 // abort resets the connection, and keeps the port until the guest confirms that it has none.
 func (leg *guestLeg) abort() {
+	leg.handshakeEnd, leg.isHandshakeAborted = leg.conn.GetHandshakeEnd()
 	leg.conn.Abort()
 	leg.tickleSequence, leg.tickleAcknowledgment = leg.conn.GetProbeNumbers()
 	leg.flow.Reset()

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/timerwheel"
 )
@@ -141,6 +143,16 @@ func (leg *guestLeg) sendTickle() {
 	leg.tickleCount++
 	tickle := packet.NewTickle(leg.loop.config.IngressAddress.As4(), leg.remote.Addr().As4(), leg.port, leg.remote.Port())
 	tickle.Sequence, tickle.Acknowledgment = leg.tickleSequence, leg.tickleAcknowledgment
-	encoded := tickle.Encode()
+	if leg.isHandshakeAborted {
+		// The guest's sequence number is unknown. In SYN-RECEIVED it answers the tickle with a RST, and yet keeps the connection.
+		reset := tickle
+		reset.Sequence, reset.Flags = leg.handshakeEnd, header.TCPFlagRst
+		leg.sendEmptySegment(reset)
+	}
+	leg.sendEmptySegment(tickle)
+}
+
+func (leg *guestLeg) sendEmptySegment(segment packet.EmptySegment) {
+	encoded := segment.Encode()
 	copy(leg.ReservePacket(len(encoded)), encoded[:])
 }

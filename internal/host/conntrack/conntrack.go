@@ -42,7 +42,7 @@ const (
 	// flagDead marks a connection that is known to belong to a gateway with a verdict.
 	flagDead
 	flagUnverified
-	// flagHandshake lasts from the gateway's SYN until the guest's first segment without a SYN.
+	// flagHandshake lasts from the gateway's SYN until the guest sends or acknowledges data.
 	flagHandshake
 	// flagDisowned marks a dead connection that the guest has disowned. Its entry stays until the second Sweep,
 	// because a tickle SYN may still reach the listener, whose SYN-ACKs need a RST.
@@ -162,7 +162,7 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	if flags.Contains(header.TCPFlagFin) {
 		next.flags |= flagGuestFin
 	}
-	if !flags.Contains(header.TCPFlagSyn) {
+	if flags.Intersects(header.TCPFlagPsh | header.TCPFlagFin) {
 		next.flags &^= flagHandshake
 	}
 	// A SYN-ACK in answer to a tickle SYN comes from a listener, so the connection has ended.
@@ -204,6 +204,9 @@ func (table *Table) TrackGuestAck(key Key, ack seqnum.Value) (hasAdvanced bool) 
 		return false
 	}
 	hasAdvanced = value.guestAck != 0 && value.guestAck.LessThan(ack)
+	if hasAdvanced {
+		value.flags &^= flagHandshake
+	}
 	value.guestAck = ack
 	table.entries[key] = value
 	return hasAdvanced

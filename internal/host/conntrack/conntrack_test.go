@@ -22,7 +22,7 @@ const (
 func newOpenTable() *Table {
 	table := &Table{}
 	table.TrackInbound(testKey, 1, header.TCPFlagSyn)
-	table.TrackOutbound(testKey, ack)
+	table.TrackOutbound(testKey, ack|header.TCPFlagPsh)
 	return table
 }
 

@@ -33,7 +33,7 @@ type Tickle struct {
 }
 
 // takeTickle returns a SYN after an unanswered ACK, and otherwise an ACK. A dead connection also gets
-// a SYN during its handshake, where the guest would answer an ACK with a RST and yet keep the connection.
+// a SYN while it may be in its handshake, where the guest would answer an ACK with a RST and yet keep the connection.
 func (value *entry) takeTickle(key Key) Tickle {
 	isSYN := value.hasUnansweredACK || (value.isDead() && value.flags&flagHandshake != 0)
 	value.hasUnansweredACK = !isSYN
