@@ -88,6 +88,10 @@ gateway takes it as the answer to a probe.
 Huge pages were reverted. A destination's heap grows during a resume, and the first touch of 2 MiB is slow in a virtual machine: 4 of 22 resumes of a hot VM
 were delayed by 9 to 13 ms instead of 1.3 ms.
 
+**The gain does not show at full size.** One later run of each workload had 99 µs a message in `storm.yaml` and 101 µs in `failures.yaml`. The gateways' and
+clients' costs had risen too, and the earlier build of `storm.yaml` may still have batched the gateway's sends, so the runs are not comparable. That profile has the
+shares above. Not tried: groups of CPUs for the hosts, which would keep a host near its cached data without tying it to one busy CPU.
+
 ## The layout
 
 `host.Agent` held the socket, the ports, the buffers and the resets beside the daemon's duties. They are now `datapath.Plane`. An attachment must appear and
