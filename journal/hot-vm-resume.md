@@ -62,3 +62,22 @@ A gateway probes a VM's host from the first retransmission timeout on. Three tai
 | With the silence measured for the VM | 335 | 263 | 228 | 201 |
 
 The first version of the test showed only 557 ms: its timers were equal, so the same connection got every credit. By reasoning, the delay could not break P1, since none of the three location paths needs the report. It delayed the directory lookup, and the resume after a short cut between gateway and host.
+
+## Why a hot VM misses 25 ms
+
+The workload had `storm.yaml`'s two hot VMs at full size, 4 gateways, 24 hosts and 4,700 sessions on 6 virtual cores, with 11 migrations of each hot VM. The machine's other cores were busy. Profiles covered the 50 ms after each resume.
+
+| Part | CPU time in ms, mean of both VMs |
+| --- | --- |
+| The stand-in guest, on one goroutine | 28.5, of which 20.8 before it takes another packet |
+| The agent's `Resume` | 2.5 |
+| All gateways, with their other traffic | 52 |
+| All clients, with theirs | 39 |
+
+So the guest alone exceeds the goal, with every waiting byte already in its receive ring. Its 1,500 sessions each read a probe and write an answer. Nothing is lost or repeated: a log of the packets to the guest had at most 2 duplicates in a resume. The maximum is about twice the median. It belongs to messages that were sent after the resume or need a second round trip, and so wait behind the answers and ACKs of the first one. The same arithmetic applies to a fleet's hot VM of 2,500 sessions, whose stall is this queue plus the network's delay; we did not run it on many machines again.
+
+| Change | Median of the database VM's longest stalls, ms: without; with | Kept |
+| --- | --- | --- |
+| An idle connection with preloaded data repeats no ACK. About 750 of 4,000 packets to the guest were such ACKs. | 87, 66; 76, 51 | Yes |
+| The guest sends after 96 packets instead of 128 KiB | 93, 87, 66; 81, 86, 100 | No |
+| Loop iterations of a quarter of the size | 93; 80 | No: within the spread |

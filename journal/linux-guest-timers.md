@@ -214,7 +214,7 @@ Times are in ms. The benchmark's rows are the range of three runs. Those with on
 - gVisor never cuts a retransmission to the window, which cost it 500 ms. Its IP identification of 0 now excludes it.
 - The QEMU tests first passed on fc94469. The outage ended just at a retransmission, and `cwnd lock` has no effect until a connection to that peer has ended.
 
-### What still breaks the 2 s
+### What that version left
 
 | Case | Evidence |
 | --- | --- |
@@ -222,3 +222,64 @@ Times are in ms. The benchmark's rows are the range of three runs. Those with on
 | BBR, no timestamps, ICMP dropped, a running clock, and one or a few segments of a write's second flight unacknowledged | Staged: 13.8 s after 8 s. Its backoff cannot be reset, so its persist timer cannot be used. |
 | BBR in that flight, with a timeout of seconds from an earlier freeze | Reasoned. Both windows cost more than 2 s. |
 | BBR and a stepped clock, with an ACK that waits in the guest's receive ring at the stop | Reasoned: no node can withdraw it. It probably caused one stall of 2.8 s in a draft of the QEMU test, at a load average of 190. |
+
+## Fourth version: SACK blocks instead of the guest's timers
+
+Every earlier repair ended in a wait for the guest's persist or retransmission timer, so each needed a way to shorten that timer. We read Linux 6.12 for a way to make a guest send without one, and tested against 7.3.
+
+| Fact | Use |
+| --- | --- |
+| A D-SACK counts as one delivered packet, but frees no segment, so it gives no rate sample. BBR raises its congestion window to 4 at any delivery. | A guest that has timed out sends a further segment, at its old rate. The third version had dismissed D-SACKs, because they mark nothing as lost. |
+| The SACK for that segment is the low sample. It also resets the two times from which the next sample starts, and RACK marks the earlier data as lost. | That ACK leaves a gap of one byte and a window of 32, so the only transmission at the low rate has one byte. |
+| The most recently sent segment of an ACK determines its sample. | The ACK for that byte is a sample of one round trip. |
+
+The request must name the guest's exact SND.UNA, so it follows a retransmission timeout. A probe follows it, whose answer shows that no segment is coming. A timer would not do: a segment that crossed the small window's ACK would end that window.
+
+Times are in ms, from single runs of the staged test, with an outage of 8 s unless noted.
+
+| Case | Before | After |
+| --- | --- | --- |
+| BBR, neither timestamps nor ICMP, 1 to 4 segments | 13,800 | 8-9 |
+| The same after a cut, with a host's copy | Not run | 398-1,019 |
+| BBR with a timeout of about 2 s from an earlier freeze | 1,920 | 9 |
+| BBR with default options, a pause of 5 s | About 300 | 8 |
+| BBR, 1 to 20 segments lost in a cut, no copy, no ICMP | Its own timer: over 5,000 | 763-1,036 |
+| CUBIC in that cut | Over 5,000 | 5,083-5,394 |
+| CUBIC, neither timestamps nor ICMP | 1,000 | 1,001 |
+
+**This adds a mechanism, of about 170 lines.** We wanted it to replace the small window and the measurement of the guest's timeout. But it needs SACK and a further segment, and guests without them would have lost the protection that they have.
+
+### What failed
+
+| Attempt | Result |
+| --- | --- |
+| The request only after the second of measurement, and a gap of 32 bytes | 1,525 ms, of which 525 were the pacing of those bytes |
+| The D-SACK alone, for lost data | BBR sent it at once, and then paced for 5 to 13 s. |
+| A false SACK for CUBIC's lost data, so that F-RTO undoes the timeout | CUBIC sent everything except its first segment, also with 39 later ones acknowledged. The undo leaves that segment marked as retransmitted, and `tcp_mark_skb_lost` clears that mark only on a segment that was already lost. It took 5.4 s, as without the SACK. |
+| Leaving an idle guest's last byte unacknowledged until it writes again | Rejected by reasoning: see the second proof below. |
+
+### Faults in the third version
+
+A capture of `smaller_mtu` showed that data lost just after a resume counted as lost in the outage. Such a guest has no backoff for ICMP to revert, and the small window withheld the SACKs, so it waited for a timeout. The ACK for its retransmission was then one byte short, as meant for the persist timer, which cost a second and doubled timeout. SACKs now pass once the guest has sent after its answer, and new data gets an exact ACK.
+
+With four QEMU tests on four cores, one of eight stepped clocks stalled for 2.9 s. The pause had lost the last ACK, and the guest ran its expired timers more than 20 ms after its answer, by when the gateway had concluded that nothing was outstanding. It now waits 400 ms if the guest had data and a window for it, since such a guest would have sent with that ACK. A guest without either still gets 20 ms. Twelve further stepped clocks, with six tests on five cores, stalled for 294 to 523 ms.
+
+Under QEMU, the source's copies expired at the destination in a blackout of over 1.5 s. The source now repeats them until the pause ends.
+
+### What no gateway can repair
+
+These follow from Linux's source. They hold for any gateway and agent that change nothing inside the guest.
+
+**One lost segment, without a copy or ICMP.** Let the source's agent be down while the guest sends its last segment, and let QEMU migrate the guest. The bytes then exist only in its socket. Linux retransmits from its timers, from two ICMP handlers, and from `tcp_xmit_retransmit_queue`, which skips a segment that is marked as retransmitted. A TCP packet clears that mark in two ways. RACK needs the delivery of a segment that was sent later, and there is none. A D-SACK must cover the segment, and blocks that start at SND.UNA are refused. The timer is moved only by the delivery of a segment, and an ACK for any part of this one would lose bytes. So P1's "no gaps" and its 2 s conflict here, and we keep the bytes.
+
+**An idle BBR guest with a backoff that nothing resets.** Its last, short segment is unacknowledged after the pause, and it writes again a moment after the resume. There are three answers:
+
+1. Acknowledge it with a window of at least one segment. The next segment is paced at one per pause.
+2. Acknowledge it with a smaller window. New data waits for the persist timer, which has the backoff. Only an RTT sample or ICMP resets that, and without timestamps a retransmitted segment gives no sample.
+3. Do not acknowledge all of it. A guest with Nagle's algorithm then holds its next small write, and sends nothing that tells it from an idle one.
+
+We chose the first, which harms only BBR with an expired estimate. Staged, a write 2 s after the resume took 3.7 and 4.7 s.
+
+**An ACK in the receive ring at a step of the clock.** The guest takes the low sample and sends its burst before it reads any later packet. No node knew of the stop when it delivered that ACK.
+
+Two neighbors of these cases are not proved, only unsolved. CUBIC with several lost segments might be made to re-arm its timer through RACK's reordering timer; that needs the boundaries of segments that we never saw, and we did not try it. BBR without SACK, timestamps and ICMP could be made to split a second unacknowledged segment.

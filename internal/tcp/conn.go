@@ -106,7 +106,8 @@ func (c *Conn) Pause(now time.Duration) {
 func (c *Conn) Resume(now time.Duration) {
 	c.Pause(now)
 	c.isPaused = false
-	if now < c.preloadEnd && len(c.send.flights) > 0 {
+	isPreloaded := now < c.preloadEnd && len(c.send.flights) > 0
+	if isPreloaded {
 		c.send.handlePreloadDelivery(now)
 	} else {
 		c.send.handleResume()
@@ -121,8 +122,8 @@ func (c *Conn) Resume(now time.Duration) {
 		if c.pausedAt-receive.lastData < recentActivityPeriod {
 			receive.repeatAck(shortRepeatCount)
 		}
-		// The ACK of an idle connection also tells a host without a handoff that it exists.
-		receive.isRepeatDue = true
+		// The ACK of an idle connection also tells a host without a handoff that it exists, as preloaded data does.
+		receive.isRepeatDue = receive.isRepeatDue || receive.repeatsLeft > 0 || !isPreloaded
 		receive.isAckDue = receive.isAckDue || receive.acknowledged != receive.next
 	}
 }

@@ -53,3 +53,15 @@ func TestLostPreloadIsRetransmittedAtTheResume(t *testing.T) {
 		})
 	}
 }
+
+func TestPreloadReplacesTheAckOfAnIdleConnection(t *testing.T) {
+	s := startRestartScript(t, true, 10)
+	s.now += recentActivityPeriod
+	s.Pause(s.now)
+	s.ConfirmReachable()
+	s.Preload(s.now + time.Second)
+	s.Write([]byte("a"))
+	s.expect("A 0+1 ack 0")
+	s.pauseFor(300*time.Millisecond, 0, 0)
+	s.expect("")
+}

@@ -1,13 +1,10 @@
 package tcp
 
 import (
-	"encoding/binary"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
-
-	"github.com/ovgate/ovgate/internal/packet"
 )
 
 // A restart repairs the guest's sender after an outage: a pause, or a cut between gateway and host.
@@ -43,7 +40,9 @@ const (
 	// maxTimeoutMeasurement bounds the wait for the two transmissions that show the guest's timeout.
 	maxTimeoutMeasurement = time.Second
 	// guestTimerLatency is the time in which a guest runs the timers that a step of its clock has expired.
-	guestTimerLatency = 20 * time.Millisecond
+	// One that is short of CPU time may need maxGuestTimerLatency.
+	guestTimerLatency    = 20 * time.Millisecond
+	maxGuestTimerLatency = 400 * time.Millisecond
 	// maxRestartAttemptCount bounds the probes, and then the repairs that cause no progress.
 	maxRestartAttemptCount = 8
 	// unreachableCount exceeds the backoff that Linux's default tcp_retries2 allows.
@@ -89,7 +88,7 @@ type restart struct {
 	maySkipProbe bool
 
 	// guestUnacknowledged is an upper bound of the guest's SND.UNA. It is exact if hasTimedOut, which
-	// takes a second retransmission, since the first may be a tail loss probe.
+	// takes a retransmission that cannot be the tail loss probe.
 	guestUnacknowledged            seqnum.Value
 	hasRetransmission, hasTimedOut bool
 	// guestNext, answeredAt and elapsed are from the answer. elapsed is the time since lastData on the guest's clock.
@@ -325,7 +324,8 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 		isTimerDriven = isDuplicate || (len(in.payload) > 0 && sentAt-r.idleTime >= minGuestTimeout)
 	}
 	if isDuplicate {
-		r.hasTimedOut = r.hasTimedOut || (r.hasRetransmission && !isCopy)
+		mayBeLossProbe := !r.hasRetransmission && in.getPayloadEnd().Size(c.receive.next) < c.write.mss
+		r.hasTimedOut = r.hasTimedOut || (!mayBeLossProbe && !isCopy)
 		r.hasRetransmission = true
 		if in.sequence.LessThan(r.guestUnacknowledged) {
 			r.guestUnacknowledged = in.sequence
@@ -392,204 +392,4 @@ func (c *Conn) handleNewData(in *incoming, now time.Duration) {
 		receive.isAckDue = true
 		c.restart = nil
 	}
-}
-
-// advanceRestart precedes the data and the ACK of a Flush.
-func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
-	r, isUrgent := c.restart, c.isRestartUrgent()
-	if !isUrgent && (!r.isDue || !hasAllowance) {
-		return
-	}
-	r.isDue = false
-	switch {
-	case r.phase == restartAnswered:
-		if window, isChosen := c.chooseWindow(now); isChosen {
-			c.releaseAck(window, now)
-		}
-	case r.phase == restartResampled:
-		r.window = 0
-		c.releaseAck(0, now)
-	case r.phase == restartResampling && r.attemptCount == maxResamplingCount:
-		c.releaseAck(c.write.mss, now)
-	case r.phase == restartResampling:
-		c.acknowledgeRequestedData(now)
-	case r.attemptCount == maxRestartAttemptCount:
-		c.restart = nil
-		c.receive.isAckDue = true
-	case r.phase == restartReleased:
-		c.repeatRepair(now)
-	case r.maySkipProbe && !isUrgent && (c.send.hasBacklog() || c.send.getPipe() > 0):
-		r.deadline = now + minGuestTimeout
-	default:
-		c.probeGuest(now)
-	}
-	r.maySkipProbe = false
-	if r.isDue {
-		c.advanceRestart(hasAllowance, now) // The step has entered restartRequesting.
-	}
-}
-
-func (c *Conn) probeGuest(now time.Duration) {
-	size := 1
-	if c.restart.phase == restartRequesting {
-		c.requestSegment(now)
-		size = requestProbeSize
-	}
-	// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
-	c.emitSegment(segment{sequence: c.send.unacknowledged - 1 - seqnum.Value(size), flags: header.TCPFlagAck, payloadSize: size, isProbe: true}, now)
-	c.restart.startAttemptTimer(now)
-}
-
-func (c *Conn) hasLostGuestData() bool { return c.receive.next.LessThan(c.restart.guestNext) }
-
-// isSenderLinux excludes gVisor, which has Linux's options, but no IP identification, and cuts no retransmission to the window.
-func (c *Conn) isSenderLinux() bool { return c.isGuestLinux && c.restart.identification != 0 }
-
-// chooseWindow reverts the guest's backoff if that is needed, and returns the window for its next transmission,
-// or 0 for no limit. It reports false if it must first see the guest's timer, or request a segment.
-func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen bool) {
-	r, mss := c.restart, c.write.mss
-	segmentCount := time.Duration((r.guestUnacknowledged.Size(c.receive.next) + mss - 1) / mss)
-	isLinux := c.isSenderLinux()
-	outage := r.elapsed
-	if !r.hasRetransmission && !c.hasLostGuestData() {
-		outage -= r.idleTime
-	}
-	switch {
-	case outage < minGuestTimeout:
-		return 0, true
-	case c.receive.getWindow() < smallRestartWindow:
-		// The guest's persist timer backs off until the window opens.
-		return mss, true
-	case c.hasLostGuestData():
-		c.revertBackoff(r.guestUnacknowledged)
-		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
-		isSampled := c.write.isContinuedBy(c.receive.next, c.send.unacknowledged) || (segmentCount > 0 && c.write.hasSentBulk)
-		if isSampled && isLinux && r.requestCount == 0 {
-			return smallRestartWindow, true
-		}
-		return 0, true
-	case !c.isRateSampled():
-		return 0, true
-	case segmentCount == 0:
-		// Only a retransmission shows that the outage has lost the last ACK.
-		r.deadline = r.answeredAt + guestTimerLatency
-		if c.write.isRunOpen(c.receive.next) {
-			window = mss
-		}
-		return window, now >= r.deadline || r.idleTime >= recentActivityPeriod
-	}
-	segmentInterval := outage / segmentCount
-	if segmentInterval <= maxSegmentInterval || !isLinux {
-		return mss, true
-	}
-	r.deadline = r.answeredAt + maxTimeoutMeasurement
-	isMeasured := r.timeoutBound != 0 || now >= r.deadline
-	if c.hasSACK && r.requestCount == 0 && (r.hasTimedOut || isMeasured) {
-		r.beginRequest()
-		return 0, false
-	}
-	// The small window costs the guest's timeout, which the echo or else revertBackoff frees of its backoff.
-	if r.isRevertDue {
-		c.revertBackoff(r.guestUnacknowledged)
-	}
-	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
-		return smallRestartWindow, true
-	}
-	return mss, isMeasured
-}
-
-// releaseAck acknowledges all data, with the guest's current timestamp.
-func (c *Conn) releaseAck(window seqnum.Size, now time.Duration) {
-	r, receive := c.restart, &c.receive
-	c.timestamps.recent = r.timestamp
-	if r.window == 0 || (window != 0 && window < r.window) {
-		r.window = window
-	}
-	receive.isRepeatDue = false
-	if r.window != 0 || r.hasRetransmission || c.hasLostGuestData() {
-		receive.isAckDue = true
-		receive.repeatAck(shortRepeatCount)
-	} else if receive.timerAt == 0 {
-		receive.timerAt = now + repeatInterval // A cut may have lost the last ACK.
-	}
-	if r.window == 0 && !c.hasLostGuestData() {
-		c.restart = nil
-		return
-	}
-	r.phase = restartReleased
-	r.attemptCount = 0
-	r.segmentsLeft = 2
-	r.exactAckEnd = now + exactAckPeriod
-	r.deadline = now + smallWindowTimeout
-	if c.hasLostGuestData() {
-		r.deadline = now + MaxRetransmissionTimeout
-	}
-}
-
-// repeatRepair handles a guest that has sent nothing since the release.
-func (c *Conn) repeatRepair(now time.Duration) {
-	c.receive.isAckDue = true
-	if !c.hasLostGuestData() {
-		c.receive.repeatAck(shortRepeatCount)
-		c.restart = nil
-		return
-	}
-	c.revertBackoff(c.receive.next)
-	r := c.restart
-	if r.window != 0 {
-		r.window = c.write.mss // Not every guest cuts a retransmission to the window.
-	}
-	r.deadline = now + MaxRetransmissionTimeout
-	r.attemptCount++
-	// The guest may ignore ICMP.
-	if c.hasSACK && c.isSenderLinux() && r.requestCount < maxRequestCount {
-		r.guestUnacknowledged = c.receive.next
-		r.beginRequest()
-	}
-}
-
-// revertBackoff sends ICMP errors "network unreachable" for the guest's segment at sequence. If that is
-// its SND.UNA, each reverts one doubling of its timeout, and it retransmits once that has passed (RFC 6069).
-func (c *Conn) revertBackoff(sequence seqnum.Value) {
-	lost := packet.EmptySegment{SourcePort: uint16(c.ports), DestinationPort: uint16(c.ports >> 16), Sequence: uint32(sequence)}
-	binary.BigEndian.PutUint32(lost.Source[:], uint32(c.addresses))
-	binary.BigEndian.PutUint32(lost.Destination[:], uint32(c.addresses>>32))
-	message := lost.EncodeUnreachable()
-	for range unreachableCount {
-		copy(c.owner.ReservePacket(len(message)), message[:])
-	}
-	c.restart.isRevertDue = false
-}
-
-// advertiseRestartWindow is receiver.advertiseWindow during a restart.
-func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (acknowledgment seqnum.Value, window uint16) {
-	r, receive := c.restart, &c.receive
-	if repair := outgoing.repair; repair != nil {
-		return repair.acknowledgment, receive.encodeWindow(repair.window)
-	}
-	if c.isHoldingAck() {
-		window = uint16(receive.getWindow() >> receive.windowScale)
-		if outgoing.isProbe {
-			// A guest without the connection takes the sequence number of its RST from this.
-			return receive.next, window
-		}
-		if r.guestUnacknowledged.LessThan(r.heldAcknowledgment) {
-			return r.guestUnacknowledged, window
-		}
-		return r.heldAcknowledgment, window
-	}
-	acknowledgment, window = receive.advertiseWindow()
-	if r.window == smallRestartWindow && now >= r.exactAckEnd && !c.hasLostGuestData() {
-		acknowledgment--
-	}
-	if r.window != 0 {
-		window = min(window, receive.encodeWindow(r.window))
-	}
-	return acknowledgment, window
-}
-
-// encodeWindow returns the smallest window field that permits size bytes.
-func (r *receiver) encodeWindow(size seqnum.Size) uint16 {
-	return uint16(min((size+1<<r.windowScale-1)>>r.windowScale, 0xFFFF))
 }

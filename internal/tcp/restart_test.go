@@ -293,6 +293,9 @@ func TestSteppedClockGetsTheSmallWindowAfterItsTimeout(t *testing.T) {
 	s.expect("A -2+1 ack 1976")
 	s.sendSegment(2*fullSize, 0)
 	s.expect("")
+	s.now += 5 * guestTimerLatency
+	s.RunTimers(s.now)
+	s.expect("")
 	s.sendSegment(2*fullSize, fullSize)
 	s.expect("")
 	s.now += 200 * time.Millisecond
