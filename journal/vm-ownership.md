@@ -62,3 +62,9 @@ The deterministic simulation found all but the last three. It passes seeds 0 to 
 
 - An owner can tell different nodes different things about its own VM, and a node that has missed a move still trusts the former owner. `vm place` overrides both.
 - The proof is lost if the directory is behind, and every host and gateway that held the chain has restarted. A move from an agent of fc94469 has none either, if that agent is upgraded before the directory has the move. The VM then shows as misplaced.
+
+## A held packet must ask the recorded host
+
+`realclients.TestClientsSurviveMigrations` hung once in 23 migrations with forwarding as the only location path. One gateway's sessions had counted 22 migrations, and both waited for the guest. Before the chain check, the guest's packets from the new host were acknowledged, and the ACK provoked the old host's redirect. Now they were held, so nothing went to the old host, and the guest's retransmissions changed nothing.
+
+A held packet now makes the VM suspect, as a timeout does: the gateway probes the recorded host, and asks the directory after a second. The first version of `TestClientThatOnlyReadsFollowsEachPath` passed without the fix, because its guest wrote every 20 ms and a delayed ACK always reached the old host. With 600 ms it hung for the whole minute.

@@ -60,12 +60,20 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 		loop.config.Metrics.CountDrop("unregistered_source")
 		return
 	}
-	// The packet suggests a resume, but only an authenticated answer moves the route.
-	if (outer.Epoch > r.location.Epoch || outer.Epoch == r.location.Epoch && r.isPaused()) && loop.now >= r.nextProbe {
+	isInChain := source == r.location.Host.Endpoint || loop.config.Gateway.IsChainEndpoint(outer.VM, source)
+	isNewer := outer.Epoch > r.location.Epoch || outer.Epoch == r.location.Epoch && r.isPaused()
+	// Either suggests a resume, but only an authenticated answer moves the route.
+	if (isNewer || !isInChain) && loop.now >= r.nextProbe {
 		r.nextProbe = loop.now + senderProbeInterval
-		loop.config.Gateway.ProbeEndpoint(source, outer.VM)
+		if isNewer {
+			loop.config.Gateway.ProbeEndpoint(source, outer.VM)
+		}
+		if !isInChain {
+			// A held packet gets no ACK that would provoke the recorded host's redirect.
+			loop.config.Gateway.ReportTimeout(outer.VM)
+		}
 	}
-	if source != r.location.Host.Endpoint && !loop.config.Gateway.IsChainEndpoint(outer.VM, source) {
+	if !isInChain {
 		loop.config.Metrics.CountDrop("host_not_in_chain")
 		loop.held.addDatagram(outer.VM, source, datagram)
 		return
