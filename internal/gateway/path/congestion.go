@@ -91,6 +91,7 @@ func (path *Path) measureCongestion(receipt Receipt) {
 			path.minRoundTrip += min(excess, (now-state.sampledAt)/routeChangeDivisor)
 		}
 		state.excessDelay = excess
+		path.scheduler.latestExcess, path.scheduler.latestExcessAt = excess, now
 	}
 	// Packets keep their order, so a receipt for a repetition means that the first probe was lost.
 	isLost := path.unansweredSince != 0 && receipt.SentAt > path.unansweredSince && !path.IsSilent()
@@ -117,6 +118,16 @@ func (scheduler *Scheduler) TakeCongestedReceiptCount() int {
 func (path *Path) confirmDelay() {
 	if path.congestion.lateSince != 0 && path.congestion.excessDelay == 0 {
 		path.RequestProbe()
+	}
+}
+
+// adoptLinkDelay follows a probe's timeout. If another path has just measured a queue, the probe probably
+// waits there too. This path's own measurement would take two more round trips, in which that queue grows.
+func (path *Path) adoptLinkDelay(now time.Duration) {
+	state, scheduler := &path.congestion, path.scheduler
+	isOverdue := now-path.unansweredSince > path.getToleratedRoundTrip() && !path.IsSilent()
+	if isOverdue && state.excessDelay < scheduler.latestExcess && now-scheduler.latestExcessAt < maxSampleAge {
+		state.excessDelay, state.lateSince = scheduler.latestExcess, path.unansweredSince
 	}
 }
 

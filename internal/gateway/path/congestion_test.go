@@ -145,3 +145,18 @@ func TestOnlyLossOnManyPathsIsCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdueProbeAdoptsTheDelayOfAnotherPath(t *testing.T) {
+	s := newScript(t)
+	s.addVM("a")
+	s.measureRoundTrips(2, time.Second, 0)
+	hosts := s.addPaths(2)
+	answerLatestProbes(hosts[1:])
+	s.advanceTime(time.Second)
+	if overdue := hosts[0]; !overdue.IsCongested() || overdue.IsSilent() || len(overdue.probes) > 5 {
+		t.Errorf("IsCongested is %t and IsSilent %t after %d probes, expected true and false after at most 5", overdue.IsCongested(), overdue.IsSilent(), len(overdue.probes))
+	}
+	if hosts[1].IsCongested() {
+		t.Error("a path with a prompt receipt is congested")
+	}
+}

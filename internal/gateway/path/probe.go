@@ -129,6 +129,7 @@ func (path *Path) HandleTimer() {
 		path.endWait()
 		path.window.markDelivered(path.window.sentPosition)
 	default:
+		path.adoptLinkDelay(now)
 		path.repeatInterval = min(2*path.repeatInterval, maxProbeInterval)
 		path.sendProbe()
 		path.checkSilence(now)
