@@ -69,6 +69,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
 | [resume-preload.md](resume-preload.md) | Taking the last round trip out of a resume |
 | [revocation.md](revocation.md) | Revocations and the login proof |
+| [saturated-link.md](saturated-link.md) | Goodput on a saturated gateway link |
 | [separate-users.md](separate-users.md) | Separate users, without pacing |
 | [session-end.md](session-end.md) | A session's end as a state machine |
 | [session-setup.md](session-setup.md) | The cost of opening a session |

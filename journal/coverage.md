@@ -55,3 +55,11 @@ The price:
 - A host that stops answering is uncovered after 2.5 s of running time instead of 2.2 s.
 - A firewall on the control port alone is found after up to 9.5 s instead of 2.5 s. Sessions work without that port, but their migrations wait for the feed.
 - An answer on a data port can overtake more than 64 control messages, which the replay window then drops. Gateways counted none in 430 s of `gentrix.yaml`, 33,904 in a run with lost gateways and cut-off hosts, and 1.4 million on a saturated network. That this is their cause is a guess. The messages are repeated. A larger window was not tried.
+
+## The control port, and the replay window
+
+P4 asks for an answer "on the ports that carry data", so 9.5 s for the control port did not break it. But a gateway without that port hears no announcement, and should get no sessions. A block of the whole port also silences every gateway and control node. While all of those have missed a heartbeat, each check now takes the control port too, and coverage ends within 3 s at no cost in normal operation. A block toward single hosts still takes up to 9.5 s.
+
+The drops of replayed messages were no random loss. In all runs without saturation, only gateways that had just restarted counted them, apart from 3 on one other. That fits hosts that send a new gateway more than 64 announcements, which wait behind 1,200 signature checks while a heartbeat's answer overtakes them. With a window of 1,024, a full-size run with two restarted nodes and saturated links had none, against 33,904 and 32,568.
+
+A removed host that still ran exchanged 2,900 Hellos a second with each gateway: its heartbeat came from an unknown sender, which caused an introduction, which caused a Hello and a heartbeat. An endpoint whose Hello was refused now gets no introduction for up to a second.

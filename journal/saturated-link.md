@@ -1,0 +1,78 @@
+# Goodput on a saturated gateway link
+
+## Problem
+
+`gentrix.yaml` on 16 gateway machines needed about the packet rate that their network carries, and 73 of 194 GB arrived (`fleet-scale.md`). The counters pointed at the probes of silent paths. That guess was mostly wrong: they were a tenth of the packets, and a symptom.
+
+## Reproduction
+
+A sixtieth of that workload (5,000 sessions, 100 hosts, one gateway with three loops) runs as two machines in network namespaces. A router between them has an HTB class with `mpu 1514`, so that it limits packets and not bytes, and a FIFO. The load needs 11,300 packets a second out, and carries 5.9 MB/s. The limit applies for 26 s and then rises to 15,000. Goodput is the mean of the last 20 s. Unless noted, each figure is one run on a virtual machine with 4 cores.
+
+A limit of 10,000 with a queue of 30,000 packets left 8% of the goodput, and the collapse continued at 15,000. A capture at 9,000 showed these packets a second:
+
+| Kind | In | Out, before the queue | Cause |
+| --- | --- | --- | --- |
+| New data and its ACKs, guest leg | 383 | 415 | |
+| Retransmissions, guest leg | 2,108 | 4,364 | The agent's copies; our timeout of at most 500 ms; a resume after each late answer |
+| Duplicate ACKs for them | 1,170 | 1,498 | |
+| Location probes and answers | 597 | 1,590 | Every VM was suspect. |
+| Path probes, receipts and requests for MTU checks | 1,325 | 1,178 | Repeated at least every 200 ms |
+| Client leg: retransmissions, duplicate ACKs, SYNs | 1,965 | 2,926 | The kernels' timers, and verdict queries over TCP |
+
+With a queue of 100 packets, 1,006 padded MTU probes and 815 ICMP errors a second came on top. Each of these mechanisms spends packets to save time, and assumes that packets are free. None measured the network: a path's window ignored any delay outside sockets, on purpose (`path-window.md`).
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A shared probe budget, and no resume after late location answers | Built first. 0.42 instead of 0.18 MB/s for the locator's part: still collapsed. Both stay, for cuts of many hosts. The locator's own budget went. |
+| Let the path's window follow the whole round trip | Rejected on paper. Most paths never fill their minimum window. One that does holds back ACKs, and needs a probe for each packet or two. |
+| One window or rate for a gateway | Rejected on paper. The test network queues for each peer, so some paths had seconds of delay while others had 20 ms. One slow rack must not slow all. |
+| The heartbeats' round trip as the signal | Free and unbiased, but one sample a second is too slow for a queue that grows by 300 ms a second. |
+| Pace each flow by its path's delay | Chosen. It needs no shared queue, and a sparse flow never waits. Waiting merges messages, which is what a packet limit needs. |
+
+## What each step gained
+
+Goodput in MB/s at 9,000 packets a second. Steps are cumulative.
+
+| Step | Queue of 30,000 | Queue of 100 |
+| --- | --- | --- |
+| 90b0973 | 0.18, 0.28 | 1.49, 1.52 |
+| Pacing and timeouts from the receipts' delay, the locator's changes, fewer MTU probes | 1.70, 1.69 | 1.56, 1.12 |
+| The agent sends no copies or MTU requests to a congested gateway; pacing on loss across paths | 4.01 | 2.22 |
+| No restart for a guest's timeout on a congested path. ICMP errors fell from 870 to 84 a second. Guests also sent fewer bare ACKs from here on. | 4.09 | 2.07 |
+| A late receipt is confirmed at once; silent clients ask once a second | 4.01 | 2.21 |
+| An overdue probe adopts another path's delay | 3.70 | 2.23 |
+
+The agent's copies were the largest single cause: after the gateway's own timers were right, they and their duplicate ACKs still took a quarter of the link.
+
+The last step costs about 10% in mild overloads, in three pairs of runs. It stays for steep ones. After a step to 7,000, the queues held 1,600 instead of 27,000 packets 4 s later, and probes stayed at 100 instead of 600 a second.
+
+| Limit, queue | Before | After | Longest stall after a resume, s: before, after |
+| --- | --- | --- | --- |
+| 10,000, 30,000 | 0.46 | 3.99 | never ended, 0.17 |
+| 9,000, 30,000 | 0.28 | 3.70 | never ended, 0.22 |
+| 8,000, 30,000 | not run | 3.15 | 0.66 |
+| 7,000, 30,000 | not run | 1.31 | 12.9 |
+| 6,000, 30,000 | not run | 0.11 | 28.5 |
+| 9,000, 1,000 | 0.93 | 3.64 | 15.2, 1.1 |
+| 7,000, 1,000 | 0.57 | 0.88 | 26.6, 18.7 |
+| 9,000, 100 | 1.52 | 2.23 | 10.4, 13.8 |
+
+## Fewer new sessions for a congested gateway
+
+At full size, 3 of 16 machines were saturated while others had a third to spare. Refusing sessions on congestion was rejected: a longer route or a few transfers would lock everybody out. So brokers only lower the weight. With two gateways, one limited to 80% of its equal share, three runs each:
+
+| | Sessions on the limited gateway | p99 of interactive frames, ms |
+| --- | --- | --- |
+| Equal weights | 2,515, 2,571, 2,477 | 512, 1,266, 1,697 |
+| Lowered weight | 1,754, 1,487, 1,957 | 459, 763, 90 |
+
+The second binary had other changes too. In five of these six runs, the limited link did not carry all closes within the verification of 10 s.
+
+## Still wrong
+
+- **Below about 70% of the need, the link still collapses**, although it recovers 10 s after the load fits again. What remains is the client leg. Keystrokes, their ACKs and idle heartbeats are about 6,000 packets a second that the gateway cannot pace. Once heartbeats are 0.5 s late or lost, each client asks its gateway every second, and returns to heartbeat frames, which need ACKs and retransmissions. A client that kept its subscription through a silence would avoid that. It was not built.
+- **With a short queue**, goodput holds at 60% of that with a long one, but a quarter of the packets are lost, and the kernels' backoff on the client leg breaks the 2 s.
+- Handshakes are not paced by the link. A ramp-up that needs more than the whole link still collapses it.
+- Random loss of 10% on many paths now slows transfers to 80 KB/s. Loss cannot be told from congestion without an experiment.
