@@ -16,6 +16,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
 // The range of the exponential backoff between attempts.
@@ -318,7 +319,7 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 	if err != nil {
 		conn.failSession(CodeGatewayLost, "send ticket to gateway %s: %v", conn.info.Gateway, err)
 	}
-	conn.transport.isQueued = true
+	conn.transport.stream = rawsocket.Wrap(conn.transport.Conn)
 	go conn.receiveFrames()
 
 	failAsCancelled := func() { conn.failSession(CodeConnectionReset, "cancelled while waiting for the guest") }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
 // answerTimeout, with the recheck that follows it, ends before the next round.
@@ -97,7 +99,7 @@ func exchangeDatagrams(socket net.Conn, incarnation uint64, timeout time.Duratio
 
 // readAnswer returns no answer with an error.
 func readAnswer(socket net.Conn, buffer []byte, timeout time.Duration) (*ovgatev1.VerdictAnswer, error) {
-	count, err := readDatagram(socket, buffer, readClock()+timeout)
+	count, err := newDatagramReader(socket).readDatagram(buffer, readClock()+timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -108,21 +110,31 @@ func readAnswer(socket net.Conn, buffer []byte, timeout time.Duration) (*ovgatev
 	return reply, nil
 }
 
+// datagramReader reads a connected UDP socket.
+type datagramReader struct {
+	socket net.Conn
+	input  io.Reader
+}
+
+func newDatagramReader(socket net.Conn) datagramReader {
+	return datagramReader{socket: socket, input: rawsocket.Wrap(socket)}
+}
+
 // readDatagram waits until deadline, a value of readClock, and then for recheckDuration: a deadline
 // also passes while this process is behind, with the datagram in the socket.
-func readDatagram(socket net.Conn, buffer []byte, deadline time.Duration) (int, error) {
-	count, err := readWithDeadline(socket, buffer, deadline)
+func (reader datagramReader) readDatagram(buffer []byte, deadline time.Duration) (int, error) {
+	count, err := reader.readWithDeadline(buffer, deadline)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return readWithDeadline(socket, buffer, readClock()+recheckDuration)
+		return reader.readWithDeadline(buffer, readClock()+recheckDuration)
 	}
 	return count, err
 }
 
-func readWithDeadline(socket net.Conn, buffer []byte, deadline time.Duration) (int, error) {
-	if err := socket.SetReadDeadline(clockOrigin.Add(deadline)); err != nil {
+func (reader datagramReader) readWithDeadline(buffer []byte, deadline time.Duration) (int, error) {
+	if err := reader.socket.SetReadDeadline(clockOrigin.Add(deadline)); err != nil {
 		return 0, err
 	}
-	return socket.Read(buffer)
+	return reader.input.Read(buffer)
 }
 
 // exchangeOnStream returns nil if no answer arrives within attemptTimeout.

@@ -70,12 +70,13 @@ const (
 // leaves the TLS state intact.
 type transport struct {
 	coalescingConn
-	owner    *Conn
-	isQueued bool // set before the receiving goroutine starts
+	owner *Conn
+	// stream replaces the socket's Read and Write after the Open frame, before the receiving goroutine starts.
+	stream io.ReadWriter
 }
 
 func (transport *transport) Write(records []byte) (int, error) {
-	if !transport.isQueued {
+	if transport.stream == nil {
 		return transport.coalescingConn.Write(records)
 	}
 	conn := transport.owner
@@ -99,7 +100,11 @@ func (transport *transport) Write(records []byte) (int, error) {
 // Read keeps the end of the TCP stream, which any proxy can cause, apart from the gateway's
 // close_notify alert. crypto/tls would report both as io.EOF.
 func (transport *transport) Read(buffer []byte) (int, error) {
-	count, err := transport.coalescingConn.Read(buffer)
+	var reader io.Reader = &transport.coalescingConn
+	if transport.stream != nil {
+		reader = transport.stream
+	}
+	count, err := reader.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		err = errTruncated
 	}
@@ -143,7 +148,7 @@ func (conn *Conn) flushRecords() {
 		records := conn.unsent
 		conn.unsent = nil
 		conn.mutex.Unlock()
-		count, err := conn.transport.Conn.Write(*records)
+		count, err := conn.transport.stream.Write(*records)
 		conn.mutex.Lock()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			*records = append((*records)[:0], (*records)[count:]...)

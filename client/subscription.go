@@ -113,10 +113,11 @@ func (monitor *monitor) runSubscription(ctx context.Context, current *subscripti
 // receiveHeartbeats returns the time of the last heartbeat, before silenceThreshold has passed since. A
 // datagram counts as the Heartbeat frame whose successor would be due at the same time as its own.
 func (all *subscriptions) receiveHeartbeats(current *subscription, socket net.Conn, cookie frame.Cookie) time.Duration {
+	reader := newDatagramReader(socket)
 	buffer := make([]byte, frame.HeartbeatDatagramSize+1)
 	heardAt := readClock()
 	for checkedAt := heardAt; ; {
-		count, err := readDatagram(socket, buffer, heardAt+silenceThreshold-2*recheckDuration)
+		count, err := reader.readDatagram(buffer, heardAt+silenceThreshold-2*recheckDuration)
 		if err != nil {
 			return heardAt
 		}

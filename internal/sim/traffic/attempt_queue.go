@@ -69,7 +69,7 @@ func newAttemptQueue() (*attemptQueue, error) {
 
 func (queue *attemptQueue) signalPoller() {
 	increment := uint64(1)
-	// The call fails only after 2^64 writes. It is raw for the reason that those of directConn are.
+	// The call fails only after 2^64 writes. It is raw for the reason that package rawsocket gives.
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(queue.descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 

@@ -2,20 +2,21 @@ package traffic
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
-// datagramConn is a connected UDP socket that avoids ordinary system calls, for the reason that directConn does.
+// datagramConn is a connected UDP socket that avoids ordinary system calls, for the reason that package rawsocket gives.
 type datagramConn struct {
 	*os.File
-	raw           syscall.RawConn
-	input, output socketCall
+	stream        io.ReadWriter
 	local, remote netip.AddrPort
 }
 
@@ -30,8 +31,6 @@ func dialDatagram(source netip.Addr, remote netip.AddrPort) (net.Conn, error) {
 		conn.Close()
 		return nil, fmt.Errorf("connect UDP socket from %s to %s: %w", source, remote, err)
 	}
-	conn.input = socketCall{number: unix.SYS_RECVFROM, try: conn.input.tryCall}
-	conn.output = socketCall{number: unix.SYS_SENDTO, try: conn.output.tryCall}
 	return conn, nil
 }
 
@@ -48,7 +47,8 @@ func (conn *datagramConn) connectSocket(descriptor int, source netip.Addr) error
 	}
 	local := name.(*unix.SockaddrInet4)
 	conn.local = netip.AddrPortFrom(netip.AddrFrom4(local.Addr), uint16(local.Port))
-	conn.raw, err = conn.SyscallConn()
+	raw, err := conn.SyscallConn()
+	conn.stream = rawsocket.New(raw)
 	return err
 }
 
@@ -66,11 +66,11 @@ func callWithAddress(number uintptr, descriptor int, endpoint netip.AddrPort) er
 }
 
 func (conn *datagramConn) Read(buffer []byte) (int, error) {
-	return conn.input.transferBytes("recvfrom", conn.raw.Read, buffer)
+	return conn.stream.Read(buffer)
 }
 
 func (conn *datagramConn) Write(data []byte) (int, error) {
-	return conn.output.transferBytes("sendto", conn.raw.Write, data)
+	return conn.stream.Write(data)
 }
 
 func (conn *datagramConn) LocalAddr() net.Addr  { return net.UDPAddrFromAddrPort(conn.local) }

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"syscall"
+)
+
+func wrapSocket(conn net.Conn, _ syscall.RawConn) io.ReadWriter { return conn }
