@@ -23,8 +23,8 @@ type Niceness int32
 // batches. Gateways that are much behind the users refuse them (journal/separate-users.md).
 const (
 	ClientNiceness Niceness = 0
-	ServerNiceness Niceness = 1
-	HostNiceness   Niceness = 6
+	ServerNiceness Niceness = 2
+	HostNiceness   Niceness = 10
 )
 
 // StartProcess starts command in its own process group, so that a terminal's SIGINT goes to the

@@ -52,7 +52,9 @@ func (handler *handler) answerProxyHeader(data []byte) []byte {
 
 // queryName asks the name servers in random order, without a cache, as separate users would.
 func (dialer *productDialer) queryName(ctx context.Context, name string, recordType uint16) (answer []dns.RR, err error) {
-	resolver, servers := dns.Client{Timeout: stepTimeout}, dialer.public.NameServers
+	// Without a source address, the kernel would search for a port that no user's UDP socket has.
+	resolver := dns.Client{Timeout: stepTimeout, Dialer: dialer.newSocketDialer(false)}
+	servers := dialer.public.NameServers
 	for _, index := range rand.Perm(len(servers)) {
 		var response *dns.Msg
 		if response, _, err = resolver.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, recordType), servers[index]); err != nil {
