@@ -231,9 +231,13 @@ func (s *libvirtScenario) testSuspension(t *testing.T) {
 		s.current.startAgent(t)
 		s.waitForOffer(t)
 		s.current.waitForListing(t, "paused")
+		s.migrateDomain(t, "--live")
+		s.waitForOffer(t)
+		s.current.waitForListing(t, "paused")
 		s.current.runVirsh(t, "resume", domainName)
 		s.requireRecovery(t)
 	})
+	s.current.waitForListing(t, "running")
 }
 
 // testCopiedDefinition checks promise P2 for another domain that has this one's metadata.

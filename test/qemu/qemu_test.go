@@ -216,6 +216,7 @@ func (s *scenario) testStopWithoutOffer(t *testing.T) {
 		s.guest.execute(t, "cont", "")
 		s.requireRecovery(t, s.guest.waitForResume(t))
 	})
+	s.guest.host.waitForListing(t, "running")
 }
 
 // testStopBeforeMigration makes the source use epochs after its offer.

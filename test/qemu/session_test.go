@@ -46,7 +46,6 @@ func (h *host) requireWaitingDial(t *testing.T, resumeGuest func()) {
 	time.Sleep(connectTimeout + time.Second)
 	resumeGuest()
 	requireNoError(t, <-result)
-	h.waitForListing(t, "running")
 }
 
 func (s *site) startEchoSession(t *testing.T, command *exec.Cmd) *echoSession {
