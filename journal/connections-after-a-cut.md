@@ -22,6 +22,10 @@ a SYN, but a guest in SYN-RECEIVED also sends bare ACKs. The state file does not
 
 A live gateway made the same mistake when it gave up a handshake with a cut-off host. It knows its SYN, so it now sends the exact RST before each tickle.
 
+With reordering and a lost gateway machine, four more seeds left 0, 2, 0 and 0. A forwarded duplicate of the SYN had reached the listener after the connection's end,
+and the gateway's TIME-WAIT answered each SYN-ACK with an ACK. It now answers with a RST, and the four seeds leave none. Two of the earlier runs also had attempts that took over 10 s. One that was
+looked at failed after 12 s, of which 7 s went to the lost gateway. That was left.
+
 ## A FIN that the gateway did not acknowledge
 
 A handoff omits connections that have had both FINs for 2 s, and a sweep removes them. If the gateway died before it acknowledged the guest's FIN, the guest

@@ -27,6 +27,9 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.handleSynSent(&in, now)
 	case in.flags.Contains(header.TCPFlagRst):
 		c.handleReset(&in)
+	case c.state == stateTimeWait && in.flags.Contains(header.TCPFlagSyn|header.TCPFlagAck) && !c.isPaused:
+		// A late duplicate of the SYN has reached the guest's listener. An ACK would not end that handshake.
+		c.emitSegment(segment{sequence: in.acknowledgment, flags: header.TCPFlagRst}, now)
 	case in.flags.Contains(header.TCPFlagSyn):
 		c.receive.isAckDue = true // RFC 5961, section 4.2. It also repeats a lost handshake ACK.
 	case !in.flags.Contains(header.TCPFlagAck):
