@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,7 +22,10 @@ import (
 //  2. The session's gateway adds a TLS session ticket that only that other gateway can read.
 //  3. The Conn holds both as a heldFallback, and stores them if the session ends with CodeGatewayLost.
 //  4. The next attempt with the same cluster, token and target takes them, and resumes TLS at the
-//     other gateway. After a refusal or half of the attempt's time it asks the broker.
+//     other gateway. After a refusal or fallbackTimeout it asks the broker.
+
+// fallbackTimeout limits the handshake, unless half of the attempt's time is less.
+const fallbackTimeout = 2 * time.Second
 
 var errNotResumed = errors.New("the gateway did not resume the TLS session")
 
@@ -165,7 +169,7 @@ func (client *Client) openFallback(ctx context.Context, encoded []byte, state *d
 	if err != nil {
 		return nil, &Error{Code: CodeIngressUnavailable, Step: StepGateway, Message: fmt.Sprintf("load fallback ticket: %v", err)}
 	}
-	handshakeCtx, cancel := context.WithTimeout(ctx, state.getRemainingTime()/2)
+	handshakeCtx, cancel := context.WithTimeout(ctx, min(fallbackTimeout, state.getRemainingTime()/2))
 	defer cancel()
 	offer := plan.tickets.Offers[0]
 	conn, err := client.connectGateway(handshakeCtx, offer, plan, nil)
