@@ -165,15 +165,15 @@ func (loop *Loop) wakeDispatcher(d *Dispatcher) {
 // runWhileBusy returns when the loop stops, or needs no thread of its own.
 func (loop *Loop) runWhileBusy() {
 	var yielder yielder
-	end := time.Since(loop.config.StartTime)
-	budget := idleBudget{iterationEnd: end}
+	loop.now = time.Since(loop.config.StartTime)
+	meter := loadMeter{periodStart: loop.now}
 	for !loop.isStopping {
-		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, end+budget.getTimeout()) - end)
+		events := loop.waitForEvents(timerwheel.GetEarlier(loop.deadline, loop.now+loadPeriod) - loop.now)
 		start := time.Since(loop.config.StartTime)
 		loop.runIteration(events)
-		end = time.Since(loop.config.StartTime)
-		budget.recordIteration(start, end)
-		if len(events) == 0 && !loop.hasBacklog() && budget.getTimeout() == 0 {
+		end := time.Since(loop.config.StartTime)
+		meter.busyTime += end - start
+		if load, hasEnded := meter.endPeriodIfDue(loadPeriod, end); hasEnded && shouldReturn(load, loop.config.LoopCount) {
 			return
 		}
 		yielder.yieldIfDue(end)

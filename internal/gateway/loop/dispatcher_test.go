@@ -51,14 +51,12 @@ func TestTasksRunWhileLoopsChangeThreads(t *testing.T) {
 				// A long task detaches a shared loop, and short ones let it return.
 				expectsShared := index%2 == 1
 				for isShared := !expectsShared; isShared != expectsShared; time.Sleep(time.Duration(index) * 10 * time.Microsecond) {
-					isNextIterationShared := make(chan bool)
-					loop.postTask(func() {
+					loop.runTaskAndWait(func() {
+						isShared = loop.dispatcher.Load() != nil
 						if !expectsShared {
 							time.Sleep(maxRoundTime)
 						}
-						loop.postTask(func() { isNextIterationShared <- loop.dispatcher.Load() != nil })
 					})
-					isShared = <-isNextIterationShared
 				}
 			}
 		})
@@ -81,10 +79,10 @@ func TestAnnouncedWorkDelaysNoOtherLoop(t *testing.T) {
 	waitUntilClosed(t, done, "run a task during another loop's iteration")
 }
 
-// runPeriod gives policy one sharedPeriod of equal rounds from start, and begins the next round.
+// runPeriod gives policy one loadPeriod of equal rounds from start, and begins the next round.
 func runPeriod(policy *sharingPolicy, start time.Duration, load float64) (end time.Duration) {
 	const roundInterval = 500 * time.Microsecond
-	for end = start; end < start+sharedPeriod; end += roundInterval {
+	for end = start; end < start+loadPeriod; end += roundInterval {
 		policy.startRound(end)
 		policy.recordIteration(end + time.Duration(load*float64(roundInterval)))
 	}
@@ -94,30 +92,19 @@ func runPeriod(policy *sharingPolicy, start time.Duration, load float64) (end ti
 
 func TestLoopsLeaveABusyDispatcher(t *testing.T) {
 	var policy sharingPolicy
-	now := runPeriod(&policy, 0, 0.9)
+	now := runPeriod(&policy, 0, 0.55)
 	if policy.shouldDetach(now+maxRoundTime-1) || !policy.shouldDetach(now+maxRoundTime) {
 		t.Errorf("expected a loop to leave exactly when it has waited for %s", maxRoundTime)
 	}
-	now = runPeriod(&policy, now, 1)
+	now = runPeriod(&policy, now, 0.65)
 	if first, second := policy.shouldDetach(now), policy.shouldDetach(now); !first || second {
 		t.Errorf("after a saturated period the decisions are %t and %t, expected only the first loop to leave", first, second)
 	}
 }
 
-func TestOnlyABusyLoopWaitsOnItsOwnThread(t *testing.T) {
-	const interval = 500 * time.Microsecond
-	var budget idleBudget
-	var now time.Duration
-	for _, step := range []struct {
-		load            float64
-		expectedTimeout time.Duration
-	}{{0.5, 0}, {0.7, maxIdleBudget}, {1, maxIdleBudget}, {0.5, 0}} {
-		for range 100 {
-			now += interval
-			budget.recordIteration(now-time.Duration(step.load*float64(interval)), now)
-		}
-		if timeout := budget.getTimeout(); timeout != step.expectedTimeout {
-			t.Errorf("the timeout at a load of %.1f is %s, expected %s", step.load, timeout, step.expectedTimeout)
-		}
+func TestLoopsReturnOnlyIfAllWouldFit(t *testing.T) {
+	const load = 0.15
+	if few, many := shouldReturn(load, 3), shouldReturn(load, 8); !few || many {
+		t.Errorf("at a load of %.2f the decisions for 3 and 8 loops are %t and %t, expected only the 3 to return", load, few, many)
 	}
 }

@@ -4,14 +4,13 @@ import "time"
 
 // journal/shared-loop-thread.md has the measurements for these values.
 const (
-	// A loop leaves the dispatcher if it has waited or run for maxRoundTime, or after a sharedPeriod in
-	// which the dispatcher's load exceeded maxSharedLoad.
+	// A loop leaves the dispatcher if it has waited or run for maxRoundTime, or after a loadPeriod in
+	// which the dispatcher's load exceeded maxSharedLoad. A higher one saves CPU time, but lengthens the stall.
 	maxRoundTime  = time.Millisecond
-	sharedPeriod  = 20 * time.Millisecond
-	maxSharedLoad = 0.95
-	// It returns when it has no input and has used up its idleBudget.
-	minDetachedLoad = 0.6
-	maxIdleBudget   = 2 * time.Millisecond
+	loadPeriod    = 20 * time.Millisecond
+	maxSharedLoad = 0.6
+	// It returns after a loadPeriod in which it used less than an equal part of maxReturnLoad.
+	maxReturnLoad = 0.5
 	// maxRoundItemCount messages take about maxRoundTime.
 	maxRoundItemCount = receiveBatchSize
 )
@@ -33,13 +32,13 @@ func (meter *loadMeter) endPeriodIfDue(period, now time.Duration) (load float64,
 type sharingPolicy struct {
 	meter                    loadMeter
 	roundStart, iterationEnd time.Duration
-	// isSaturated follows from the previous sharedPeriod.
+	// isSaturated follows from the previous loadPeriod.
 	isSaturated bool
 }
 
 func (policy *sharingPolicy) startRound(now time.Duration) {
 	policy.roundStart, policy.iterationEnd = now, now
-	if load, hasEnded := policy.meter.endPeriodIfDue(sharedPeriod, now); hasEnded {
+	if load, hasEnded := policy.meter.endPeriodIfDue(loadPeriod, now); hasEnded {
 		policy.isSaturated = load > maxSharedLoad
 	}
 }
@@ -62,18 +61,5 @@ func (policy *sharingPolicy) recordIteration(now time.Duration) (isLong bool) {
 	return duration >= maxRoundTime
 }
 
-// idleBudget is the time for which a detached loop may wait on its own thread. It grows at a load
-// above minDetachedLoad, and shrinks below that.
-type idleBudget struct{ remaining, iterationEnd time.Duration }
-
-func (budget *idleBudget) recordIteration(start, end time.Duration) {
-	earned := time.Duration(float64(end-start) * (1 - minDetachedLoad) / minDetachedLoad)
-	idleTime := start - budget.iterationEnd
-	budget.remaining = min(max(0, budget.remaining-idleTime)+earned, maxIdleBudget)
-	budget.iterationEnd = end
-}
-
-// getTimeout returns whole milliseconds, which are the unit of epoll_wait.
-func (budget *idleBudget) getTimeout() time.Duration {
-	return budget.remaining.Truncate(time.Millisecond)
-}
+// shouldReturn takes the load of a detached loop, which is one of loopCount.
+func shouldReturn(load float64, loopCount int) bool { return load*float64(loopCount) < maxReturnLoad }
