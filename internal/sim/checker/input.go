@@ -73,6 +73,7 @@ type Pause struct {
 	ScheduledTime int64
 	PauseTime     int64
 	ResumeTime    int64         // The later of the blackout's end and the restoration of the guest.
+	DecisionTime  int64         // When the hypervisor that resumed the guest learned that it must.
 	RunningTime   int64         // When the guest really ran again.
 	Blackout      time.Duration // As drawn.
 }

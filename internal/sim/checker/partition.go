@@ -35,7 +35,8 @@ func (checker *checker) indexPartitions() {
 			// Neither hypervisor may run the VM until they have reached each other again.
 			for _, span := range slices.Concat(checker.hostPartitions[pause.Source], checker.hostPartitions[pause.Destination]) {
 				if span.overlaps(interval{pause.PauseTime, pause.RunningTime}) {
-					vm.partitions = append(vm.partitions, interval{max(span.start, pause.PauseTime), pause.RunningTime})
+					end := max(min(span.end, pause.RunningTime), pause.DecisionTime)
+					vm.partitions = append(vm.partitions, interval{max(span.start, pause.PauseTime), end})
 				}
 			}
 			if pause.Aborted {
@@ -78,19 +79,20 @@ func (checker *checker) measurePauseDelay(pause *Pause) int64 {
 	return excluded.measureOutside(pause.ScheduledTime, pause.PauseTime)
 }
 
-// measureRecoveries takes one sample for each partition, interactive session and direction. Data from the
+// measureRecoveries takes one sample for each partition, session and direction. Data from the
 // guest may also wait for its backed-off retransmission timer, which is at most the partition's duration.
 func (checker *checker) measureRecoveries() {
 	const name = "late_recoveries"
 	var stalls [2][]int64
 	lateCount := 0
 	for _, session := range checker.sessions {
-		if _, class := checker.getKind(session); !session.isOpened() || class != workload.StallInteractive {
+		_, class := checker.getKind(session)
+		if !session.isOpened() || class == workload.StallBackpressure {
 			continue
 		}
 		for _, span := range session.vm.partitions {
 			for sender, timeout := range [2]int64{record.Client: int64(recoveryTimeout), record.Guest: int64(recoveryTimeout) + span.end - span.start} {
-				waits := session.listRecoveryWaits(record.Side(sender), span)
+				waits := session.listRecoveryWaits(record.Side(sender), span, class == workload.StallBulk)
 				if len(waits) == 0 {
 					continue
 				}
@@ -110,12 +112,17 @@ func (checker *checker) measureRecoveries() {
 	}
 }
 
-func (session *session) listRecoveryWaits(sender record.Side, span interval) (waits []int64) {
+// listRecoveryWaits measures a bulk session's gaps between frames, as a stall sample does.
+func (session *session) listRecoveryWaits(sender record.Side, span interval, isBulk bool) (waits []int64) {
 	excluded := newIntervalSet(session.vm.blackouts, session.vm.partitions)
+	earliestStart := span.end
 	for _, frame := range session.sides[sender].frames {
 		waitEnd := window{truncationTime: session.truncationTime}.getWaitEnd(&frame)
 		if frame.isAffectedByPartition(span) && waitEnd > span.end {
-			waits = append(waits, excluded.measureOutside(max(frame.scheduledTime, span.end), waitEnd))
+			waits = append(waits, excluded.measureOutside(max(frame.scheduledTime, earliestStart), waitEnd))
+		}
+		if isBulk {
+			earliestStart = max(earliestStart, waitEnd)
 		}
 	}
 	return waits

@@ -60,13 +60,24 @@ func TestRecoveryCountsFromTheEndOfAPartition(t *testing.T) {
 	}
 }
 
-func TestCommitAcrossAPartitionIsNoStall(t *testing.T) {
-	for host, expected := range map[string]Milliseconds{"host-1": 50, "host-2": 13050} {
+func TestCommitAcrossAPartitionIsNoStallButTheAgentsWaitIs(t *testing.T) {
+	for host, expected := range map[string]Milliseconds{"host-1": 1050, "host-2": 13050} {
 		s := newScenario(t)
 		s.addPartition(host)
 		s.addPause(9900, 10000)
-		s.input.Pauses[0].Destination, s.input.Pauses[0].RunningTime = "host-1", toTime(23000)
+		pause := &s.input.Pauses[0]
+		pause.Destination = "host-1"
+		pause.DecisionTime, pause.RunningTime = toTime(22000), toTime(23000)
 		s.openSession(interactive, 0).addFrame(record.Client, 9950, 23050).closeInVerification()
 		expectStalls(t, s.check(nil), "client_to_guest", expected)
 	}
+}
+
+func TestRecoveryOfADownloadIsItsLongestGap(t *testing.T) {
+	s := newScenario(t)
+	s.addPartition("host-0")
+	s.openSession(bulk, 0).addFrame(record.Guest, 11000, 20100).addFrame(record.Guest, 11010, 40100).closeInVerification()
+	report := s.check(nil)
+	expectEqual(t, "RecoveryToClient.Max", report.RecoveryToClient.Max, 20000)
+	expectEqual(t, "the number of late recoveries", len(report.Examples["late_recoveries"]), 1)
 }

@@ -59,7 +59,7 @@ type Report struct {
 	ExpectedSampleCount int          `json:"expected_sample_count"`
 	VMLossResetCount    int          `json:"vm_loss_reset_count"`
 	RestoreOverrun      Distribution `json:"restore_overrun"`
-	// These are the stalls of interactive sessions after the end of a host_partition.
+	// These are the stalls after the end of a host_partition.
 	RecoveryToGuest  Distribution `json:"recovery_to_guest"`
 	RecoveryToClient Distribution `json:"recovery_to_client"`
 	// ResumeDelay is the time from resume_time until the guest ran. It is part of the stall.

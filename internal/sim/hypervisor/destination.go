@@ -17,7 +17,7 @@ import (
 // CommitRequest lets the destination run the guest. It is exported for net/rpc.
 type CommitRequest struct {
 	Handoff []byte
-	// Result is complete except for RunningTime.
+	// Result is complete except for DecisionTime and RunningTime.
 	Result         MigrateResult
 	ResumeArgument []byte
 }
@@ -25,8 +25,8 @@ type CommitRequest struct {
 // CommitResponse is the destination's final answer. It is exported for net/rpc.
 type CommitResponse struct {
 	// Refusal is nonempty if the destination has discarded its copy and will never run it.
-	Refusal     string
-	RunningTime int64
+	Refusal                   string
+	DecisionTime, RunningTime int64
 }
 
 var errNoMigration = errors.New("no migration is open on this connection")
@@ -97,6 +97,8 @@ func (in *incomingMigration) Transfer(state []byte, restoredTime *int64) error {
 
 // Commit takes ownership of the guest and runs it at its resume time, even if the source fails meanwhile.
 func (in *incomingMigration) Commit(request CommitRequest, response *CommitResponse) error {
+	response.DecisionTime = monotime.Now()
+	request.Result.DecisionTime = response.DecisionTime
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if in.restored == nil {

@@ -188,6 +188,7 @@ func (out *outgoingMigration) commit() error {
 	response, err := callRPC[CommitResponse](h.ctx, out.connection, migrationServiceName+".Commit", CommitRequest{
 		Handoff: out.handoff, Result: out.result, ResumeArgument: out.request.ResumeArgument,
 	})
+	out.result.DecisionTime = response.DecisionTime
 	if err == nil && response.Refusal != "" {
 		return out.resumeOnSource(errors.New("the destination refused the VM: " + response.Refusal))
 	}
@@ -204,6 +205,7 @@ func (out *outgoingMigration) commit() error {
 func (out *outgoingMigration) resumeOnSource(cause error) error {
 	h, m := out.hypervisor, out.machine
 	out.recordAbort(OutcomeAbortedAfterPause, cause)
+	out.result.DecisionTime = cmp.Or(out.result.DecisionTime, monotime.Now())
 	if waitUntil(h.ctx, out.result.ResumeTime); h.ctx.Err() != nil {
 		return h.ctx.Err()
 	}

@@ -93,6 +93,8 @@ type MigrateResult struct {
 	RestoredTime int64
 	// ResumeTime is the later of PauseTime plus the blackout, and RestoredTime. Stall counts from it.
 	ResumeTime int64
+	// DecisionTime is when the commit reached the destination, or else when the source began to abort.
+	DecisionTime int64
 	// RunningTime is when the guest ran again, after the host agent's part of the resume.
 	RunningTime int64
 	StateBytes  int

@@ -84,7 +84,8 @@ func (r *run) migrateVM(ctx context.Context, action schedule.Migrate) (schedule.
 	r.history.addPause(checker.Pause{
 		Index: action.Index, VM: id, Source: cluster.HostName(action.Source), Destination: cluster.HostName(action.Destination),
 		Machine: r.getHostMachine(host), Aborted: isAborted, Mode: mode, Blackout: action.Blackout,
-		ScheduledTime: pauseTime, PauseTime: result.PauseTime, ResumeTime: result.ResumeTime, RunningTime: result.RunningTime,
+		ScheduledTime: pauseTime, PauseTime: result.PauseTime, ResumeTime: result.ResumeTime,
+		DecisionTime: result.DecisionTime, RunningTime: result.RunningTime,
 	})
 	return position, result.RunningTime, nil
 }
