@@ -8,6 +8,7 @@ import "time"
 //
 //   - Each flow gets one turn in each pacing interval, which grows with the excess. That slows bulk
 //     flows, merges frequent small messages into fewer packets, and does not delay a sparse flow.
+//     It applies only while linkQueue shows that the cause is a queue.
 //   - No retransmission and no probe is due before two of those round trips have passed.
 //
 // A link with a short queue drops packets instead, and linkLoss then sets both times. Probes tell the
@@ -47,6 +48,9 @@ type congestion struct {
 func (path *Path) getToleratedRoundTrip() time.Duration { return path.minRoundTrip + maxNetworkDelay }
 
 func (path *Path) getPacingInterval() time.Duration {
+	if path.congestion.excessDelay == 0 || path.scheduler.getTime() >= path.scheduler.linkQueue.pacingEnd {
+		return path.getLossInterval()
+	}
 	return max(min(pacingGain*path.congestion.excessDelay, maxPacingInterval), path.getLossInterval())
 }
 
@@ -91,7 +95,7 @@ func (path *Path) measureCongestion(receipt Receipt) {
 			path.minRoundTrip += min(excess, (now-state.sampledAt)/routeChangeDivisor)
 		}
 		state.excessDelay = excess
-		path.scheduler.latestExcess, path.scheduler.latestExcessAt = excess, now
+		path.scheduler.linkQueue.addSample(excess, now)
 	}
 	// Packets keep their order, so a receipt for a repetition means that the first probe was lost.
 	isLost := path.unansweredSince != 0 && receipt.SentAt > path.unansweredSince && !path.IsSilent()
@@ -124,10 +128,10 @@ func (path *Path) confirmDelay() {
 // adoptLinkDelay follows a probe's timeout. If another path has just measured a queue, the probe probably
 // waits there too. This path's own measurement would take two more round trips, in which that queue grows.
 func (path *Path) adoptLinkDelay(now time.Duration) {
-	state, scheduler := &path.congestion, path.scheduler
+	state, queue := &path.congestion, &path.scheduler.linkQueue
 	isOverdue := now-path.unansweredSince > path.getToleratedRoundTrip() && !path.IsSilent()
-	if isOverdue && state.excessDelay < scheduler.latestExcess && now-scheduler.latestExcessAt < maxSampleAge {
-		state.excessDelay, state.lateSince = scheduler.latestExcess, path.unansweredSince
+	if isOverdue && state.excessDelay < queue.latestExcess && now-queue.sampledAt < maxSampleAge {
+		state.excessDelay, state.lateSince = queue.latestExcess, path.unansweredSince
 	}
 }
 

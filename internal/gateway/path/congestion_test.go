@@ -28,13 +28,14 @@ func TestCongestedPathMergesFrequentMessagesAndDelaysNoSparseOne(t *testing.T) {
 	s := newScript(t)
 	vm := s.addVM("a")
 	shell := s.addConns(vm, 1, testConn{name: "keystroke"})[0]
-	s.measureRoundTrips(2, roundTrip, 0)
+	s.measureRoundTrips(2, 55*time.Millisecond, 0)
+	s.measureRoundTrips(1, roundTrip, 0)
 	if count := s.sendKeystrokes(shell); count < 5 || count > 6 {
 		t.Errorf("50 keystrokes took %d transmissions, expected one in each 200 ms", count)
 	}
 	s.addConns(vm, 1, testConn{name: "sparse", unsentSize: messageSize})
 	s.expect("sparse")
-	if timeout := shell.GetMinTimeout(); timeout != 2*roundTrip {
+	if timeout := shell.GetMinTimeout(); timeout.Round(time.Millisecond) != 2*roundTrip {
 		t.Errorf("GetMinTimeout is %s, expected %s", timeout, 2*roundTrip)
 	}
 	s.advanceTime(maxPacingInterval / 4)
@@ -72,6 +73,32 @@ func TestLongerRouteIsCongestedOnlyForSomeTime(t *testing.T) {
 	s.measureRoundTrips(500, 80*time.Millisecond, 0)
 	if s.IsCongested() {
 		t.Error("the path is congested 40 s after its round trip rose to 80 ms")
+	}
+}
+
+func TestLongerRouteIsNeverPaced(t *testing.T) {
+	s := newScript(t)
+	s.addVM("a")
+	// The first probe takes the new route in only one direction. Later ones have 30 ms of jitter.
+	s.measureRoundTrips(1, 60*time.Millisecond, 0)
+	for index := range time.Duration(100) {
+		s.measureRoundTrips(1, (120+index*7%31)*time.Millisecond, 0)
+		if interval := s.getPacingInterval(); interval != 0 {
+			t.Fatalf("the pacing interval is %s, expected 0", interval)
+		}
+	}
+}
+
+func TestPacingLastsLongerIfTheQueueGrowsWithoutIt(t *testing.T) {
+	var queue linkQueue
+	now := time.Hour
+	for _, expected := range []time.Duration{minPacingPeriod, pacingPeriodFactor * minPacingPeriod, maxPacingPeriod} {
+		queue.addSample(time.Millisecond, now)
+		queue.addSample(2*minQueueGrowth, now+excessTimeConstant)
+		if queue.pacingPeriod != expected {
+			t.Fatalf("pacingPeriod is %s, expected %s", queue.pacingPeriod, expected)
+		}
+		now = queue.pacingEnd
 	}
 }
 

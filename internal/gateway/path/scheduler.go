@@ -50,8 +50,7 @@ type Scheduler struct {
 	silentPathCount       int
 	linkLoss              linkLoss
 	congestedReceiptCount atomic.Int64
-	// latestExcess is that of the latest receipt on any path with a queue in the network, which arrived at latestExcessAt.
-	latestExcess, latestExcessAt time.Duration
+	linkQueue             linkQueue
 }
 
 // NewScheduler returns a Scheduler without paths. getTime returns a positive monotonic time.
