@@ -43,21 +43,28 @@ Goodput in MB/s at 9,000 packets a second. Steps are cumulative.
 | No restart for a guest's timeout on a congested path. ICMP errors fell from 870 to 84 a second. Guests also sent fewer bare ACKs from here on. | 4.09 | 2.07 |
 | A late receipt is confirmed at once; silent clients ask once a second | 4.01 | 2.21 |
 | An overdue probe adopts another path's delay | 3.70 | 2.23 |
+| Only a growing delay is paced | 3.56, 3.93 | 2.18 |
 
 The agent's copies were the largest single cause: after the gateway's own timers were right, they and their duplicate ACKs still took a quarter of the link.
 
-The last step costs about 10% in mild overloads, in three pairs of runs. It stays for steep ones. After a step to 7,000, the queues held 1,600 instead of 27,000 packets 4 s later, and probes stayed at 100 instead of 600 a second.
+The adoption cost about 10% in mild overloads, in three pairs of runs. It stays for steep ones. After a step to 7,000, the queues held 1,600 instead of 27,000 packets 4 s later, and probes stayed at 100 instead of 600 a second.
 
-| Limit, queue | Before | After | Longest stall after a resume, s: before, after |
+| Limit, queue | Before | After | Longest stall after a resume, s: before; after |
 | --- | --- | --- | --- |
-| 10,000, 30,000 | 0.46 | 3.99 | never ended, 0.17 |
-| 9,000, 30,000 | 0.28 | 3.70 | never ended, 0.22 |
-| 8,000, 30,000 | not run | 3.15 | 0.66 |
-| 7,000, 30,000 | not run | 1.31 | 12.9 |
-| 6,000, 30,000 | not run | 0.11 | 28.5 |
-| 9,000, 1,000 | 0.93 | 3.64 | 15.2, 1.1 |
-| 7,000, 1,000 | 0.57 | 0.88 | 26.6, 18.7 |
-| 9,000, 100 | 1.52 | 2.23 | 10.4, 13.8 |
+| 10,000, 30,000 | 0.46 | 4.29 | never ended; 0.57 |
+| 9,000, 30,000 | 0.28 | 3.56, 3.93 | never ended; 0.32, 0.54 |
+| 8,000, 30,000 | not run | 3.25 | 0.55 |
+| 7,000, 30,000 | not run | 1.86, 1.21 | 2.8, 15.4 |
+| 6,000, 30,000, before the last step | not run | 0.11 | 28.5 |
+| 9,000, 1,000 | 0.93 | 3.08 | 15.2; 0.87 |
+| 7,000, 1,000 | 0.57 | 0.77 | 26.6; 24.5 |
+| 9,000, 100 | 1.52 | 2.18 | 10.4; 23.1 |
+
+## A longer route is no queue
+
+The first version let a path's minimum round trip rise by only 1 ms a second, and accepted that a longer route is paced meanwhile. A review showed the price: with 50 ms more each way, six sessions of 300 kB/s stalled for 10 s, against 0.16 s with fc94469.
+
+Adopting a level delay as the new minimum was rejected on paper, because a paced queue is level too, and the loops would ratchet it up. What differs is the unpaced state, in which a queue grows. So pacing starts only once the mean excess of a loop's late receipts has grown by 40 ms. It then lasts 1 s, which bounds the cost of an error, and 8 and 60 s if the growth returns. That case now stalls for 204 ms, as with 90b0973. With 20 or 40 ms of jitter on such a route, both versions stall for 16 to 18 s. The jitter reorders packets, which probably keeps the congestion window small; that was not diagnosed.
 
 ## Fewer new sessions for a congested gateway
 
@@ -73,6 +80,6 @@ The second binary had other changes too. In five of these six runs, the limited 
 ## Still wrong
 
 - **Below about 70% of the need, the link still collapses**, although it recovers 10 s after the load fits again. What remains is the client leg. Keystrokes, their ACKs and idle heartbeats are about 6,000 packets a second that the gateway cannot pace. Once heartbeats are 0.5 s late or lost, each client asks its gateway every second, and returns to heartbeat frames, which need ACKs and retransmissions. A client that kept its subscription through a silence would avoid that. It was not built.
-- **With a short queue**, goodput holds at 60% of that with a long one, but a quarter of the packets are lost, and the kernels' backoff on the client leg breaks the 2 s.
+- **With a short queue**, goodput holds at 60% of that with a long one, but a quarter of the packets are lost, and the longest stall was 2.4 to 23 s in five runs, against 10 and 17 s before. The likely cause is the backoff of the kernels and guests.
 - Handshakes are not paced by the link. A ramp-up that needs more than the whole link still collapses it.
 - Random loss of 10% on many paths now slows transfers to 80 KB/s. Loss cannot be told from congestion without an experiment.
