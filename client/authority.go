@@ -28,7 +28,7 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 	hash := sha256.Sum256([]byte(token))
 	hintOnly := credential{serverName: newCredential(token).serverName}
 	response, broker, failure := callBrokers(ctx, pool, hintOnly, func(ctx context.Context) (*ovgatev1.GetAuthorityResponse, error) {
-		return pool.getService().GetAuthority(ctx, &ovgatev1.GetAuthorityRequest{TokenHint: admission.TokenHint(hash[:])})
+		return pool.service.GetAuthority(ctx, &ovgatev1.GetAuthorityRequest{TokenHint: admission.TokenHint(hash[:])})
 	})
 	if failure != nil {
 		return "", failure

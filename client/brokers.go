@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,9 +57,8 @@ type brokerPool struct {
 	tlsConfig *tls.Config
 	brokers   []*broker
 	transport *pooledTransport
-	// getService creates the service at its first use, which a reconnect with a fallback ticket does not have.
-	getService func() ovgatev1connect.BrokerServiceClient
-	latency    latencyEstimate
+	service   ovgatev1connect.BrokerServiceClient
+	latency   latencyEstimate
 	// checkRevocation is nil while no CA is known.
 	checkRevocation func(*x509.Certificate) error
 }
@@ -109,9 +107,7 @@ func newBrokerPool(addresses []string, tlsConfig *tls.Config, options Options) (
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: attemptTimeout},
 	})
 	// Tickets are small and incompressible, so gzip would only cost the broker CPU time.
-	pool.getService = sync.OnceValue(func() ovgatev1connect.BrokerServiceClient {
-		return ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
-	})
+	pool.service = ovgatev1connect.NewBrokerServiceClient(pool, placeholderURL, connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBrokerResponseSize))
 	return pool, nil
 }
 

@@ -152,7 +152,7 @@ func (client *Client) requestTickets(ctx context.Context, target Target, needsSt
 		Target: target.Name, Port: uint32(target.Port), Tenant: client.selectTenant(target), NeedsFallback: true, NeedsStandby: needsStandby,
 	}
 	tickets, _, failure := callBrokers(ctx, client.brokers, client.credential, func(ctx context.Context) (*ovgatev1.IssueTicketsResponse, error) {
-		return client.brokers.getService().IssueTickets(ctx, request)
+		return client.brokers.service.IssueTickets(ctx, request)
 	})
 	if failure == nil {
 		client.applyRevocations(tickets.Revocations)

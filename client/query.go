@@ -156,7 +156,7 @@ func exchangeOnStream(socket net.Conn, incarnation uint64) *ovgatev1.VerdictAnsw
 func (monitor *monitor) queryBrokers(ctx context.Context, incarnation uint64) *ovgatev1.VerdictAnswer {
 	anonymous := credential{serverName: pki.GetServerName(ovgatev1.Role_ROLE_CONTROL)}
 	response, _, failure := callBrokers(ctx, monitor.brokers, anonymous, func(ctx context.Context) (*ovgatev1.GetVerdictResponse, error) {
-		return monitor.brokers.getService().GetVerdict(ctx, &ovgatev1.GetVerdictRequest{Incarnation: incarnation})
+		return monitor.brokers.service.GetVerdict(ctx, &ovgatev1.GetVerdictRequest{Incarnation: incarnation})
 	})
 	if failure != nil {
 		return nil
