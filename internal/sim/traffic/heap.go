@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -35,7 +36,8 @@ func adviseHugeHeap(size int) {
 func postponeCollections(datagramMissed wait.Signal) {
 	for range datagramMissed {
 		debug.SetGCPercent(failureGCPercent)
-		time.Sleep(failureHoldTime)
+		// The jitter keeps the workers from collecting together afterwards.
+		time.Sleep(failureHoldTime + rand.N(failureHoldTime))
 		if len(datagramMissed) == 0 {
 			debug.SetGCPercent(workerGCPercent)
 		}
