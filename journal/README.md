@@ -9,6 +9,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [benchmark-method.md](benchmark-method.md) | Benchmark method |
 | [broker-reads.md](broker-reads.md) | What the broker reads, and when |
 | [certificate-rotation.md](certificate-rotation.md) | Replacing the CA, and removing a node |
+| [client-cost.md](client-cost.md) | The client's CPU time for each message |
 | [client-failover.md](client-failover.md) | Finding a broker and a gateway that answer |
 | [client-leg-credit.md](client-leg-credit.md) | Credit in both directions |
 | [client-networks.md](client-networks.md) | Clients on laptops and behind proxies |
@@ -85,5 +86,6 @@ Each entry has one design decision, with the options that were tried and their f
 | [syn-gate.md](syn-gate.md) | Holding a SYN until a backup has its tuple |
 | [test-change-review.md](test-change-review.md) | Review of changed tests |
 | [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
+| [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
 | [vm-ownership.md](vm-ownership.md) | Who may state a VM's location |

@@ -38,3 +38,20 @@ Ordinary tickets for standby connections would need a request every 15 s from ea
 For `connect`, remembering the last gateway would save two round trips, but not on a first run, and would defeat the broker's balancing. Early data saves one. Reading stdin ahead would lose it after a refusal, so the client only peeks, which is implemented for Linux. The price is a `gateway_lost` instead of a retry if the gateway dies before its answer.
 
 At 80 ms, the medians of 45 sessions were 165 against 410 ms for `forward`, and 502 against 583 for `connect`. A loss of 1% changed only the maxima.
+
+## Each change alone
+
+The machine was busy, and 1.3 to 2 times slower than above. Times are CPU µs of client and gateway.
+
+| Change | Without | With | Result |
+| --- | --- | --- | --- |
+| TLS resumption | 2,671, 2,853, 2,789 | 1,596, 1,573, 1,554 | Kept |
+| Refusal before the key exchange: one attempt during an outage, medians of alternating runs | 3,170, 1,853, 2,441 | 1,080, 941, 967 | Kept |
+| The simulator's raw UDP sockets: open, send and close | 65, 66, 66 | 48, 51, 47 | Kept |
+| Creating the broker service at its first use, medians of alternating runs | 2,158, 1,354, 2,009 | 1,573, 1,467, 2,112 | Removed |
+| Half of the attempt's time for the handshake | | None of 20,074 fallback reconnects in `failures.yaml` took over 2 s | Removed |
+| At least 1.5 s for a ticket's answer | | None of its 303,773 attempts succeeded after 7 s | No gain. Kept as tested behavior: the guest may already have the connection |
+
+A fallback reconnect costs 0.44, 0.47 and 0.39 of one through a broker, so **the goal of a third is still missed**. What remains is spread over the resumed handshake, the ticket's file and directory, parsing the CA, and two sockets.
+
+A second fallback ticket was only calculated. With 60% of them stale, it would lower the mean cost by 12%.

@@ -72,3 +72,7 @@ We did not measure 20,000 clients learning a verdict in isolation. One full-size
 - We expected 2.5 µs for a batched send.
 - The first version sent the frame at the last regular visit before it was due. With an interval of 3 s that could be 4 s, and four healthy sessions caused 15 queries. The test now counts them.
 - With one client for all sessions, the benchmark would have measured one datagram. It now gives each session its own.
+
+## A later profile
+
+With the bursts 8 ms apart, the gateway's threads ran for 9.8% of 15 s on a busy machine. Of that, `sendmmsg` was 47% (7.4 µs for each datagram, with the veth and the bridge), visits to sessions 18% with their frames, the Go scheduler 15%, and the subscribers' timers and batches 6%. The sends alone take 4.6% of a core, so **the goal stays missed** whatever happens to the rest. Without the visits that send nothing, the total would be about 8.8%; we did not build that.

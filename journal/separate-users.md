@@ -61,3 +61,62 @@ To separate the two, the whole of `failures.yaml` ran twice on one quiet machine
 In the second, the clients' generator lagged by up to 6.1 s. It also counted 16 assignments without coverage, the first for a gateway that was offered after its partition from the control plane; that is not diagnosed. So the broken promises come with the heavier load. That load stays, because it is what users send.
 
 The published variants kept every promise in one run each. `failures-published.yaml`, with the paced simulator, had a slowest reset of 4.6 s and a longest stall of 779 ms, and missed its latency goals even before the faults (stall p99 53 ms). `storm-published.yaml`, unpaced, missed its goals at 2,000 migrations a minute: the stall's p99 was 17.6 ms, against 6.4 at ddc76f8. Neither miss is diagnosed.
+
+## The diagnosis
+
+The sections above describe the first attempt. A copy with 37,500 users on 10 cores, with the gateway faults within 56 s, showed these causes.
+
+1. **Verdict queries multiplied with lateness** ([verdict-queries.md](verdict-queries.md)).
+2. **The attempt queue shed load.** It ran the newest dial first while the others' timeouts ran. 73,137 of 145,660 attempts ended with a timeout at the broker step, most of them outside the outage, and each was retried. A queue that drops attempts is not "no pacing". Now the earliest attempt goes first, and its timeouts start when it first runs. Its wait still counts toward the 10 s for a result. The old queue also yielded with `Gosched`, so the runtime polled the network only every 10 ms during a backlog. The new one takes each turn from an eventfd, and so polls before every step.
+3. **The users got the CPU time that was left.** Linux gives each runnable thread an equal share. 400 hosts ask for less than theirs, so each got all it asked for, without batching.
+4. **A garbage collection took a worker 0.2 to 0.6 s.** In a whole run, the resets after 5 s came from one and two of 25 workers, 0.4 to 0.6 s behind all others. That run had no trace of collections, so the cause is inferred. Workers now postpone them after a missed datagram.
+5. **DNS queries had no source address**, so the kernel searched for a port that none of the users' heartbeat sockets had. 1,715 found none.
+
+| 10 cores of a busy machine, one run each | Slowest reset, s | Longest stall, s | Slowest reconnect, s | Silent hangs | Stall p99; others' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before, with a ramp-up of 32 instead of 40 s | 11.1 | 6.1 | 29.9 | 9,461 | 4,729; 3,117 |
+| 1 and 2, and huge pages | 4.6 | 0.9 | 13.6 | 671 | 334; 317 |
+| Workers at nice -6 | 4.2 | 1.0 | 10.2 | 0 | 287; 265 |
+| Hosts at nice 6 and servers at 1 instead | 4.4 | 1.2 | 11.9 | 3 | 269; 239 |
+| All five, hosts at 10 and servers at 2 | 4.6 | 0.7 | 13.7 | 113 | 201; 315 |
+| The same, from `failures-published.yaml` | 4.0 | 0.6 | 7.4 | 0 | 247; 104 |
+
+In the fourth and fifth runs the machine was too slow even for the ramp-up. From the second run on, every silent hang is an attempt without a result in 10 s. With only the workers favored, the gateways fell behind and refused 4,700 attempts, whose users then paid for a broker.
+
+The full fleet on 32 cores, with the faults within 47 s unless stated. The wait is that of the virtual CPUs for physical ones.
+
+| Nice of hosts; servers | Wait, s | Slowest reset, s | Longest stall, s | Slowest reconnect, s | Silent hangs | Leaks | Stall p99; others' p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0; 0, on a new machine | 1,117 | 9.8 | 35.9 | | 161,163 | 0 | 14,161; 18,573 |
+| 0; 0, a second processor in any backlog | 122 | 5.1 | 1.5 | 10.7 | 645 | 0 | 535; 372 |
+| 3; 3 | 27 | 4.6 | 1.0 | 9.9 | 144 | 1 | 431; 309 |
+| 6; 1 | 6 | 4.9 | 0.9 | 10.2 | 0 | 9 | 431; 254 |
+| 6; 1, verdicts queued | 11 | 5.1 | 0.4 | 10.4 | 185 | 29 | 113; 89 |
+| 6; 1, with the fix for leaks from here on | 37 | 4.6 | 1.7 | 16.2 | 9,920 | 0 | 347; 349 |
+| 6; 1, verdicts queued, with a second processor | 70 | 5.6 | 1.0 | 12.4 | 3,560 | 0 | 279; 198 |
+| 6; 1, published | 5 | 4.8 | 1.5 | 9.7 | 7,629 | 0 | 356; 332 |
+| 10; 2, verdicts queued | 3 | 4.9 | 0.9 | 9.6 | 0 | 0 | 151; 94 |
+| 6; 1, the whole of `failures.yaml` | | 5.1 | 1.6 | 13.7 | 1,226 | 0 | 277; 257 |
+
+None of these has changes 4 and 5. The first row also had 31 assignments without coverage and 1,781 unreachable overlays. The seventh and ninth let handshakes wait 1 s instead of 200 ms at gateways. That changed `stampede.yaml` from 2.82 to 2.70 s, and was not kept. A quiet run without nice values had 1.99 s, and others' p99 at 54 ms.
+
+"Verdicts queued" puts each signature check behind the open sessions too. It brings both percentiles near their goals and the slowest reset to 5 s, so it was not kept.
+
+### Roofline
+
+The fleet and its users take about 25 cores without a fault. After the outage most fallback tickets name a gateway that has restarted or drains, so 29,000 users need a broker. At about 3.5 ms each, that is 100 core-seconds, or 8 to 10 s on the 10 to 12 cores that a saturated machine can spare. The goal of 8 s needs a cheaper steady state or another machine for the users. On a slower machine, attempts wait longer than 10 s for CPU time, which counts as a silent hang.
+
+### Assignments without coverage
+
+The checker judged a fallback ticket at the time of its dial. The one example that we have opened 0.42 s after the partition's end, in a worker that was seconds behind. By then the gateway was right to accept it. The checker now takes the time of the gateway's audit record. The old records are gone, so the other 15 are not verified.
+
+### Leaks
+
+All were connections in guests. A host answers an unanswered tickle ACK with a tickle SYN, and removed its entry at the guest's first RST or SYN-ACK. A SYN that reached the listener after that, or whose RST a pause dropped, left a half-open connection that nobody answered. Two verdicts for the two processes of a node probably start two rounds close enough for that; our smaller runs never leaked.
+
+The entry now stays for 30 to 60 s. Four full-size runs had no leak, and in them such entries answered 6, 0, 0 and 23 SYN-ACKs. Three of the five runs before had leaked.
+
+### Further wrong guesses
+
+- We expected workers that saturate one core each beside idle cores. None used more than 0.8, and the machine was full.
+- We took the gateways' refusals for a short admission queue. A longer one gained nothing that we could resolve, and their logs showed overloaded event loops.
