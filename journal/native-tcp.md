@@ -25,3 +25,13 @@ The conformance suite against Linux and gVisor passed at its first run, and the 
 ## One ACK for a batch of out-of-order segments
 
 At first the engine sent one SACK for each batch that it read. Traces at 2% loss showed gVisor guests waiting for their 200 ms timer after such an ACK. It now answers each out-of-order segment at once, as RFC 5681 recommends. With 500 request sessions and 16 downloads at 1% loss, three seeds, guest timeouts fell from 504, 506 and 469 to 363, 359 and 351. The latency p99 did not change (377 to 486 ms in both).
+
+## A guest that has retracted its window
+
+`scenarios.TestBlockedSessionsStayWithinTheMemoryBudget` once left a download without a byte for 30 s. Reading from all 200 transfers instead of 4 reproduced that in 2 of 19 runs.
+
+- Wrong guess: the memory account withheld the guest's window. A capture in the guest showed a window of 512 KiB in every segment of the gateway, while `ss` showed the guest in its persist state.
+- The guest's program did not read, and its kernel had dropped two segments inside its window (`TCPRcvQDrop` 2) and then advertised zero. It processes a segment's ACK before it drops the data, so SND.WL1 was presumably the second segment's sequence number. The gateway's retransmissions and ACKs carry the first one's, and their windows were ignored as old. Only new data of the guest would end that, and it could send none. A program that writes before it reads again hangs for good.
+- Each retransmission into a zero window is now followed by a bare ACK at SND.NXT. A guest that does not accept it answers with an ACK. The wait is at most one retransmission interval, 500 ms.
+
+`TestGuestThatRetractedItsWindowKeepsSending` shrinks the guest's receive buffer to force the drops. It hung without the ACK, and passes with it.

@@ -259,6 +259,16 @@ func TestAckStaysInsideAShrunkWindow(t *testing.T) {
 	s.expect("A 60+0 ack 4")
 }
 
+func TestRetransmissionIntoARetractedWindowUpdatesAtTheHighestSequence(t *testing.T) {
+	s := connect(t)
+	s.Write(make([]byte, 100))
+	s.expect("A 0+100 ack 0")
+	s.window = 0
+	s.inject(ack, 0, 60, nil, nil)
+	s.expect("acked 60")
+	s.expectTimer(55*time.Millisecond, "A 60+40 ack 0, A 100+0 ack 0")
+}
+
 func TestBlindSegmentsAreChallenged(t *testing.T) {
 	s := connect(t, encodeTimestamp(100)...)
 	s.inject(ack, 0, 0, []byte("a"), encodeTimestamp(200))

@@ -262,6 +262,11 @@ func (c *Conn) retransmitFlight(index int, now time.Duration) {
 	s := &c.send
 	s.markRetransmitted(index, now)
 	s.retransmissionCount += c.emitRange(s.getFlightStart(index), s.flights[index].end, now)
+	// A Linux guest that has retracted its window may have taken SND.WL1 from a segment that it then
+	// dropped. It ignores the window in every segment below that, and would never send again.
+	if s.window == 0 && s.queue.Len() > 0 && index == 0 {
+		c.emitSegment(segment{sequence: s.next, flags: header.TCPFlagAck}, now)
+	}
 }
 
 // sendProbe retransmits the last segment (RFC 8985, section 7.3), or else probes a zero window with
