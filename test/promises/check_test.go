@@ -65,6 +65,9 @@ func checkHistory(h *history) *checker {
 	for _, admission := range h.Admissions {
 		c.checkAdmission(admission)
 	}
+	for _, revocation := range h.Revocations {
+		c.checkRevocation(revocation)
+	}
 	c.checkAddresses()
 	for _, offer := range h.Offers {
 		c.checkOffer(offer)
@@ -84,6 +87,8 @@ func (c *checker) expect(rule string, holds bool, format string, arguments ...an
 func (c *checker) report(t *testing.T, requiredRules ...string) {
 	t.Logf("%s: %d sessions, %d migrations, %d removed VMs, %d faults, %d ticket requests, %d API calls",
 		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.Faults), len(c.Offers), len(c.Calls))
+	t.Logf("%d sessions began without a broker, and %d of separate users had heartbeat datagrams",
+		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
 	for _, rule := range slices.Sorted(maps.Keys(c.caseCounts)) {
 		t.Logf("%7d cases: %s", c.caseCounts[rule], rule)
@@ -101,6 +106,15 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 			t.Log(fault)
 		}
 	}
+}
+
+func (c *checker) countSessions(matches func(sessionRecord) bool) (count int) {
+	for _, s := range c.Sessions {
+		if matches(s) {
+			count++
+		}
+	}
+	return count
 }
 
 // findFaults returns the faults of the given kinds that may overlap interval, on node unless that is empty.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
@@ -172,11 +174,14 @@ func (r *run) runSession(ctx context.Context, dial func(context.Context, client.
 	record := r.newSessionRecord(vm, plan)
 	dialContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), hangTimeout)
 	defer cancel()
+	var hasAskedBroker atomic.Bool
+	dialContext = httptrace.WithClientTrace(dialContext, &httptrace.ClientTrace{GetConn: func(string) { hasAskedBroker.Store(true) }})
 	connection, err := dial(dialContext, client.Target{Name: vm, Port: guestPort})
 	if record.Dial.End = time.Now(); err != nil {
 		record.EndTime, record.Result, record.Detail = record.Dial.End, cmp.Or(string(client.GetCode(err)), resultHung), err.Error()
 		return record
 	}
+	record.HasSkippedBroker = !hasAskedBroker.Load()
 	info := connection.Info()
 	record.Gateway, record.Incarnation = info.Gateway, info.Incarnation
 	record.IngressAddress, _, _ = strings.Cut(info.IngressEndpoint, ":")

@@ -44,6 +44,8 @@ const (
 	controlDataLoss      = "control-data-loss"
 	networkReplay        = "network-replay"
 	networkLoss          = "network-loss"
+	networkSmallMTU      = "network-small-mtu"
+	networkDelay         = "network-delay"
 	networkPartition     = "network-partition"
 )
 
@@ -112,6 +114,9 @@ func getFault(kind string) fault {
 		// A replay also repairs what a pause has lost, so it must not be in effect all the time.
 		{kind: networkReplay, duration: 12 * time.Second, inject: newNetworkFault("--duplicate", "0.1", "--replay-after", "3s")},
 		{kind: networkLoss, duration: 3 * time.Second, inject: newNetworkFault("--loss", "0.01", "--reorder", "0.05")},
+		// Neither of these two excuses a stall.
+		{kind: networkSmallMTU, duration: 6 * time.Second, inject: newNetworkFault("--mtu", "1200")},
+		{kind: networkDelay, duration: 8 * time.Second, inject: newNetworkFault("--delay", "50ms")},
 	}
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.kind == kind })]
 }

@@ -50,6 +50,10 @@ type sessionRecord struct {
 	Dial span
 	// IsPublished means that the client used DNS and plain TCP.
 	IsPublished bool
+	// HasSkippedBroker means that a fallback ticket or a standby connection opened the session.
+	HasSkippedBroker bool
+	// HasDatagrams means that the session is known to have received heartbeat datagrams.
+	HasDatagrams bool
 	// Command is the subcommand of ovgate that carried the session, if any.
 	Command string
 	// ConnectTime is when the client began the TCP connection to the gateway that it used.
@@ -113,6 +117,12 @@ type admissionRecord struct {
 	Wait    span
 }
 
+// revocationRecord is an attempt with a token whose deletion was confirmed at DeletionTime.
+type revocationRecord struct {
+	DeletionTime time.Time
+	Attempt      sessionRecord
+}
+
 // offerRecord is one ticket request or DNS query to one broker.
 type offerRecord struct {
 	Broker, VM string
@@ -148,18 +158,19 @@ type history struct {
 	LateTimers         []span
 	MaxSchedulingDelay time.Duration
 
-	Run        span
-	Nodes      []string
-	Sessions   []sessionRecord
-	Guests     []guestRecord
-	Pauses     []pauseRecord
-	Residences []residenceRecord
-	Removals   []removalRecord
-	Faults     []faultRecord
-	Offers     []offerRecord
-	Admissions []admissionRecord
-	Epochs     []epochRecord
-	Calls      []apiRecord
+	Run         span
+	Nodes       []string
+	Sessions    []sessionRecord
+	Guests      []guestRecord
+	Pauses      []pauseRecord
+	Residences  []residenceRecord
+	Removals    []removalRecord
+	Faults      []faultRecord
+	Offers      []offerRecord
+	Admissions  []admissionRecord
+	Revocations []revocationRecord
+	Epochs      []epochRecord
+	Calls       []apiRecord
 }
 
 // addRecord appends record to list, which is a field of h.

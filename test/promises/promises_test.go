@@ -17,6 +17,7 @@ var (
 	duration        = flag.Duration("duration", 0, "minimum length of a run, which otherwise injects each fault once")
 	vmCount         = flag.Int("vms", 6, "number of VMs")
 	clientCount     = flag.Int("clients", 32, "number of concurrent sessions")
+	isExtended      = flag.Bool("extended", false, "add separate users, token deletions, and changes of the network's MTU and delay")
 	outputDirectory = flag.String("output", "", "existing `directory` for the recorded histories and the nodes' logs")
 	historyPath     = flag.String("history", "", "recorded history `file` that TestSavedHistory checks")
 )
@@ -46,7 +47,7 @@ func allowParallelRun(t *testing.T) {
 }
 
 func newScenario(name string) scenario {
-	s := scenario{seed: *seed, duration: *duration, gatewayCount: defaultGatewayCount, vmCount: *vmCount, clientCount: *clientCount}
+	s := scenario{seed: *seed, duration: *duration, gatewayCount: defaultGatewayCount, vmCount: *vmCount, clientCount: *clientCount, hasUsers: *isExtended}
 	s.behaviors = []behavior{
 		behaviorStream, behaviorStream, behaviorStream, behaviorStream, behaviorDownload, behaviorDownload, behaviorListen, behaviorListen,
 		behaviorListen, behaviorSlowRead, behaviorSlowRead, behaviorAbort, behaviorBlockedAbort,
@@ -67,6 +68,9 @@ func newFleetScenario(name string) scenario {
 			gatewayControlCut, gatewayPeerCut, gatewayDrain, gatewayProbedDrain, hostKill, hostFreeze, hostCut),
 		newSchedule(5*time.Second, controlKill, controlFreeze, controlCut, controlStaleStart, controlOutage),
 		newSchedule(6*time.Second, networkReplay, networkLoss),
+	}
+	if *isExtended {
+		s.schedules[2].faults = append(s.schedules[2].faults, getFault(networkSmallMTU), getFault(networkDelay))
 	}
 	return s
 }

@@ -28,6 +28,7 @@ const (
 	ruleVM            = "P2: a session reaches the VM that it names"
 	ruleTenant        = "P2: another tenant's VM does not exist"
 	ruleClientReset   = "P3: the client is reset within 5 s"
+	ruleToken         = "Access: a deleted token opens no session"
 	ruleGuestReset    = "P3: the guest is reset within 5 s"
 	ruleGuestEnd      = "P3: no guest connection outlives its session"
 	ruleDial          = "P3: a dial fails only without a control plane, host or VM"
@@ -158,6 +159,19 @@ func (c *checker) checkAdmission(admission admissionRecord) {
 	}
 	remainder := findLongestRemainder(admission.Wait, sortSpans(outages))
 	c.expect(ruleUndrain, remainder.getDuration() <= admissionLimit, "%s got no session from %s", admission.Gateway, admission.Wait)
+}
+
+// checkRevocation allows for a gateway's records, which may be reportLimit old, and a broker's, which may be quorumLimit old.
+func (c *checker) checkRevocation(revocation revocationRecord) {
+	s, limit := revocation.Attempt, quorumLimit
+	if s.HasSkippedBroker {
+		limit = reportLimit
+	}
+	if len(c.findFaults("", span{revocation.DeletionTime.Add(-deliveryAllowance), s.Dial.End}, storeReversals...)) > 0 {
+		return
+	}
+	age := s.Dial.Start.Sub(revocation.DeletionTime)
+	c.expect(ruleToken, s.Gateway == "" || age < limit+deliveryAllowance, "%s; its dial began %s after the deletion", s, age)
 }
 
 func (c *checker) checkFailedDial(s sessionRecord) {

@@ -53,6 +53,8 @@ type scenario struct {
 	streamClientCount int
 	// hasStandaloneAgents runs each agent as `ovgated host`, which takes no injected faults.
 	hasStandaloneAgents bool
+	// hasUsers adds the clients of users_test.go, unless the services are published.
+	hasUsers bool
 	// keepsVMs disables the random deletions.
 	keepsVMs bool
 	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
@@ -226,6 +228,12 @@ func (r *run) startClients(ctx context.Context, start func(task func(*rand.Rand)
 		start(func(random *rand.Rand) {
 			r.runSlotClient(ctx, random, clients[0], r.getQuietestSlot(), newBehaviorPlanner(behaviorStream))
 		})
+	}
+	if r.hasUsers && !r.publishesServices {
+		for index := range userCount {
+			start(func(random *rand.Rand) { r.runUser(ctx, random, index) })
+		}
+		start(func(random *rand.Rand) { r.runRevocations(ctx, random) })
 	}
 	if !r.usesCommands {
 		return

@@ -17,7 +17,7 @@ import (
 
 var removesSafeguards = flag.Bool("safeguards", false, "run TestCheckDetectsRemovedSafeguards, which builds the programs and runs a fleet for each safeguard")
 
-// edit replaces text, which must occur once in a file under internal/.
+// edit replaces text, which must occur once in file, a path relative to internal/.
 type edit struct{ file, text, replacement string }
 
 // safeguard has the edits that remove it, and a rule that must then fail.
@@ -96,6 +96,16 @@ var safeguards = map[string]safeguard{
 	}},
 	"guests_reset_timeout": {ruleClientEnd, []edit{{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"}}},
 	"guests_keepalive":     {ruleClientEnd, []edit{{"tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
+	"guests_mac_address":   {ruleStall, []edit{{"host/tap/arp.go", "guest.setMAC(mac)", ""}}},
+	"mtu_discovery":        {ruleStall, []edit{{"gateway/path/mtu.go", "func (path *Path) CheckMTU() {", "func (path *Path) CheckMTU() {\n\treturn"}}},
+	// A gateway accepts a conditional ticket whatever has become of its token.
+	"access_digests": {ruleToken, []edit{{"feed/access.go", "return ErrAccessChanged", "continue"}}},
+	// It also does so with records of any age.
+	"partitions_access_age": {ruleOutage, []edit{{"feed/access.go", "return ErrAccessUnconfirmed", "return nil"}}},
+	// A client does not notice that its heartbeat datagrams have stopped.
+	"datagram_timeout": {ruleClientReset, []edit{{"../client/subscription.go", "heardAt+silenceThreshold-2*recheckDuration", "heardAt+time.Hour"}}},
+	// A client asks for verdicts only over UDP.
+	"tcp_verdict_queries": {ruleClientReset, []edit{{"../client/schedule.go", "min(schedule.unansweredCount, schedule.roundSize)", "0"}}},
 }
 
 // TestCheckDetectsRemovedSafeguards runs a scenario on altered programs, and expects it to fail.
@@ -107,12 +117,13 @@ func TestCheckDetectsRemovedSafeguards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			allowParallelRun(t)
 			prefix, _, _ := strings.Cut(name, "_")
-			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-seed", fmt.Sprint(*seed)}
+			arguments := []string{"-test.run=^" + cmp.Or(testNames[prefix], "TestFleetKeepsPromises") + "$", "-extended", "-seed", fmt.Sprint(*seed)}
 			if testNames[prefix] == "" || prefix == "published" {
 				arguments = append(arguments, "-vms=12", "-clients=64")
 			}
-			command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
-			command.Env = append(os.Environ(), "OVGATE_TEST_BIN="+buildWithout(t, removed))
+			directory := buildWithout(t, removed)
+			command := exec.CommandContext(t.Context(), filepath.Join(directory, "promises.test"), arguments...)
+			command.Env = append(os.Environ(), "OVGATE_TEST_BIN="+directory)
 			output, _ := command.CombinedOutput()
 			var summary string
 			for line := range strings.Lines(string(output)) {
@@ -147,7 +158,7 @@ func applyEdit(t *testing.T, change edit) (path, content string) {
 	return path, strings.Replace(string(original), change.text, change.replacement, 1)
 }
 
-// buildWithout returns a directory with the programs, built without the safeguard.
+// buildWithout returns a directory with the programs and this package's test program, built without the safeguard.
 func buildWithout(t *testing.T, removed safeguard) string {
 	root, directory := harness.GetRepositoryRoot(t), t.TempDir()
 	replacements := map[string]string{}
@@ -163,10 +174,12 @@ func buildWithout(t *testing.T, removed safeguard) string {
 	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", directory+"/", "./cmd/...")
-	build.Dir = root
-	if _, err := harness.Run(build); err != nil {
-		t.Fatal(err)
+	for pattern, verb := range map[string][]string{"./cmd/...": {"build"}, "./test/promises": {"test", "-c", "-vet=off"}} {
+		build := exec.CommandContext(t.Context(), "go", append(verb, "-buildvcs=false", "-trimpath", "-overlay", overlayPath, "-o", directory+"/", pattern)...)
+		build.Dir = root
+		if _, err := harness.Run(build); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return directory
 }
