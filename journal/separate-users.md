@@ -116,6 +116,10 @@ All were connections in guests. A host answers an unanswered tickle ACK with a t
 
 The entry now stays for 30 to 60 s. Four full-size runs had no leak, and in them such entries answered 6, 0, 0 and 23 SYN-ACKs. Three of the five runs before had leaked.
 
+### Beside other programs
+
+`every-fault.yaml` missed its ramp-up once on 6 contended cores. With several processors, only one thread polls the network, and the others idled while it waited for a core. Each further processor now adds 8 steps to a turn. Beside 7 busy loops on 5 cores, the median connect time in the ramp-up went from 304, 223 and 248 ms to 377, 53 and 91. With the race detector, where the worker itself is saturated, it gained nothing. Fleets below 64 hosts also keep the users' nice value.
+
 ### Further wrong guesses
 
 - We expected workers that saturate one core each beside idle cores. None used more than 0.8, and the machine was full.

@@ -17,6 +17,9 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/scheduling"
 )
 
+// minLargeHostCount is the number of hosts on one machine from which nodes have a lower priority than users.
+const minLargeHostCount = 64
+
 // StartNodes starts the dead processes of the named nodes, and reboots lost machines. It returns
 // when the control nodes and gateways are ready and the hypervisors answer. A host needs no
 // control plane for that. If ctx ends first, the processes keep running.
@@ -130,7 +133,10 @@ func (c *Cluster) getStartFunction(role Role) func(*exec.Cmd) error {
 		return startInOwnSession
 	}
 	niceness := scheduling.ServerNiceness
-	if role == RoleHost && c.hasMoreHostsThanCores() {
+	if len(c.LocalNames(RoleHost)) < minLargeHostCount {
+		// A small fleet leaves the users enough CPU time, and would only yield to the machine's other programs.
+		niceness = scheduling.ClientNiceness
+	} else if role == RoleHost {
 		niceness = scheduling.HostNiceness
 	}
 	return func(command *exec.Cmd) error { return scheduling.StartProcess(command, niceness) }

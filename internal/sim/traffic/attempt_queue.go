@@ -21,6 +21,8 @@ const (
 	// minBacklogWait is the wait of one step from which an attemptQueue has a backlog.
 	minBacklogWait    = 20 * time.Millisecond
 	processorHoldTime = time.Second
+	// stepsPerFurtherProcessor keeps the processors busy while the one thread that polls waits for a core.
+	stepsPerFurtherProcessor = 8
 )
 
 // attemptQueue is the run queue of a worker's connection attempts. It stands in for threads with a lower
@@ -28,7 +30,7 @@ const (
 // not be ahead of another's frames.
 //
 // It has no timer, and limits neither the rate nor the number of attempts. Whenever a processor runs out
-// of goroutines, the runtime polls the network, finds the queue's eventfd ready, and runs one step. So no
+// of goroutines, the runtime polls the network, finds the queue's eventfd ready, and runs a step. So no
 // processor is idle while a step waits. The step of the earliest scheduled attempt goes first, and an
 // attempt's timeouts start with its first step, so the queue drops none before it has reached a server.
 type attemptQueue struct {
@@ -59,7 +61,7 @@ func newAttemptQueue() (*attemptQueue, error) {
 	go func() {
 		// The poller is edge-triggered, so each write causes a call, and the counter needs no read.
 		err := raw.Read(func(uintptr) bool {
-			queue.startStep()
+			queue.startSteps()
 			return false
 		})
 		panic(fmt.Errorf("wait for the attempt queue's eventfd: %w", err))
@@ -73,14 +75,14 @@ func (queue *attemptQueue) signalPoller() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(queue.descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
-func (queue *attemptQueue) startStep() {
+func (queue *attemptQueue) startSteps() {
+	batchSize := 1 + (runtime.GOMAXPROCS(0)-1)*stepsPerFurtherProcessor
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if len(queue.steps) == 0 {
-		return
+	for range min(batchSize, len(queue.steps)) {
+		close(queue.steps[0].turn)
+		queue.steps = queue.steps[1:]
 	}
-	close(queue.steps[0].turn)
-	queue.steps = queue.steps[1:]
 	if len(queue.steps) > 0 {
 		queue.signalPoller()
 	}
