@@ -28,7 +28,7 @@ Each row has one run with a trace and one without, on two cores with the race de
 | A slot for each processor, which a TLS handshake holds while it computes | 1,324 | 1.8 s | One stall and one failed dial; none |
 | **One dial at a time passes through the run queue**, before the broker and before the gateway | 21 | 1.2 s | None; none |
 
-Three later runs passed too. The price is slower dials in a saturated process: the test's clients, which dial again when a session ends, opened 4,900 to 8,000 sessions instead of 7,800 to 9,100.
+Five later runs passed too. The price is slower dials in a saturated process: the test's clients, which dial again when a session ends, opened 4,900 to 8,200 sessions instead of 7,800 to 9,100.
 
 The slots left ticket requests and TCP connects unlimited, and the hedge timers ran during the wait, so connects rose by half. A fixed limit on concurrent attempts was rejected by reasoning: it also limits a process that only waits for a distant or silent server.
 

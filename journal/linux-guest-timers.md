@@ -239,13 +239,13 @@ Times are in ms, from single runs of the staged test, with an outage of 8 s unle
 
 | Case | Before | After |
 | --- | --- | --- |
-| BBR, neither timestamps nor ICMP, 1 to 4 segments | 13,800 | 8-9 |
-| The same after a cut, with a host's copy | Not run | 398-1,019 |
+| BBR, neither timestamps nor ICMP, 1 to 4 segments | 13,805 with one | 8-10 |
+| The same after a cut, with a host's copy | 13,805 | 2-1,022 |
 | BBR with a timeout of about 2 s from an earlier freeze | 1,920 | 9 |
 | BBR with default options, a pause of 5 s | About 300 | 8 |
-| BBR, 1 to 20 segments lost in a cut, no copy, no ICMP | Its own timer: over 5,000 | 763-1,036 |
-| CUBIC in that cut | Over 5,000 | 5,083-5,394 |
-| CUBIC, neither timestamps nor ICMP | 1,000 | 1,001 |
+| BBR, 1 to 20 segments lost in a cut, no copy, no ICMP | 5,265 with four | 502-1,047 |
+| CUBIC in that cut | Not run | 5,083-5,394 |
+| CUBIC, neither timestamps nor ICMP | Not run | 1,001 |
 
 **This adds a mechanism, of about 170 lines.** We wanted it to replace the small window and the measurement of the guest's timeout. But it needs SACK and a further segment, and guests without them would have lost the protection that they have.
 
