@@ -262,7 +262,7 @@ Times are in ms, from single runs of the staged test, with an outage of 8 s unle
 
 A capture of `smaller_mtu` showed that data lost just after a resume counted as lost in the outage. Such a guest has no backoff for ICMP to revert, and the small window withheld the SACKs, so it waited for a timeout. The ACK for its retransmission was then one byte short, as meant for the persist timer, which cost a second and doubled timeout. SACKs now pass once the guest has sent after its answer, and new data gets an exact ACK.
 
-With four QEMU tests on four cores, one of eight stepped clocks stalled for 2.9 s. The pause had lost the last ACK, and the guest ran its expired timers more than 20 ms after its answer, by when the gateway had concluded that nothing was outstanding. It now waits 400 ms if the guest had data and a window for it, since such a guest would have sent with that ACK. A guest without either still gets 20 ms. Twelve further stepped clocks, with six tests on five cores, stalled for 294 to 523 ms.
+With four QEMU tests on four cores, one of eight stepped clocks stalled for 2.9 s. The pause had lost the last ACK, and the guest ran its expired timers more than 20 ms after its answer, by when the gateway had concluded that nothing was outstanding. It now waits 400 ms if the guest's last segment was full and it had a window for more, since such a guest would have sent with that ACK. Other guests still get 20 ms, and so does one for which a client's data is held. The first version lacked that exception and counted nearly full segments, which stalled `smaller_mtu`'s messages of 4,096 bytes for 440 ms with 16 gateways. Twelve further stepped clocks, with six tests on five cores, stalled for 294 to 523 ms.
 
 Under QEMU, the source's copies expired at the destination in a blackout of over 1.5 s. The source now repeats them until the pause ends.
 

@@ -23,6 +23,8 @@ type guestWrite struct {
 	hasPartialAck bool
 	// hasFilledWindow means that the last segment left no room for a full one.
 	hasFilledWindow bool
+	// isLastSegmentFull means that the last segment had exactly mss bytes, which the end of a write rarely has.
+	isLastSegmentFull bool
 	// isLastRunLong means that the last complete run had several segments. An earlier window may have ended it.
 	isLastRunLong bool
 	// hasSentBulk means that any run had. Otherwise BBR is still in its startup, and never lowers its rate.
@@ -53,6 +55,7 @@ func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Val
 
 	end := in.getPayloadEnd()
 	w.hasFilledWindow = int32(edge-end) < int32(w.mss)
+	w.isLastSegmentFull = len(in.payload) == int(w.mss)
 	// The host may have cut the guest's segments to a smaller MTU, so the run's size counts as well.
 	isFull := len(in.payload) >= int(w.mss)-header.TCPOptionsMaximumSize || w.runStart.Size(end)%w.mss == 0
 	hasMore := isFull || int32(edge-end) < smallRestartWindow || !in.flags.Contains(header.TCPFlagPsh)

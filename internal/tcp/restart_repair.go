@@ -116,15 +116,17 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 // chooseWindowWithoutFlight waits for the guest's timers, since only they show that the outage has lost the last ACK.
 func (c *Conn) chooseWindowWithoutFlight(now time.Duration) (window seqnum.Size, isChosen bool) {
 	r, receive := c.restart, &c.receive
-	r.deadline = r.answeredAt + guestTimerLatency
 	if c.write.isRunOpen(receive.next) {
 		window = c.write.mss
-		if receive.next.Add(window).LessThanEq(receive.advertisedEdge) {
-			// With that ACK, the guest would have sent more.
-			r.deadline = r.answeredAt + maxGuestTimerLatency
-		}
 	}
-	return window, now >= r.deadline || r.idleTime >= recentActivityPeriod
+	end := r.answeredAt + guestTimerLatency
+	wouldHaveSent := c.write.isLastSegmentFull && receive.next.Add(c.write.mss).LessThanEq(receive.advertisedEdge)
+	isClientWaiting := c.isHoldingData() && c.send.hasBacklog()
+	if wouldHaveSent && !isClientWaiting {
+		end = r.answeredAt + maxGuestTimerLatency
+	}
+	r.deadline = min(end, now+guestTimerLatency)
+	return window, now >= end || r.idleTime >= recentActivityPeriod
 }
 
 // releaseAck acknowledges all data, with the guest's current timestamp.

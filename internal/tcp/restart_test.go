@@ -303,6 +303,19 @@ func TestSteppedClockGetsTheSmallWindowAfterItsTimeout(t *testing.T) {
 	s.expectWindow("A 0+0 ack 2964", smallRestartWindow)
 }
 
+func TestWaitForTheGuestsTimersDelaysNoClient(t *testing.T) {
+	s := startRestartScript(t, true, 20000, 20000-fullSize, fullSize)
+	s.GrantWindow(40000)
+	s.expect("A 0+0 ack 40000")
+	s.pauseFor(time.Second, 0, 0)
+	s.expect("A -2+1 ack 40000")
+	s.sendSegment(40000, 0)
+	s.expect("")
+	s.expectTimer(guestTimerLatency, "")
+	s.Write([]byte("x"))
+	s.expectTimer(guestTimerLatency, "A 0+1 ack 40000")
+}
+
 func TestGuestWithoutTimestampsMustConfirmTheRevertedBackoff(t *testing.T) {
 	for name, isCopy := range map[string]bool{"guest's retransmissions": false, "host's copies": true} {
 		t.Run(name, func(t *testing.T) {
