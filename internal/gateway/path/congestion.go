@@ -85,17 +85,22 @@ func (path *Path) getMinTimeout() time.Duration {
 // measureCongestion takes each new receipt.
 func (path *Path) measureCongestion(receipt Receipt) {
 	state, now := &path.congestion, path.scheduler.getTime()
+	queue := &path.scheduler.linkQueue
 	switch excess := now - receipt.SentAt - receipt.BusyTime - path.getToleratedRoundTrip(); {
 	case excess <= 0:
-		state.excessDelay, state.lateSince = 0, 0
+		path.endDelay()
 	case state.lateSince == 0:
 		state.lateSince = now
+		queue.addFirstSample(excess, now)
+		if now < queue.pacingEnd {
+			state.excessDelay = excess
+		}
 	case receipt.SentAt >= state.lateSince: // A freeze of the agent delays only the earlier probes.
 		if state.excessDelay > 0 {
 			path.minRoundTrip += min(excess, (now-state.sampledAt)/routeChangeDivisor)
 		}
 		state.excessDelay = excess
-		path.scheduler.linkQueue.addSample(excess, now)
+		queue.addSample(excess, now)
 	}
 	// Packets keep their order, so a receipt for a repetition means that the first probe was lost.
 	isLost := path.unansweredSince != 0 && receipt.SentAt > path.unansweredSince && !path.IsSilent()
@@ -118,6 +123,14 @@ func (scheduler *Scheduler) TakeCongestedReceiptCount() int {
 	return int(scheduler.congestedReceiptCount.Swap(0))
 }
 
+// endDelay follows a prompt receipt or ACK.
+func (path *Path) endDelay() {
+	if path.congestion.excessDelay > 0 {
+		path.scheduler.linkQueue.recordDrain(path.scheduler.getTime())
+	}
+	path.congestion.excessDelay, path.congestion.lateSince = 0, 0
+}
+
 // confirmDelay follows a first late receipt with a probe, since the queue grows until the flows are paced.
 func (path *Path) confirmDelay() {
 	if path.congestion.lateSince != 0 && path.congestion.excessDelay == 0 {
@@ -138,7 +151,7 @@ func (path *Path) adoptLinkDelay(now time.Duration) {
 // recordDelivery takes the ACK of the data before position, which was first sent at sentAt.
 func (path *Path) recordDelivery(position uint64, sentAt time.Duration) {
 	if path.scheduler.getTime()-sentAt <= path.getToleratedRoundTrip() {
-		path.congestion.excessDelay, path.congestion.lateSince = 0, 0
+		path.endDelay()
 		path.congestion.unsampledSince = 0
 	}
 	path.window.markDelivered(position)

@@ -76,15 +76,18 @@ func TestLongerRouteIsCongestedOnlyForSomeTime(t *testing.T) {
 	}
 }
 
-func TestLongerRouteIsNeverPaced(t *testing.T) {
-	s := newScript(t)
-	s.addVM("a")
-	// The first probe takes the new route in only one direction. Later ones have 30 ms of jitter.
-	s.measureRoundTrips(1, 60*time.Millisecond, 0)
-	for index := range time.Duration(100) {
-		s.measureRoundTrips(1, (120+index*7%31)*time.Millisecond, 0)
-		if interval := s.getPacingInterval(); interval != 0 {
-			t.Fatalf("the pacing interval is %s, expected 0", interval)
+// The first probe may take the new route in only one direction. Later ones have 30 ms of jitter.
+func TestLongerRouteIsPacedOnlyDuringItsStep(t *testing.T) {
+	for firstRoundTrip, maxPacedTime := range map[time.Duration]time.Duration{120 * time.Millisecond: 0, 60 * time.Millisecond: 2 * time.Second} {
+		s := newScript(t)
+		s.addVM("a")
+		start := s.now
+		s.measureRoundTrips(1, firstRoundTrip, 0)
+		for index := range time.Duration(100) {
+			s.measureRoundTrips(1, (120+index*7%31)*time.Millisecond, 0)
+			if interval := s.getPacingInterval(); interval != 0 && s.now-start > maxPacedTime {
+				t.Fatalf("the pacing interval is %s after %s, expected 0", interval, s.now-start)
+			}
 		}
 	}
 }

@@ -21,18 +21,28 @@ type linkQueue struct {
 	latestExcess, sampledAt time.Duration
 	// lowestExcess is the minimum of meanExcess since the last growth.
 	meanExcess, lowestExcess time.Duration
-	pacingEnd, pacingPeriod  time.Duration
+	// expiry is the time from which they no longer describe the link.
+	expiry                  time.Duration
+	pacingEnd, pacingPeriod time.Duration
 }
 
-// isCurrent reports whether the latest sample still describes the link.
-func (queue *linkQueue) isCurrent(now time.Duration) bool {
-	return now-queue.sampledAt < maxSampleAge+4*queue.latestExcess
+// recordDrain takes the end of a path's delay. Pacing cannot end that of a route.
+func (queue *linkQueue) recordDrain(now time.Duration) {
+	if now < queue.pacingEnd {
+		queue.pacingEnd = max(queue.pacingEnd, now+pacingPeriodFactor*minPacingPeriod)
+	}
+}
+
+// addFirstSample takes a late receipt that is not confirmed. It only sets the level from which growth counts.
+func (queue *linkQueue) addFirstSample(excess, now time.Duration) {
+	if now >= queue.expiry {
+		queue.meanExcess, queue.lowestExcess = excess, excess
+	}
+	queue.expiry = max(queue.expiry, now+maxSampleAge+4*excess)
 }
 
 func (queue *linkQueue) addSample(excess, now time.Duration) {
-	if !queue.isCurrent(now) || queue.sampledAt == 0 {
-		queue.meanExcess, queue.lowestExcess = excess, excess
-	}
+	queue.addFirstSample(excess, now)
 	weight := min(float64(now-queue.sampledAt)/float64(excessTimeConstant), 1)
 	queue.latestExcess, queue.sampledAt = excess, now
 	queue.meanExcess += time.Duration(weight * float64(excess-queue.meanExcess))
