@@ -29,7 +29,7 @@ func TestCongestedPathMergesFrequentMessagesAndDelaysNoSparseOne(t *testing.T) {
 	vm := s.addVM("a")
 	shell := s.addConns(vm, 1, testConn{name: "keystroke"})[0]
 	s.measureRoundTrips(2, 55*time.Millisecond, 0)
-	s.measureRoundTrips(1, roundTrip, 0)
+	s.measureRoundTrips(3, roundTrip, 0)
 	if count := s.sendKeystrokes(shell); count < 5 || count > 6 {
 		t.Errorf("50 keystrokes took %d transmissions, expected one in each 200 ms", count)
 	}
@@ -76,7 +76,8 @@ func TestLongerRouteIsCongestedOnlyForSomeTime(t *testing.T) {
 	}
 }
 
-// The first probe may take the new route in only one direction. Later ones have 30 ms of jitter.
+// The first probe may take the new route in only one direction. Later ones have 30 ms of jitter,
+// and two in ten are 100 ms late.
 func TestLongerRouteIsPacedOnlyDuringItsStep(t *testing.T) {
 	for firstRoundTrip, maxPacedTime := range map[time.Duration]time.Duration{120 * time.Millisecond: 0, 60 * time.Millisecond: 2 * time.Second} {
 		s := newScript(t)
@@ -84,7 +85,11 @@ func TestLongerRouteIsPacedOnlyDuringItsStep(t *testing.T) {
 		start := s.now
 		s.measureRoundTrips(1, firstRoundTrip, 0)
 		for index := range time.Duration(100) {
-			s.measureRoundTrips(1, (120+index*7%31)*time.Millisecond, 0)
+			roundTrip := (120 + index*7%31) * time.Millisecond
+			if index%10 >= 8 {
+				roundTrip += 100 * time.Millisecond
+			}
+			s.measureRoundTrips(1, roundTrip, 0)
 			if interval := s.getPacingInterval(); interval != 0 && s.now-start > maxPacedTime {
 				t.Fatalf("the pacing interval is %s after %s, expected 0", interval, s.now-start)
 			}

@@ -6,6 +6,8 @@ const (
 	// excessTimeConstant averages out the jitter of many receipts.
 	excessTimeConstant = 100 * time.Millisecond
 	minQueueGrowth     = 40 * time.Millisecond
+	// Scheduling delays only add to a sample. Up to maxNoise, the minimum of three samples removes them.
+	maxNoise = 200 * time.Millisecond
 	// Pacing lasts for minPacingPeriod after a growth. If the queue grows again within regrowthTimeout of a
 	// period's end, the next period is pacingPeriodFactor times as long.
 	minPacingPeriod    = time.Second
@@ -19,6 +21,7 @@ const (
 type linkQueue struct {
 	// latestExcess is that of the latest receipt that confirmed a delay, which arrived at sampledAt.
 	latestExcess, sampledAt time.Duration
+	previousExcess          time.Duration
 	// lowestExcess is the minimum of meanExcess since the last growth.
 	meanExcess, lowestExcess time.Duration
 	// expiry is the time from which they no longer describe the link.
@@ -37,6 +40,7 @@ func (queue *linkQueue) recordDrain(now time.Duration) {
 func (queue *linkQueue) addFirstSample(excess, now time.Duration) {
 	if now >= queue.expiry {
 		queue.meanExcess, queue.lowestExcess = excess, excess
+		queue.latestExcess, queue.previousExcess = excess, excess
 	}
 	queue.expiry = max(queue.expiry, now+maxSampleAge+4*excess)
 }
@@ -44,8 +48,10 @@ func (queue *linkQueue) addFirstSample(excess, now time.Duration) {
 func (queue *linkQueue) addSample(excess, now time.Duration) {
 	queue.addFirstSample(excess, now)
 	weight := min(float64(now-queue.sampledAt)/float64(excessTimeConstant), 1)
+	filtered := max(min(excess, queue.latestExcess, queue.previousExcess), excess-maxNoise)
+	queue.previousExcess = queue.latestExcess
 	queue.latestExcess, queue.sampledAt = excess, now
-	queue.meanExcess += time.Duration(weight * float64(excess-queue.meanExcess))
+	queue.meanExcess += time.Duration(weight * float64(filtered-queue.meanExcess))
 	queue.lowestExcess = min(queue.lowestExcess, queue.meanExcess)
 	if queue.meanExcess-queue.lowestExcess < minQueueGrowth {
 		return
