@@ -38,8 +38,8 @@ type congestion struct {
 	// excessDelay is the latest round trip above the tolerated one. It is zero unless the path is congested.
 	excessDelay time.Duration
 	// lateSince is the arrival time of the first receipt in a series of late ones, or zero.
-	lateSince             time.Duration
-	sampledAt, lossyUntil time.Duration
+	lateSince                          time.Duration
+	sampledAt, confirmedAt, lossyUntil time.Duration
 	// unsampledSince and unsampledPosition describe the first transmission after the last probe or prompt ACK.
 	unsampledSince    time.Duration
 	unsampledPosition uint64
@@ -48,10 +48,20 @@ type congestion struct {
 func (path *Path) getToleratedRoundTrip() time.Duration { return path.minRoundTrip + maxNetworkDelay }
 
 func (path *Path) getPacingInterval() time.Duration {
-	if path.congestion.excessDelay == 0 || path.scheduler.getTime() >= path.scheduler.linkQueue.pacingEnd {
+	if path.congestion.excessDelay == 0 {
 		return path.getLossInterval()
 	}
-	return max(min(pacingGain*path.congestion.excessDelay, maxPacingInterval), path.getLossInterval())
+	delay := path.scheduler.linkQueue.getQueueingDelay(path.congestion.excessDelay, path.scheduler.getTime())
+	return max(min(pacingGain*delay, maxPacingInterval), path.getLossInterval())
+}
+
+// getMergeInterval returns the time for which a flow's data waits after a small message. Like Nagle's
+// algorithm, that saves packets and limits no transfer, so one path's evidence suffices.
+func (path *Path) getMergeInterval() time.Duration {
+	if path.congestion.excessDelay == 0 || path.scheduler.getTime() >= path.scheduler.linkQueue.pacingEnd {
+		return 0
+	}
+	return min(pacingGain*path.congestion.excessDelay, maxPacingInterval)
 }
 
 func (path *Path) getLossInterval() time.Duration {
@@ -101,6 +111,10 @@ func (path *Path) measureCongestion(receipt Receipt) {
 		}
 		state.excessDelay = excess
 		queue.addSample(excess, now)
+		if state.confirmedAt < queue.startedAt {
+			queue.delayedPathCount++
+		}
+		state.confirmedAt = now
 	}
 	// Packets keep their order, so a receipt for a repetition means that the first probe was lost.
 	isLost := path.unansweredSince != 0 && receipt.SentAt > path.unansweredSince && !path.IsSilent()
@@ -181,7 +195,8 @@ func (flow *Flow) GetMinTimeout() time.Duration {
 
 // getNextTurnTime returns a time in the past unless the path is congested.
 func (flow *Flow) getNextTurnTime() time.Duration {
-	return flow.lastTurnAt + flow.vm.path.getPacingInterval()
+	path := flow.vm.path
+	return max(flow.lastTurnAt+path.getPacingInterval(), flow.smallMessageAt+path.getMergeInterval())
 }
 
 // pacingTimer is a Flow that waits for getNextTurnTime. It implements timerwheel.Timer.

@@ -28,7 +28,7 @@ func TestCongestedPathMergesFrequentMessagesAndDelaysNoSparseOne(t *testing.T) {
 	s := newScript(t)
 	vm := s.addVM("a")
 	shell := s.addConns(vm, 1, testConn{name: "keystroke"})[0]
-	s.measureRoundTrips(2, 55*time.Millisecond, 0)
+	s.measureRoundTrips(2, 52*time.Millisecond, 0)
 	s.measureRoundTrips(3, roundTrip, 0)
 	if count := s.sendKeystrokes(shell); count < 5 || count > 6 {
 		t.Errorf("50 keystrokes took %d transmissions, expected one in each 200 ms", count)
@@ -90,7 +90,7 @@ func TestLongerRouteIsPacedOnlyDuringItsStep(t *testing.T) {
 				roundTrip += 100 * time.Millisecond
 			}
 			s.measureRoundTrips(1, roundTrip, 0)
-			if interval := s.getPacingInterval(); interval != 0 && s.now-start > maxPacedTime {
+			if interval := s.getMergeInterval(); interval != 0 && s.now-start > maxPacedTime {
 				t.Fatalf("the pacing interval is %s after %s, expected 0", interval, s.now-start)
 			}
 		}
@@ -101,12 +101,32 @@ func TestPacingLastsLongerIfTheQueueGrowsWithoutIt(t *testing.T) {
 	var queue linkQueue
 	now := time.Hour
 	for _, expected := range []time.Duration{minPacingPeriod, pacingPeriodFactor * minPacingPeriod, maxPacingPeriod} {
-		queue.addSample(time.Millisecond, now)
-		queue.addSample(2*minQueueGrowth, now+excessTimeConstant)
+		for _, excess := range []time.Duration{1, 80, 80, 80} {
+			queue.addSample(excess*time.Millisecond, now)
+			now += excessTimeConstant
+		}
 		if queue.pacingPeriod != expected {
 			t.Fatalf("pacingPeriod is %s, expected %s", queue.pacingPeriod, expected)
 		}
 		now = queue.pacingEnd
+	}
+}
+
+func TestPacingEndsWhenTheDelayIsBackAtTheRoutes(t *testing.T) {
+	s := newScript(t)
+	s.addVM("a")
+	for range 5 {
+		s.measureRoundTrips(3, 120*time.Millisecond, 0)
+		s.measureRoundTrips(3, 300*time.Millisecond, 0)
+		if interval := s.getPacingInterval(); interval != 0 {
+			t.Fatalf("one path's delay gave the pacing interval %s, expected 0", interval)
+		}
+		s.scheduler.linkQueue.sharedUntil = s.now + time.Second
+		wasPaced := s.getPacingInterval() > 0
+		s.measureRoundTrips(1, 150*time.Millisecond, 0)
+		if interval := s.getPacingInterval(); !wasPaced || interval != 0 {
+			t.Fatalf("the growth was paced: %t, and the interval after it is %s, expected true and 0", wasPaced, interval)
+		}
 	}
 }
 
@@ -124,6 +144,24 @@ func (s *script) addPaths(count int) (hosts []*script) {
 func answerLatestProbes(hosts []*script) {
 	for _, host := range hosts {
 		host.HandleReceipt(Receipt{Position: host.probedPosition, SentAt: host.probedAt})
+	}
+}
+
+func TestGrowingDelayOfManyPathsPacesTransfers(t *testing.T) {
+	for pathCount, expected := range map[int]bool{minDelayedPathCount - 1: false, minDelayedPathCount: true} {
+		s := newScript(t)
+		hosts := s.addPaths(pathCount)
+		for step := range time.Duration(10) {
+			s.now += step * 30 * time.Millisecond
+			answerLatestProbes(hosts)
+			s.now++
+			for _, host := range hosts {
+				host.RequestProbe()
+			}
+		}
+		if isPaced := hosts[0].getPacingInterval() > 0; isPaced != expected {
+			t.Errorf("%d paths are paced: %t, expected %t", pathCount, isPaced, expected)
+		}
 	}
 }
 

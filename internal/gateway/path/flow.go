@@ -30,6 +30,8 @@ type Flow struct {
 	urgentSince, bulkSince time.Duration
 	// lastTurnAt is the time of the last packet that was sent with an allowance.
 	lastTurnAt time.Duration
+	// smallMessageAt is that of the last turn that sent all waiting data in less than one segment.
+	smallMessageAt time.Duration
 	// dataCost and updateCost are the flow's parts of VM.unansweredCost: its data in the network, and
 	// its window updates since updatedAt, for which the guest is expected to have data.
 	dataCost, updateCost int32
@@ -55,7 +57,7 @@ func (flow *Flow) Open(vm *VM, conn Conn) { *flow = Flow{vm: vm, conn: conn} }
 // Reset forgets what the flow has in flight, because its connection has paused or ended.
 func (flow *Flow) Reset() {
 	flow.markedSize, flow.isOvertaken = 0, false
-	flow.lastTurnAt = 0
+	flow.lastTurnAt, flow.smallMessageAt = 0, 0
 	flow.setUnansweredCost(0, 0)
 	if flow.vm.probingFlow == flow {
 		flow.vm.probingFlow = nil
@@ -103,8 +105,10 @@ func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, a
 func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	path, now := flow.vm.path, flow.getTime()
 	switch {
-	case now < flow.getNextTurnTime():
+	case now < flow.lastTurnAt+path.getPacingInterval():
 		dataCost, updateCost = 0, 0
+	case now < flow.getNextTurnTime():
+		dataCost = 0
 	case path.getPacingInterval() > 0:
 		dataCost, updateCost = min(dataCost, pacedTurnCost), min(updateCost, pacedTurnCost)
 	}
@@ -114,6 +118,9 @@ func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 		WindowIncrement: convertToSize(updateCost, int(flow.receiveSegmentSize)),
 	})
 	if path.window.sentPosition != start {
+		if status.HasSentNewData && !status.HasBacklog && int(path.window.sentPosition-start) < status.SendSegmentSize {
+			flow.smallMessageAt = now
+		}
 		path.window.sentPosition += TransmissionCost
 		if dataCost > 0 {
 			flow.lastTurnAt = now
