@@ -63,3 +63,31 @@ That trial ran at full size on a quiet machine, once each, with a client for eac
 | Latency p99 without a migration at those rates, ms | 2.9, 2.8 | 2.0, 3.0 |
 
 The wait showed no gain there, had none that a single series resolved, and costs each message 0.4 ms. It does not explain the worse p99 at 2,000 a minute. The shared thread and the separate users remain as possible causes.
+
+## The trade-off
+
+At full size, the shared thread was 88% busy, and messages queued behind each other. Variants switched inside one gateway with 8 loops, on 6 overloaded CPUs:
+
+| Variant | CPU time | Mean delay of the loops' probes, ms |
+| --- | --- | --- |
+| No loop ever leaves | 0.80 | Not measured; most of the time was in rounds above 2 ms |
+| A loop returns as soon as it has no input (3926907) | 0.93, 0.96, 0.95 | 1.8 |
+| A loop leaves at a shared load of 95%, and returns after 5 ms | 1 | 1.6 |
+| Two shared threads, with the early return; without | 1.00; 1.05 | 1.3; 1.0 |
+| A thread for each loop | 1.14; with 3 loops 1.12 | 0.7 |
+
+No variant is better in both. In the undisturbed whole runs of the share with 3 loops, a thread for each loop had a median latency of 0.21 ms and a p99 of 1.4 to 1.6. Sharing had 0.28 to 0.31 and 2.2 to 2.9, for 68 to 72 µs a message against 77. With the early return, one full-size run on a slow machine broke the workload's limit of 5 ms.
+
+The stall matters more than the cost. So loops now **share a thread only below 60% load**, and one returns only if all would fit into 50%. A gateway at the load of `storm.yaml` therefore gains little or nothing from the sharing. A lightly loaded one still does.
+
+Also tried:
+
+- A permanent goroutine for each loop, which keeps its grown stack (82b0064, where one test still expects the late return): 1.003.
+- Leaving after a wait of 2 ms instead of 1: 0.97, with a longer delay.
+- All loops leave as soon as one has its share of a burst of 64. For resumes of VMs with 80 sessions, the median stall **rose** from 1.46, 1.70 and 1.49 ms to 2.01, 2.00 and 1.75. Waking seven threads takes longer than that work.
+
+## What makes the stall's p99
+
+Of the 687 samples above 5 ms in one full-size run, 264 were in one instant. The workload sends every deferred probe that is still due at the end of its last phase, about 450 of them. Another 233 were at a resume, and 183 were later frames. Only 7 fell into the verification's closes, which we had suspected.
+
+`storm-published.yaml` once had a p99 of 17.6 ms. In that run the hosts' cost was a quarter higher and their resume delay four times as long, although publishing changes nothing in them. That suggests a slow machine, and is not proof. Its nodes also have two processes each, which spend 17% of their time on waiting.
