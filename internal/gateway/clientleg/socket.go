@@ -210,6 +210,9 @@ func (s *socket) GetQueuedSize() int {
 	return int(size) + s.unsent.Len()
 }
 
+// maxAnswerDelay covers a late timer and a delayed ACK, so that silence never counts from before an outage.
+const maxAnswerDelay = 200 * time.Millisecond
+
 // measureSilence implements GetSilence for a leg that provokes an ACK after each probeInterval without one.
 func (s *socket) measureSilence(probeInterval time.Duration) (silence time.Duration, isUnreachable bool) {
 	info, err := unix.GetsockoptTCPInfo(s.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
@@ -217,7 +220,7 @@ func (s *socket) measureSilence(probeInterval time.Duration) (silence time.Durat
 		return 0, false
 	}
 	sinceAnswer := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-	return max(0, sinceAnswer-probeInterval), max(info.Retransmits, info.Probes) >= minUnansweredCount
+	return max(0, sinceAnswer-probeInterval-maxAnswerDelay), max(info.Retransmits, info.Probes) >= minUnansweredCount
 }
 
 // Close sends a RST unless both FINs have passed, because the socket has SO_LINGER 0.
