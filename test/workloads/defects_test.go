@@ -148,16 +148,32 @@ type addressRouter struct{ injector tunnel.Interceptor }
 
 func (router addressRouter) Intercept(destination netip.AddrPort, message []byte, segmentSize int, send tunnel.SendFunc) bool {
 	return router.injector.Intercept(destination, message, segmentSize, func(destination netip.AddrPort, datagram []byte, segmentSize int) {
-		var outer tunnel.Header
-		if inner := parseSegment(datagram, &outer); inner != nil {
-			owner, _ := os.ReadFile(getOwnerPath(outer.VNI, netip.AddrFrom4(inner.DestinationAddress().As4())))
-			if len(owner) == len(outer.VM) && model.VMID(owner) != outer.VM {
-				outer.VM = model.VMID(owner)
-				outer.Encode(datagram)
+		// The duplicate is for a machine that needs longer than the network's delay to create the new owner.
+		duplicate := slices.Clone(datagram)
+		time.AfterFunc(time.Second, func() {
+			if readdressSegment(duplicate) {
+				send(destination, duplicate, segmentSize)
 			}
-		}
+		})
+		readdressSegment(datagram)
 		send(destination, datagram, segmentSize)
 	})
+}
+
+// readdressSegment reports whether it has changed the datagram's VM ID.
+func readdressSegment(datagram []byte) bool {
+	var outer tunnel.Header
+	inner := parseSegment(datagram, &outer)
+	if inner == nil {
+		return false
+	}
+	owner, _ := os.ReadFile(getOwnerPath(outer.VNI, netip.AddrFrom4(inner.DestinationAddress().As4())))
+	if len(owner) != len(outer.VM) || model.VMID(owner) == outer.VM {
+		return false
+	}
+	outer.VM = model.VMID(owner)
+	outer.Encode(datagram)
+	return true
 }
 
 // refuseSessionsUntilFaults drains all gateways without the runner's knowledge, so that the brokers refuse every attempt.
