@@ -124,3 +124,35 @@ The entry now stays for 30 to 60 s. Four full-size runs had no leak, and in them
 
 - We expected workers that saturate one core each beside idle cores. None used more than 0.8, and the machine was full.
 - We took the gateways' refusals for a short admission queue. A longer one gained nothing that we could resolve, and their logs showed overloaded event loops.
+
+## The result
+
+d84ed36 alternated with fc94469 on a quiet machine. Each cell has seeds 303, 304 and 305. No run broke a promise, and each missed goals.
+
+| | fc94469, shared clients and paced | d84ed36 |
+| --- | --- | --- |
+| Wait for physical CPUs, s | 16, 3, 3 | 3, 3, 4 |
+| `failures.yaml`: slowest client reset after the machine loss, s | 3.28, 3.32, 3.26 | 4.27, 4.28, 4.28 |
+| After the freeze | 3.37, 3.16, 3.22 | 4.18, 4.58, 4.61 |
+| Slowest guest reset, s | 3.61, 3.58, 3.61 | 3.82, 4.10, 4.06 |
+| Slowest reconnect after the kill, s | 6.0, 7.3, 7.3 | 3.4, 2.5, 2.5 |
+| After the machine loss | 7.7, 8.5, 8.6 | 5.1, 4.6, 5.6 |
+| After the outage | 12.1, 11.3, 10.8 | 9.5, 8.4, 8.8 |
+| Longest stall, ms | 1,425, 475, 1,231 | 1,002, 1,055, 1,623 |
+| Stall p99 before the faults, ms | 7.8, 6.0, 5.1 | 3.8, 13.8, 11.8 |
+| During the gateway faults | 329, 135, 204 | 193, 176, 170 |
+| With 1% loss | 52, 46, 44 | 56, 52, 40 |
+| After the faults | 10.3, 7.3, 8.3 | 11.3, 13.9, 11.8 |
+| Others' p99 during the gateway faults, ms | 216, 89, 114 | 114, 117, 121 |
+| Slowest bulk catch-up, ms | 961, 0, 0 | 0, 4,359, 924 |
+| CPU time of clients, s | 1,953, 1,915, 1,900 | 1,972, 1,951, 1,965 |
+| Of gateways | 1,930, 1,921, 1,915 | 1,908, 1,908, 1,916 |
+| Of hosts | 2,313, 2,254, 2,256 | 2,179, 2,190, 2,188 |
+| Of control nodes | 284, 278, 276 | 333, 332, 338 |
+| `stampede.yaml`: last reconnect, s | 6.5, 6.1, 6.2 | 3.3, 3.3, 3.1 |
+| Others' p99, ms | 65, 65, 71 | 92, 92, 86 |
+| Failed first attempts, % | 0, 0, 0 | 4.3, 3.8, 3.3 |
+
+**The stampede became slower with the nice values**: 2.0 s without them, 2.8 s at 6 and 1, and 3.3 s now. The first two are single runs on other machines and commits. We chose the values on `failures.yaml` alone. Its 25 workers get no second processor, and the stampede's 16 do, so these probably starve the gateways, which then refuse. Removing that processor is the next experiment.
+
+The slow bulk catch-up and the stall p99 before the faults are not diagnosed. `failures-published.yaml` has not run at full size since the fix for its DNS queries.
