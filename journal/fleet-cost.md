@@ -35,3 +35,27 @@ A silent path's probes also follow the fleet's size, and took part in a collapse
 ## Failed runs
 
 The first three rows' workloads had a verification of only 3 s, in which one gateway had to close all sessions and open one for each overlay. They ended with unfinished sessions, unreachable overlays and infinite stalls. Their profiles precede that. Two runs with 4,000 hosts had all three control nodes on one machine, started their VMs 35 to 50 s late, and were discarded. The fourth row's run had 30 s and three control machines, and every count was zero. Its gateway's tunnel was saturated, with a stall p99 of 341 ms.
+
+## Batched heartbeats, and scans only after a change
+
+- Heartbeats are built without allocations and sent in batches.
+- The mesh has a version of its contacts. The summary of heard hosts and the silent addresses are computed only when it changes.
+- Stalled sessions are counted from the watched VMs, not from all routes.
+
+Commit d84ed36, from the merged profiles of the gateway machines, at 2,000 migrations a minute. One machine's profile samples the tick of 50 ms unevenly, so the single profiles above are less certain than stated. Shares are in percent.
+
+| Hosts | Sessions in a process | CPU, ms a second | Heartbeats: the mesh's tick, reception | Announcements with grants | Other control messages | Scans |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,200, 32 machines | 9,400 | 573 | 3.2, 1.5 | 3.6 | 2.2 | 0.4 |
+| 1,200, 16 machines | 9,400 | | 2.7, 2.1 | 4.3 | 3.1 | 0.5 |
+| 4,000 | 11,100 | 638 | **9.3, 4.8** | 3.2 | 4.1 | 0.2 |
+
+"Other control messages" includes the reception and authentication of announcements. On this slow network, a migration is announced about six times instead of three.
+
+Scans fell from 5.0%. **Batching shows no clear gain.** Heartbeats alone take 4.7% with 1,200 hosts, but the earlier 7.7% included the other control messages, and by that definition the share is 6.9%. With 4,000 hosts they take 14%, or 90 ms a second against 86, so the goal is still **missed**. That is 22 µs for each host and second at both sizes.
+
+| Option | Verdict |
+| --- | --- |
+| An interval of 2 s | Rejected: it uses up the margins of P3 and P4. |
+| Data in place of a heartbeat | Rejected: too few hosts have traffic with one process in every second. |
+| Each gateway covers a part of the hosts | Not built. It is the only option whose cost stops following the fleet, and it changes the quorum of a verdict. |

@@ -1,6 +1,6 @@
 # The whole fleet on separate machines
 
-All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second took 377. The third, at the end of this file, took 441 and has the current figures.
+All runs used virtual machines with a 1,500-byte MTU and a user-space tunnel; see `multi-machine-runs.md`. Each was run once. The first series took 688 core-hours. The second took 377. The third took 441. The fourth, at the end of this file, took 488 and has the current figures.
 
 ## gentrix.yaml
 
@@ -199,7 +199,7 @@ Not tried: one probe budget for each loop, a longer backoff while many paths are
 
 ### 32 gateway machines: every promise held
 
-`docs/capacity.md` has the table. Gateways used 70 µs for each message and 23.5 KiB for each session. Reconnects took at most 4.1 s.
+At 200 and 2,000 migrations a minute and with faults, the stall p50 was 9, 11 and 11 ms, the p99 56, 53 and 79, hot VMs' p99 189, 297 and 171, and the maximum 563, 442 and 404. Resets took 3,998 ms. Gateways used 70 µs for each message and 23.5 KiB for each session. Reconnects took at most 4.1 s.
 
 | Missed goal | At 200 and 2,000 migrations a minute | Cause, as far as known |
 | --- | --- | --- |
@@ -241,3 +241,63 @@ The same two runs then lost 12 of 36 host machines, for 13 s and 10 s by their e
 - Recovery was not immediate. One traced session's request arrived 3.4 s after the cut's end. Samples of up to 13 s for resumes after the cut are round trips from a request in it: the worst one's answer arrived 0.1 s after its resume. Only that one was traced.
 - The second run left **two guest connections** open, with no session at a gateway. Not diagnosed.
 - In the first run, **two downloads** delivered 11 KB/s for the remaining 40 s, so 7.7 MB never arrived. That reproduces on one machine: 30 downloads of 550 KB/s, 2 ms of delay, two of five hosts cut off for 7 s, and 25% loss for 4 s around the cut's end. A capture shows that the gateway acknowledges each segment at once with a window of 400 KB, and that the gVisor guest sends two segments for each retransmission timeout. 13 and 12 sessions did not finish, 7 with fc94469, and none with RACK disabled in the guest. It was not tried with a Linux guest, and the guests keep RACK.
+
+## Fourth series
+
+Commit d84ed36, with the changes of `saturated-link.md`. `docs/capacity.md` has the table. The runs with 300,000 sessions had 23 or 24 host machines and 22 to 25 client machines. That is a third fewer than in the third series, so hosts and clients had less CPU time, and stalls do not compare exactly.
+
+| Run | Delivered | Gateway CPU for a message | Memory for a session | A gateway machine's packets a second: in, out | Connect p99 | Reconnect maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| `gentrix.yaml`, 16 machines | 193 GB, all | 62 µs | 22.2 KiB | 43,000, 48,000 | 371 ms | 4.3 s |
+| `gentrix.yaml`, 32 machines, with packet captures | All | 74 µs | 22.1 KiB | 21,000, 23,000 | 117 ms | 4.4 s |
+| 1,000,000 sessions, 90 machines | 261 GB, all | 87 µs | 21.2 KiB | 29,000, 32,000 | 296 ms | 2.3 s |
+
+### 16 gateway machines: every promise held
+
+Probes of paths stayed at 259 a second, against 14,300. The tunnels used 0.8 to 0.9 of their one core. Weights by congestion gave the nodes 11,900 to 20,600 sessions.
+
+There is no reserve. Two runs of earlier commits of this series show that:
+
+- With two nodes lost and a third of the hosts cut off, and without the weights, three tunnels saturated. Nothing collapsed or hung, but the stall p99 was 366 ms before any fault, the maximum was 27 s, and there were 165 `assignments_without_coverage`.
+- A short run with weights on slower machines had a stall p99 of 222 to 245 ms, maxima of 2.2 and 4.5 s, and 37 `assignments_without_coverage`. Its verification of only 15 s ended with 16 leaks and 480 undelivered bytes.
+
+### 32 gateway machines: the goals for stalls are missed
+
+| Goal, at 200 and 2,000 migrations a minute | 32 machines | 16 machines | Third series, 32 machines |
+| --- | --- | --- | --- |
+| Stall p99 within 1.25 times that of other frames | 2.03, 1.89 | 1.30, 1.29 | 1.74, 1.59 |
+| Hot VMs within 3 times | 11, 46 | 3.5, 1.9 | 5.9, 8.9 |
+| Maximum of 200 ms | 564, 1,282 | 1,454, 996 | 563, 442 |
+
+The stall p99 fell, but other frames' fell more. **Hot VMs got worse.** A phase has only a few of their pauses, and it was not separated whether the smaller number of host machines or the product caused that.
+
+The ten worst pauses, from packet captures on the gateway machines. Times are ms after the resume.
+
+| Stall, ms | Session | Capture | Conclusion |
+| --- | --- | --- | --- |
+| 1,282 | Hot database | The guest filled its window of 64 KiB at 191. The gateway's next packets left at 522 and 807, and data continued at 907. The guest's retransmissions then started a restart probe at 1,242. | The window update waited for its turn in the VM's queue. |
+| 564 | Hot database | The request reached the gateway late. One packet of the answer came at 313, and further data left at 357 and from 517. | The queue behind the VM's backlog, and a late client |
+| 430 | Hot upload | The guest's ACKs began at 287. | The probe waits behind 1.8 MB. |
+| 188 | | The guest's data arrived at 27 and was relayed at 176. | The gateway was busy just after another's kill. |
+| 124 | Hot upload | First ACK at 72, next data at 155 | The backlog |
+| 113 | | The client's data waited 100 ms in the gateway. | The same gateway, after that kill |
+| 109 | | The guest ran 99 ms late. | The host machine |
+| 108 | Download | The gateway forwarded continuously, and the client's ACKs were missing for 109 ms. | The client machine or the network |
+| 107 | | The guest answered at 105, despite retransmissions. | The host machine |
+| 106 | Database | 250 kB of answers were in transit, 3 s after the resume. | Not the migration |
+
+### Two nodes lost, then a third of the hosts cut off
+
+The checker now judges a cut (`host_partition`). Every count was zero, also `assignments_without_coverage`, and no connection leaked.
+
+- 37,470 sessions were reset within 4.2 s and reconnected within 4.0 s. Other frames' p99 rose from 20 to 123 ms, against 35 to 327 before, and the network's from 15 to 25. The goal that it at most doubles is still **missed**.
+- 8 of 24 host machines were cut off for 10 s. Other frames' p99 was 21 ms in the cut, and 58 in the 5 s after it, when the network's was 121. That **misses** the same goal.
+- **The promise of recovery broke.** 2,167 of 56,108 streams continued late. Toward guests the p50 was 374 ms, the p99 3,039 and the maximum 4,868; toward clients the maximum was 7,377. Not diagnosed. For 4 s, the returning host machines had 3.1 to 3.3 busy cores and 0.4 to 0.7 stolen of 4. And a silent path is probed only every 0.8 s.
+
+### 1,000,000 sessions
+
+The mix of `gentrix.yaml` with 130,000 VMs, 4,000 hosts and 20,000 overlays, on 90 gateway machines, 84 host machines, 76 client machines and 3 control machines. After a ramp-up of 150 s, it ran 145 s at 2,000 migrations a minute, and lost a gateway machine at 116 s. **The intended five minutes were not run.** Every count was zero over 1,548,002 sessions and 4,902 migrations. 7,836 attempts were refused with `resource_exhausted`; the listed examples are from an overloaded broker in the ramp-up.
+
+**One stall of 35.2 s broke P1.** It is the probe of a download of 1.6 MB/s, sent in a blackout of 744 ms that ended 1.6 s before another gateway's loss. The download caught up after 40.2 s and delivered every byte. The sample may be a round trip, whose answer waits behind the download's backlog. Its gateway machine also had the second worst stall, with 0.4 to 1.0 stolen cores and echoes of up to 225 ms. Candidates are the pacing of transfers on a congested gateway, which is new in this series, and the guest's loss recovery. There is no capture, so neither is shown. The worst frame without a migration took 6.9 s, which was not examined.
+
+A first attempt failed and cost 50 core-hours: it allowed one minute for the startup, which takes 125 s. Probably the 253 machines that poll for the list of tenants slow the registration.
