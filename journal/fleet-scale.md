@@ -292,12 +292,12 @@ The checker now judges a cut (`host_partition`). Every count was zero, also `ass
 
 - 37,470 sessions were reset within 4.2 s and reconnected within 4.0 s. Other frames' p99 rose from 20 to 123 ms, against 35 to 327 before, and the network's from 15 to 25. The goal that it at most doubles is still **missed**.
 - 8 of 24 host machines were cut off for 10 s. Other frames' p99 was 21 ms in the cut, and 58 in the 5 s after it, when the network's was 121. That **misses** the same goal.
-- **The promise of recovery broke.** 2,167 of 56,108 streams continued late. Toward guests the p50 was 374 ms, the p99 3,039 and the maximum 4,868; toward clients the maximum was 7,377. Not diagnosed. For 4 s, the returning host machines had 3.1 to 3.3 busy cores and 0.4 to 0.7 stolen of 4. And a silent path is probed only every 0.8 s.
+- **The promise of recovery broke.** 2,167 of 56,108 streams continued late. Toward guests the p50 was 374 ms, the p99 3,039 and the maximum 4,868; toward clients the maximum was 7,377. The returning machines were saturated by the backlog of 10 s. Each normally sends 15,000 packets a second. They sent 46,000 to 79,000 in the first second, about 54,000 (the tunnel's limit) in the next two, and were back to normal after 3 to 8 s. For 4 s they had 3.1 to 3.3 busy cores and 0.4 to 0.7 stolen of 4. So no timer delayed the recovery as a whole. An idle shell's data has no priority over that backlog, and waited up to 2.7 s in the listed examples. Single streams were not traced, so pacing or a guest's backoff may add to the longest delays.
 
 ### 1,000,000 sessions
 
 The mix of `gentrix.yaml` with 130,000 VMs, 4,000 hosts and 20,000 overlays, on 90 gateway machines, 84 host machines, 76 client machines and 3 control machines. After a ramp-up of 150 s, it ran 145 s at 2,000 migrations a minute, and lost a gateway machine at 116 s. **The intended five minutes were not run.** Every count was zero over 1,548,002 sessions and 4,902 migrations. 7,836 attempts were refused with `resource_exhausted`; the listed examples are from an overloaded broker in the ramp-up.
 
-**One stall of 35.2 s broke P1.** It is the probe of a download of 1.6 MB/s, sent in a blackout of 744 ms that ended 1.6 s before another gateway's loss. The download caught up after 40.2 s and delivered every byte. The sample may be a round trip, whose answer waits behind the download's backlog. Its gateway machine also had the second worst stall, with 0.4 to 1.0 stolen cores and echoes of up to 225 ms. Candidates are the pacing of transfers on a congested gateway, which is new in this series, and the guest's loss recovery. There is no capture, so neither is shown. The worst frame without a migration took 6.9 s, which was not examined.
+**One stall of 35.2 s broke P1.** It is the probe of a download of 1.6 MB/s, sent in a blackout of 744 ms that ended 1.6 s before another gateway's loss. The download caught up after 40.2 s and delivered every byte. The sample may be a round trip, whose answer waits behind the download's backlog. Its gateway machine also had the second worst stall, with 0.4 to 1.0 stolen cores and echoes of up to 225 ms. The likelier cause is the pacing of transfers on a congested gateway, which is new in this series: that machine had the fleet's highest `congestion_rate` at 60 s (330, against a median of 1), though only 37 at 140 s, and the stall ended 4.6 s after the load did. The other candidate is the guest's loss recovery. There is no capture, so neither is shown. The worst frame without a migration took 6.9 s, which was not examined.
 
 A first attempt failed and cost 50 core-hours: it allowed one minute for the startup, which takes 125 s. Probably the 253 machines that poll for the list of tenants slow the registration.
