@@ -180,6 +180,7 @@ func (c *Conn) beginRestart() *restart {
 			lastData:            c.receive.lastData,
 			dataTimestamp:       c.write.timestamp,
 			guestUnacknowledged: acknowledged,
+			guestNext:           c.receive.next,
 			timestamp:           c.timestamps.recent,
 		}
 		if c.write.start.LessThan(acknowledged) && c.write.start.Size(c.receive.advertisedEdge) <= maxHeldAckDistance {
@@ -187,6 +188,7 @@ func (c *Conn) beginRestart() *restart {
 		}
 		if previous := c.restart; previous != nil {
 			next.window = previous.window
+			next.guestNext = previous.guestNext
 		}
 		c.restart = next
 	}
@@ -345,8 +347,9 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 // checkAnswer ends the probing if the guest has sent in after the outage, and so after all that it sent in it.
 func (c *Conn) checkAnswer(in *incoming, now time.Duration) {
 	r := c.restart
-	isBareAck := len(in.payload) == 0 && c.receive.next.LessThanEq(in.sequence)
-	if r.phase == restartAnswered || (r.phase == restartRequesting && isBareAck && c.answersRequest(in)) {
+	// Below RCV.NXT, it is an old one, or Linux has sent it at the edge of a window that a repair has shrunk.
+	isBareAck := len(in.payload) == 0 && (c.receive.next.LessThanEq(in.sequence) || c.reportsProbe(in))
+	if r.phase == restartAnswered || (r.phase == restartRequesting && isBareAck && c.reportsProbe(in)) {
 		r.enterPhase(restartAnswered)
 	}
 	if r.phase != restartProbing {
@@ -361,7 +364,9 @@ func (c *Conn) checkAnswer(in *incoming, now time.Duration) {
 		return
 	}
 	r.enterPhase(restartAnswered)
-	r.guestNext = in.getPayloadEnd()
+	if end := in.getPayloadEnd(); r.guestNext.LessThan(end) {
+		r.guestNext = end
+	}
 	r.answeredAt = now
 	r.elapsed = now - r.lastData
 	r.isRevertDue = !c.timestamps.isEnabled

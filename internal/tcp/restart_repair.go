@@ -46,10 +46,9 @@ func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
 }
 
 func (c *Conn) probeGuest(now time.Duration) {
-	size := 1
+	size := c.restart.getProbeSize()
 	if c.restart.phase == restartRequesting {
 		c.requestSegment(now)
-		size = requestProbeSize
 	}
 	// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
 	c.emitSegment(segment{sequence: c.send.unacknowledged - 1 - seqnum.Value(size), flags: header.TCPFlagAck, payloadSize: size, isProbe: true}, now)

@@ -55,13 +55,20 @@ func (c *Conn) requestSegment(now time.Duration) {
 	c.emitRepairAck(repairAck{start, window}, now, header.SACKBlock{Start: start - 1, End: start})
 }
 
-// answersRequest takes a bare ACK.
-func (c *Conn) answersRequest(in *incoming) bool {
+func (r *restart) getProbeSize() int {
+	if r.phase == restartRequesting {
+		return requestProbeSize
+	}
+	return 1
+}
+
+// reportsProbe reports whether a bare ACK answers a probe of the current phase.
+func (c *Conn) reportsProbe(in *incoming) bool {
 	blocks := in.sackBlocks
 	if len(blocks) == 0 {
 		return c.restart.attemptCount > 2 // A guest can disable its reports of duplicates.
 	}
-	return binary.BigEndian.Uint32(blocks[4:])-binary.BigEndian.Uint32(blocks) == requestProbeSize
+	return binary.BigEndian.Uint32(blocks[4:])-binary.BigEndian.Uint32(blocks) == uint32(c.restart.getProbeSize())
 }
 
 // observeRequestedData takes each segment with data that is no copy of the host.

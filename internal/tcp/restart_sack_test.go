@@ -90,3 +90,16 @@ func TestLossAfterAResumeCostsNoFurtherTimeout(t *testing.T) {
 	s.sendSegment(1000, smallRestartWindow)
 	s.expect("A 0+0 ack 1032 [2000 3000]")
 }
+
+// Linux sends a bare ACK at the edge of a window that has shrunk, and so below RCV.NXT.
+func TestPauseDuringTheResamplingAcceptsAnAnswerAtTheWindowsEdge(t *testing.T) {
+	s := startRequestScript(t)
+	s.sendSegment(2000, 1000)
+	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRestartWindow)
+	s.pauseFor(25*time.Millisecond, 0, 0)
+	s.expect("A -2+1 ack 3000")
+	s.answerProbe(1999+smallRestartWindow, 1)
+	if s.restart != nil && s.restart.phase == restartProbing {
+		t.Fatal("the phase is restartProbing after the guest's answer")
+	}
+}
