@@ -258,6 +258,12 @@ Times are in ms, from single runs of the staged test, with an outage of 8 s unle
 | A false SACK for CUBIC's lost data, so that F-RTO undoes the timeout | CUBIC sent everything except its first segment, also with 39 later ones acknowledged. The undo leaves that segment marked as retransmitted, and `tcp_mark_skb_lost` clears that mark only on a segment that was already lost. It took 5.4 s, as without the SACK. |
 | Leaving an idle guest's last byte unacknowledged until it writes again | Rejected by reasoning: see the second proof below. |
 
+### A fault that this version added
+
+The independent check found stalls of 2.4 and 2.1 s after a second pause, in 2 of 24 clusters. The pause had begun while the guest had a window of 32 bytes with data beyond it. Linux then sends its bare ACKs at the window's edge, below RCV.NXT, and the gateway took none of them for an answer until its eight probes had run out. The D-SACK of the probe now identifies the answer.
+
+Staged with a Linux guest, second pauses of 25 ms and 3.4 s stalled for 3.1 and 5.4 s before, and for 0.27 and 0.28 s now. Without timestamps, 3.4 s take 1.6 s and **9 s still take 2.9 s**. By reading, the ICMP errors then quote a SND.UNA from before the SACK.
+
 ### Faults in the third version
 
 A capture of `smaller_mtu` showed that data lost just after a resume counted as lost in the outage. Such a guest has no backoff for ICMP to revert, and the small window withheld the SACKs, so it waited for a timeout. The ACK for its retransmission was then one byte short, as meant for the persist timer, which cost a second and doubled timeout. SACKs now pass once the guest has sent after its answer, and new data gets an exact ACK.

@@ -51,4 +51,4 @@ In the scripted test, 1,000 checks with 10% loss cause no false reduction. That 
 
 With [the preload](resume-preload.md), `smaller_mtu` stalled for 290 to 679 ms at a new MTU instead of 37. The MTU falls in the middle of the pause, after the destination's check. Preloaded data has no timer, so nothing noticed its loss, and the guest's replies to the earlier part were lost as well. They then cost two of its timeouts, through [a fault in the restart](linux-guest-timers.md#faults-in-the-third-version).
 
-Large preloaded data now asks for a check, which happens at most every 100 ms, and a reduction or a silence during a pause makes the resume retransmit. With both fixes, two runs had 219 and 32 ms, against 658 and 635 just before. A reduction in the last 100 ms of a pause can still cost one timeout of the guest, as it does without a migration.
+Large preloaded data now asks for a check, which happens at most every 100 ms, and a reduction or a silence during a pause makes the resume retransmit. With both fixes, five runs with one gateway had 32, 33, 212, 218 and 219 ms, against 658 and 635 just before. **So most runs still cost one timeout of the guest**, and we captured none of them. A reduction in the last 100 ms of the pause would explain it.

@@ -100,3 +100,26 @@ These runs used one machine with 32 cores, most of them busy with other work.
 | Earlier growth | 44.7, 109 | 33.7, 96 | 32.2, 45 |
 
 It was not kept: the gain is within the spread, and larger windows at a resume were not measured. With nine cores for the gateways, the p99 was 37, 44 and 180 ms for fc94469, and 40, 120 and 37 ms now, each worst run with a generator lag of 38 to 64 ms.
+
+## All scenarios on d84ed36
+
+[docs/paths.md](../docs/paths.md#figures) has the table. Both sets ran at once, while other measurements used the machine's other 12 cores.
+
+**One of three runs of `hot_vm_18000` with 16 gateways took 2,358 ms.** The host's busiest core worked for 1,094 to 1,745 ms in those stalls, against 790 to 837 with one gateway, and every other role needed more time too. Alternating runs afterwards, in ms:
+
+| Cores of the 16 gateways | 90b0973 | d84ed36 |
+| --- | --- | --- |
+| 6 | 1,626, 1,052, 1,196 | 1,420, 1,403, 1,312 |
+| 2 | 919 | 1,102 |
+
+They neither show nor exclude a regression. Both versions are slower with more cores for the gateways. Our guess is that idle gateways answer each receipt at once, so the agent's one receiving goroutine gets smaller batches. That is not measured.
+
+| Missed goal | Cause |
+| --- | --- |
+| Hot VMs | In the median run, the busiest core works for 75 to 89% of the stall. That is 1.1 to 1.3 times the floor, and the goal is 1.2. |
+| `multi_segment`, p99 of 83 to 160 ms | Each resume moves 5.4 MB in each direction, and the simulator's delay sends every datagram alone. That took half of the gateway's and the host's CPU time, on saturated cores. One run without the delay had 33 to 45 ms. We left the scenario as it is. |
+| `closed_connections`, 9 to 33 ms | The goal is at the level of an ordinary resume here: the busy VM's own shells took 8 to 9 ms. A profile of the 20 ms after each resume had 2 ms in the hypervisor, 4 ms in the gateway and most cores idle. The run with 33 ms is unexplained. |
+| Another tenant in `host_overload` and `many_downloads`, with one gateway | The gateway's cores are saturated. Tenants take turns in clients' sockets, but an answer waits in the one tunnel socket. With four more cores for gateways, both meet the goal. Iterations of a quarter of the size gained nothing (83 against 71 ms, in one run each on too few cores). |
+| `cut_off_host` with 16 gateways | Probably the 2 cores on which those clusters ran. With 3 cores, one run after 15 s took 37 ms. |
+
+**The two regressions with sixteen gateways on one core are saturation.** In `delayed_ack`, fc94469 had medians of 43, 40, 62 and 38 ms there, and this version, before its cheaper heartbeats, 54, 87, 67 and 64. Windows of 8 MiB gave 68 and 64, so the windows are not the cause. The profiles differ by a few percent, on a core without idle time. In `closed_connections`, one more pair failed 27,476 connections on fc94469 and 23,100 now, which reverses the earlier order. About 40% of that core replicates connections to the backups. With five cores, neither scenario breaks a limit.

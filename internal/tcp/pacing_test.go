@@ -91,6 +91,8 @@ type pacingCase struct {
 	idleTime time.Duration
 	// freezeTime, if not 0, delays one earlier ACK, which lengthens the guest's timeouts.
 	freezeTime time.Duration
+	// secondPause, if not 0, begins as soon as the guest has a small window.
+	secondPause time.Duration
 	// isPauseUnknown and isQueueLate mean that the gateway learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
 	// isQueueLost means a cut. With hasHostCopy, the guest's last packet survives it, and the guest drops ICMP.
@@ -190,6 +192,15 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 		d.runUntil(func() bool { return len(d.incoming) == 0 })
 		d.conn.Resume()
 	}
+	if c.secondPause != 0 {
+		d.runUntil(func() bool {
+			return len(d.received) >= end || header.TCP(header.IPv4(path.lastAck).Payload()).WindowSize() == 1
+		})
+		d.conn.Pause()
+		d.runFor(c.secondPause)
+		start = d.now
+		d.conn.Resume()
+	}
 	if c.idleTime != 0 {
 		d.runFor(c.idleTime)
 		start = d.now
@@ -226,6 +237,8 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "copy with neither", algorithm: "bbr", segmentCount: 1, pause: cut, isQueueLost: true, hasHostCopy: true, disabledOptions: []string{"tcp_timestamps"}},
 		{name: "lost flight without ICMP", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
 		{name: "long pause after a freeze", algorithm: "bbr", segmentCount: 1, pause: 6 * time.Second, freezeTime: 2500 * time.Millisecond},
+		{name: "short second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 25 * time.Millisecond},
+		{name: "long second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 3400 * time.Millisecond},
 		{name: "no SACK", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.
