@@ -268,3 +268,31 @@ Open:
 
 - On 5163640, one bulk session to a guest with a firewall stalled for 3.3 s, from 0.6 s after a resume. No fault was in effect, no timer was late, and the VM's other sessions advanced.
 - A migration may fail for 0.5 s after an agent's restart, until the hypervisor has attached the VM. Several overloaded runs exceeded that. The rule should use the time of that call instead.
+
+### Separate users, and a review of the congestion control
+
+All clients of the check shared two `Client` values, so other sessions' frames and queries helped an idle one, and no standby connection met a drain or an outage. `-extended` adds separate users, token deletions, a smaller MTU and a longer route. It is off by default, because it has not run under the race detector.
+
+On d84ed36, seeds 31 to 33 with `-extended` had 67,775 sessions (6,328 without a broker), 3,621 migrations and 646 faults. **21 of 24 clusters passed.** Each of the others had one stall:
+
+| Cluster, seed | Stall | Cause |
+| --- | --- | --- |
+| `RestoredStores`, 32 | 2.41 s | A second pause began while a repair had shrunk the guest's window to 32 bytes. Linux then answers a probe at that window's edge, below RCV.NXT, and the gateway ignored all eight answers (2.12 s). This is from `TCP_INFO` and a scripted test, not a packet trace. 747686e accepts those answers; the seeds were not repeated on it. |
+| `Guests`, 33 | 2.13 s | The same, by its window and duration. It had begun at the previous resume. |
+| `RestartedAgents`, 31 | 2.13 s | Probably CPU starvation: four clusters shared six CPUs, the recorder's timers were late for 0.9 s of it, and twelve other sessions of the VM stalled with it. |
+
+Of the 26 removed safeguards, 21 were detected, four of them on an earlier commit, and three were not run to their end. **The expected epoch of `Pause` and the order of drain decisions were not detected**, in one run each. Why is unknown.
+
+A separate rule for sessions with heartbeat datagrams missed the removal of their timeout, which the ordinary rule for resets detected. It was dropped.
+
+The stall rule sees only gaps, so it cannot find a session that is merely throttled. Reading the first congestion control found that it paced a longer route as if it were a queue. With 50 ms more in each direction and requests of 60 kB every 200 ms, `ovgate-sim` measured:
+
+| Code | Longest stall, ms |
+| --- | --- |
+| fc94469 | 164 |
+| e18a971 | 10,155 |
+| e18a971 without pacing | 315, 145, 2,660, 871 (shared CPUs) |
+| c5c920b, which paces only a growing delay | 3,570, 7,239, 12,194, 6,799 (shared CPUs) |
+| d84ed36, with 2 hosts; with 24 | 202; 121, 203 |
+
+With a delay of 40 ms and a jitter of 40 ms, which reorders packets, the same load stalled for 16 to 17 s on fc94469 and on c5c920b, and also without pacing. That is not diagnosed.
