@@ -281,7 +281,7 @@ On d84ed36, seeds 31 to 33 with `-extended` had 67,775 sessions (6,328 without a
 | `Guests`, 33 | 2.13 s | The same, by its window and duration. It had begun at the previous resume. |
 | `RestartedAgents`, 31 | 2.13 s | Probably CPU starvation: four clusters shared six CPUs, the recorder's timers were late for 0.9 s of it, and twelve other sessions of the VM stalled with it. |
 
-Of the 26 removed safeguards, 21 were detected, four of them on an earlier commit, and three were not run to their end. **The expected epoch of `Pause` and the order of drain decisions were not detected**, in one run each. Why is unknown.
+Of the 26 removed safeguards, 22 were detected, four of them on an earlier commit, and two were not run to their end. **The expected epoch of `Pause` and the order of drain decisions were not detected**, in one run each. Why is unknown.
 
 A separate rule for sessions with heartbeat datagrams missed the removal of their timeout, which the ordinary rule for resets detected. It was dropped.
 
