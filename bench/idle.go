@@ -98,10 +98,14 @@ func (r *runner) measureIdleCPU(ctx context.Context) error {
 		if d.System == testbed.HAProxy {
 			duration = r.duration
 		}
+		before, beforeErr := d.ReadGatewayCPUSeconds()
 		w, err := measureWorkers(ctx, d.Layout, duration, workers...)
-		if err == nil {
-			result.addSample(d.System, 100*max(w.gatewaySeconds, minIdleCPUSeconds)/w.seconds, w)
+		after, afterErr := d.ReadGatewayCPUSeconds()
+		if err := errors.Join(beforeErr, err, afterErr); err != nil {
+			return err
 		}
-		return err
+		// A CPU's non-idle time can miss short bursts of work, and a process's time misses interrupts.
+		result.addSample(d.System, 100*max(w.gatewaySeconds, after-before, minIdleCPUSeconds)/w.seconds, w)
+		return nil
 	})
 }

@@ -215,6 +215,22 @@ func (d *Deployment) ReadGatewayMemory() (processBytes, kernelBytes int64, err e
 	return processBytes, sockets.GetTotalBytes(), err
 }
 
+// ReadGatewayCPUSeconds returns the user and kernel time of the gateway's processes.
+func (d *Deployment) ReadGatewayCPUSeconds() (seconds float64, err error) {
+	for _, pid := range d.GetGatewayPIDs() {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		seconds += stat.CPUTime()
+	}
+	return seconds, nil
+}
+
 // GetGatewayPIDs returns the gateway's process IDs.
 func (d *Deployment) GetGatewayPIDs() (pids []int) {
 	for _, process := range d.gatewayProcesses {
