@@ -155,4 +155,6 @@ d84ed36 alternated with fc94469 on a quiet machine. Each cell has seeds 303, 304
 
 **The stampede became slower with the nice values**: 2.0 s without them, 2.8 s at 6 and 1, and 3.3 s now. The first two are single runs on other machines and commits. We chose the values on `failures.yaml` alone. Its 25 workers get no second processor, and the stampede's 16 do, so these probably starve the gateways, which then refuse. Removing that processor is the next experiment.
 
-The slow bulk catch-up and the stall p99 before the faults are not diagnosed. `failures-published.yaml` has not run at full size since the fix for its DNS queries.
+The slow bulk catch-up and the stall p99 before the faults are not diagnosed.
+
+One full-size run of `failures-published.yaml` at 002277c, on the development machine, had 1,017 silent hangs, 22 assignments without coverage and a stall of 3.2 s. Resets took at most 4.5 s, and attempts waited up to 13.5 s for CPU time. The first of the 22 was a reconnect to the hot database VM just after its resume and a gateway's kill; two such attempts ended at the gateway with `ingress_unavailable` after 2.6 and 2.8 s. That VM's host may have been starved by its nice value. This is not confirmed.
