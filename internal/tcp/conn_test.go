@@ -247,25 +247,26 @@ func TestZeroWindows(t *testing.T) {
 	}
 }
 
-func TestAckStaysInsideAShrunkWindow(t *testing.T) {
+// connectWithRetractedWindow leaves 40 of 100 sent bytes beyond a zero window.
+func connectWithRetractedWindow(t *testing.T) *script {
 	s := connect(t)
 	s.Write(make([]byte, 100))
 	s.expect("A 0+100 ack 0")
 	s.window = 0
 	s.inject(ack, 0, 60, nil, nil)
 	s.expect("acked 60")
+	return s
+}
+
+func TestAckStaysInsideAShrunkWindow(t *testing.T) {
+	s := connectWithRetractedWindow(t)
 	s.inject(ack, 0, 60, []byte("ab"), nil)
 	s.inject(ack, 2, 60, []byte("cd"), nil)
 	s.expect("A 60+0 ack 4")
 }
 
 func TestRetransmissionIntoARetractedWindowUpdatesAtTheHighestSequence(t *testing.T) {
-	s := connect(t)
-	s.Write(make([]byte, 100))
-	s.expect("A 0+100 ack 0")
-	s.window = 0
-	s.inject(ack, 0, 60, nil, nil)
-	s.expect("acked 60")
+	s := connectWithRetractedWindow(t)
 	s.expectTimer(55*time.Millisecond, "A 60+40 ack 0, A 100+0 ack 0")
 }
 
