@@ -41,6 +41,22 @@ func (table *handshakeTable) takeHandshake(t tuple) bool {
 	return false
 }
 
+func (table *handshakeTable) countReferences(t tuple) int {
+	return table.generations[0][t] + table.generations[1][t]
+}
+
+// listTuples returns the tuples whose public port is in ports.
+func (table *handshakeTable) listTuples(ports map[uint16]bool) (tuples []tuple) {
+	for _, generation := range table.generations {
+		for t := range generation {
+			if _, _, port := t.getParts(); ports[port] {
+				tuples = append(tuples, t)
+			}
+		}
+	}
+	return tuples
+}
+
 // expireHandshakes calls onExpiry for each reference of the older generation, once that has ended.
 func (table *handshakeTable) expireHandshakes(now time.Duration, onExpiry func(tuple)) {
 	if now-table.rotatedAt < handshakeGenerationDuration {

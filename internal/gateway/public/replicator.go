@@ -117,6 +117,22 @@ func (r *replicator) takeHandshake(t tuple) bool {
 	return r.handshakes.takeHandshake(t)
 }
 
+// listHandshakes returns the tuples of the released SYNs for ports.
+func (r *replicator) listHandshakes(ports map[uint16]bool) []tuple {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.handshakes.listTuples(ports)
+}
+
+// isHandshakePending reports whether t has a released SYN and no accepted connection. The table
+// alone cannot tell, because a repeated SYN stays in it after the accept.
+func (r *replicator) isHandshakePending(t tuple) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	referenceCount := r.handshakes.countReferences(t)
+	return referenceCount > 0 && referenceCount == r.log.connections[t]
+}
+
 // holdConnections starts the session of each connection once a backup has its tuple.
 func (r *replicator) holdConnections(connections []*connection) {
 	r.updateLog(func(now time.Duration) {

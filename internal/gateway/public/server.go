@@ -81,6 +81,8 @@ type Server struct {
 	servicesMutex sync.Mutex
 	services      map[uint16]*publishedService
 	listenerCount int
+	// closedPorts holds the ports whose listeners have closed since the last review.
+	closedPorts map[uint16]bool
 	// isBypassed is set while the listeners accept every SYN, which lasts until bypassEnd.
 	isBypassed bool
 	bypassEnd  time.Duration
@@ -102,6 +104,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		config: config, address: netip.MustParseAddr(config.Settings.Address), keeper: addressKeeper{interfaceName: config.Settings.Interface},
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
+		closedPorts: map[uint16]bool{},
 	}
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.ports.Store(new([]byte))
@@ -130,7 +133,7 @@ func (server *Server) ApplyPublication(record *ovgatev1.PublicationRecord) {
 		service = &publishedService{}
 	}
 	if record.Deleted || port == 0 {
-		server.closeListener(service)
+		server.closeListener(port, service)
 		delete(server.services, port)
 	} else {
 		service.pool.Store(newPool(record, service.pool.Load()))
@@ -152,7 +155,7 @@ func (server *Server) Run(ctx context.Context) {
 	defer server.workers.Wait()
 	defer server.synSocket.Close()
 	defer server.replicator.close()
-	defer server.reviewServices(false)
+	defer server.reviewServices(ctx, false)
 	server.workers.Go(func() { server.runTakeovers(ctx) })
 	server.workers.Go(server.captureSYNs)
 	for ticks, reviews := time.Tick(tickInterval), time.Tick(reviewInterval); ; {
@@ -167,7 +170,7 @@ func (server *Server) Run(ctx context.Context) {
 		}
 		// The gateway may have become ready since the last tick, and isAlone must be current before it listens.
 		isAvailable := server.config.Gateway.CheckAvailability() == nil
-		server.reviewServices(server.replicator.selectBackups(server.listPeers()) && isAvailable)
+		server.reviewServices(ctx, server.replicator.selectBackups(server.listPeers()) && isAvailable)
 	}
 }
 
@@ -177,14 +180,14 @@ func (server *Server) listPeers() []*mesh.Peer {
 }
 
 // reviewServices opens or closes the listeners, and starts the health checks that are due.
-func (server *Server) reviewServices(isAvailable bool) {
+func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 	server.servicesMutex.Lock()
 	defer server.servicesMutex.Unlock()
 	server.reviewBypass(server.config.GetTime())
 	var ports []byte
 	for port, service := range server.services {
 		if !isAvailable {
-			server.closeListener(service)
+			server.closeListener(port, service)
 		} else if service.listener == nil {
 			server.startListener(port, service)
 		}
@@ -197,6 +200,7 @@ func (server *Server) reviewServices(isAvailable bool) {
 			server.config.Gateway.CheckHealth(request)
 		}
 	}
+	server.resetAbortedHandshakes(ctx)
 	if !slices.Equal(*server.ports.Swap(&ports), ports) {
 		server.config.OnPortsChanged()
 	}
@@ -218,10 +222,11 @@ func (server *Server) startListener(port uint16, service *publishedService) {
 	service.hasWarned = err != nil
 }
 
-func (server *Server) closeListener(service *publishedService) {
+func (server *Server) closeListener(port uint16, service *publishedService) {
 	if service.listener != nil {
 		service.listener.Close()
 		service.listener, service.closedAt = nil, server.config.GetTime()
 		server.listenerCount--
+		server.closedPorts[port] = true
 	}
 }
