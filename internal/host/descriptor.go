@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -26,13 +27,23 @@ type receivingConnection struct {
 	*net.UnixConn
 	mutex sync.Mutex
 	file  *os.File
+	// vmID names the VM of the first call that has used file.
+	vmID string
+	// hasLostDescriptor is set once the peer has sent a descriptor other than file. Calls may be pipelined
+	// or concurrent, so nothing tells which one a call means.
+	hasLostDescriptor bool
 }
 
 func (connection *receivingConnection) Read(buffer []byte) (int, error) {
 	control := make([]byte, unix.CmsgSpace(4))
-	size, controlSize, _, _, err := connection.ReadMsgUnix(buffer, control)
+	size, controlSize, flags, _, err := connection.ReadMsgUnix(buffer, control)
 	if err != nil {
 		return 0, unwrapEOF(err)
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		connection.mutex.Lock()
+		connection.hasLostDescriptor = true
+		connection.mutex.Unlock()
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:controlSize])
 	for index := range messages {
@@ -56,23 +67,35 @@ func (connection *receivingConnection) keepDescriptor(descriptor int) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	if connection.file != nil {
+		connection.hasLostDescriptor = true
 		unix.Close(descriptor)
 		return
 	}
 	connection.file = os.NewFile(uintptr(descriptor), "received")
 }
 
-// getFile returns the received descriptor, or nil.
-func (connection *receivingConnection) getFile() *os.File {
+// claimFile returns the received descriptor, unless it may be that of another VM than vmID.
+func (connection *receivingConnection) claimFile(vmID string) (*os.File, error) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	return connection.file
+	switch {
+	case connection.file == nil:
+		return nil, errors.New("device.name is empty, and the connection carried no descriptor")
+	case connection.hasLostDescriptor:
+		return nil, errors.New("the connection carried several descriptors, expected one; open a connection for each")
+	case connection.vmID != "" && connection.vmID != vmID:
+		return nil, fmt.Errorf("the connection's descriptor belongs to VM %.80s; open a connection for each descriptor", connection.vmID)
+	}
+	connection.vmID = vmID
+	return connection.file, nil
 }
 
 func (connection *receivingConnection) Close() error {
 	err := connection.UnixConn.Close()
-	if file := connection.getFile(); file != nil {
-		file.Close()
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.file != nil {
+		connection.file.Close()
 	}
 	return err
 }

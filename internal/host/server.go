@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
@@ -131,7 +132,7 @@ func parseVMID(text string) (model.VMID, error) {
 	return id, nil
 }
 
-func decodePort(ctx context.Context, device *ovgatev1.TAPDevice) (TAPPort, error) {
+func decodePort(ctx context.Context, vm *ovgatev1.VMIdentity, device *ovgatev1.TAPDevice) (TAPPort, error) {
 	port := TAPPort{Name: device.GetName()}
 	var macErr, routerErr, fileErr error
 	if device.GetMac() != "" {
@@ -141,9 +142,7 @@ func decodePort(ctx context.Context, device *ovgatev1.TAPDevice) (TAPPort, error
 		port.Router, routerErr = netip.ParseAddr(device.Router)
 	}
 	if port.Name == "" {
-		if port.File = ctx.Value(connectionContextKey{}).(*receivingConnection).getFile(); port.File == nil {
-			fileErr = errors.New("device.name is empty, and the connection carried no descriptor")
-		}
+		port.File, fileErr = ctx.Value(connectionContextKey{}).(*receivingConnection).claimFile(vm.GetId())
 	}
 	if err := errors.Join(macErr, routerErr, fileErr); err != nil {
 		return port, connect.NewError(connect.CodeInvalidArgument, err)
@@ -156,7 +155,7 @@ func (s service) Attach(ctx context.Context, request *ovgatev1.AttachRequest) (*
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	port, err := decodePort(ctx, request.Device)
+	port, err := decodePort(ctx, request.Vm, request.Device)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +195,9 @@ func (s service) Abort(ctx context.Context, request *ovgatev1.ResumeRequest) (*o
 }
 
 func serveHandoff(ctx context.Context, request *ovgatev1.ResumeRequest, apply func(context.Context, []byte, Port) (model.Epoch, error)) (*ovgatev1.AttachResponse, error) {
-	port, err := decodePort(ctx, request.Device)
+	handoff := &ovgatev1.Transfer{}
+	_ = proto.Unmarshal(request.Handoff, handoff) // apply refuses a malformed handoff.
+	port, err := decodePort(ctx, handoff.Vm, request.Device)
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,43 @@ func TestClientReportsRefusals(t *testing.T) {
 	requireError(t, client.Cancel(t.Context(), vm.ID), ErrConflict)
 }
 
+func TestDescriptorServesOnlyOneVM(t *testing.T) {
+	for name, sendsSecondDescriptor := range map[string]bool{"own descriptor": true, "no descriptor": false} {
+		t.Run(name, func(t *testing.T) {
+			firstPort, _ := startLinuxGuest(t)
+			secondPort, _ := startLinuxGuest(t)
+			cluster := newTestCluster(t)
+			config := cluster.newStandaloneConfig("a")
+			cluster.startAgent(&config)
+			connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: config.APISocket, Net: "unix"})
+			requireSuccess(t, err)
+			defer connection.Close()
+			requireSuccess(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+			requireAttachStatus := func(id model.VMID, file *os.File, expectedStatus int) {
+				t.Helper()
+				const format = "POST /ovgate.v1.HostService/Attach HTTP/1.1\r\nHost: host\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+				request := fmt.Sprintf(`{"vm": {"id": %q, "vni": 5001, "address": "10.1.0.5"}}`, id)
+				_, err := fmt.Fprintf(&sendingConnection{UnixConn: connection, file: file}, format, len(request), request)
+				requireSuccess(t, err)
+				response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+				requireSuccess(t, err)
+				body, err := io.ReadAll(response.Body)
+				requireSuccess(t, errors.Join(err, response.Body.Close()))
+				if response.StatusCode != expectedStatus {
+					t.Fatalf("Attach returned %d %s, expected %d", response.StatusCode, body, expectedStatus)
+				}
+			}
+			firstID := model.NewVMID()
+			requireAttachStatus(firstID, firstPort.(TAPPort).File, http.StatusOK)
+			requireAttachStatus(firstID, nil, http.StatusOK)
+			if !sendsSecondDescriptor {
+				secondPort = TAPPort{}
+			}
+			requireAttachStatus(model.NewVMID(), secondPort.(TAPPort).File, http.StatusBadRequest)
+		})
+	}
+}
+
 // The body is never sent, so only a refusal that precedes its reading arrives.
 func TestOversizedRequestIsRefusedBeforeItsBody(t *testing.T) {
 	cluster := newTestCluster(t)
