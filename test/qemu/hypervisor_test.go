@@ -79,9 +79,7 @@ func (v *hypervisor) waitForLibvirt(t *testing.T) {
 }
 
 func (v *hypervisor) startAgent(t *testing.T) {
-	// These are the capabilities of the packaged unit.
-	restrict := []string{"setpriv", "--bounding-set=-all,+net_admin,+net_raw,+dac_override"}
-	v.agentPID = v.startDaemon(t, v.name, slices.Concat(restrict, v.listAgentArguments(), []string{"--libvirt", "--tunnel-listen", v.address + ":6082"})...)
+	v.agentPID = v.startDaemon(t, v.name, slices.Concat(listRestrictionArguments(t), v.listAgentArguments(), []string{"--libvirt", "--tunnel-listen", v.address + ":6082"})...)
 	waitForSuccess(t, func() *exec.Cmd { return v.newAgentCommand("status") })
 }
 

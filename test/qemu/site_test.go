@@ -232,8 +232,15 @@ func (h *host) listAgentArguments() []string {
 		"--controls", controls, "--tunnel-listen", h.address, "--data-dir", h.getPath(""), "--api-socket", h.getPath(".sock")}
 }
 
+// listRestrictionArguments returns a command prefix that leaves only the capabilities of the agent's packaged unit.
+func listRestrictionArguments(t *testing.T) []string {
+	_, rest, _ := strings.Cut(string(readFile(t, "../../deploy/systemd/ovgate-host.service")), "\nCapabilityBoundingSet=")
+	capabilities, _, _ := strings.Cut(rest, "\n")
+	return []string{"setpriv", "--bounding-set=-all" + strings.ToLower(strings.NewReplacer("CAP_", ",+", " ", "").Replace(capabilities))}
+}
+
 func (h *host) startAgent(t *testing.T) {
-	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, h.listAgentArguments()...)
+	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, slices.Concat(listRestrictionArguments(t), h.listAgentArguments())...)
 	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
 }
 

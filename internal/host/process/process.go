@@ -1,4 +1,4 @@
-// Package process identifies a process beyond the reuse of its PID, and waits for its exit.
+// Package process identifies a process beyond the reuse of its PID, waits for its exit, and finds its TAP devices.
 package process
 
 import (
@@ -17,6 +17,7 @@ const startTimeIndex = 19
 type Process struct {
 	// Start is the boot ID and the start time. No other process with the same PID has the same value.
 	Start string
+	pid   int
 	file  *os.File
 }
 
@@ -26,7 +27,7 @@ func Open(pid int) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open process %d: %w", pid, err)
 	}
-	process := &Process{file: os.NewFile(uintptr(descriptor), "pidfd")}
+	process := &Process{pid: pid, file: os.NewFile(uintptr(descriptor), "pidfd")}
 	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
@@ -54,6 +55,12 @@ func hasExited(descriptor uintptr) bool {
 func (process *Process) HasExited() (exited bool) {
 	raw, err := process.file.SyscallConn()
 	return err == nil && raw.Control(func(descriptor uintptr) { exited = hasExited(descriptor) }) == nil && exited
+}
+
+// isAlive reports whether the PID still names the process. It is false after Close.
+func (process *Process) isAlive() (isAlive bool) {
+	raw, err := process.file.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) { isAlive = !hasExited(descriptor) }) == nil && isAlive
 }
 
 // WaitForExit returns true when the process has exited, and false after Close.

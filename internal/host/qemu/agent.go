@@ -6,6 +6,7 @@
 //	follower.go activation and pause
 //	offer.go    the epochs of a migration
 //	devices.go  the guest's TAP devices and the repair of their filters
+//	ownership.go whether the process still holds those devices
 //	set.go      the start and the end of a follower
 //	record.go   the files
 //

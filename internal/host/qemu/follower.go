@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -46,8 +47,14 @@ type Follower struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
+	// devices holds the interfaces of link, or none while those change.
+	devices      atomic.Pointer[deviceList]
+	deviceSignal wait.Signal
+
 	mutex sync.Mutex
 	link  *redirect.Link
+	// isLinkIncomplete is set after a change of link has failed.
+	isLinkIncomplete bool
 	// record is immutable, and equals the follower's file.
 	record *ovgatev1.QEMURecord
 	// connections are those of the VM while it is not attached.
@@ -66,6 +73,7 @@ func (f *Follower) startGoroutinesLocked() {
 	if f.record.Domain == nil {
 		goroutines.Go(f.followMonitor)
 	}
+	goroutines.Go(f.followDevices)
 	goroutines.Go(f.repairFilters)
 	goroutines.Go(func() {
 		if f.process.WaitForExit() {
@@ -169,7 +177,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return nil
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
-	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true}
+	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {
@@ -256,7 +264,7 @@ func (f *Follower) watchFramesLocked() error {
 		if err != nil {
 			return err
 		}
-		if len(f.set.IngressRanges) > 0 {
+		if len(f.set.IngressRanges) > 0 && f.holdsDevices() {
 			watcher.SendFrame(tap.NewARPRequest(f.set.IngressRanges[0].Masked().Addr().As4(), f.address.As4()))
 		}
 		f.set.goroutines.Go(func() {
@@ -275,6 +283,9 @@ func (f *Follower) resumeAtFrame(ctx context.Context, watcher *redirect.FrameWat
 	f.applyChange(func() error {
 		if ctx.Err() != nil {
 			return nil // Other evidence was first, and the guest may have stopped again.
+		}
+		if !f.holdsDevices() {
+			return nil // The frame may be another guest's. connectDevicesLocked watches again.
 		}
 		return f.resumeLocked("frame")
 	})

@@ -17,9 +17,9 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/process"
-	"github.com/ovgate/ovgate/internal/host/qmp"
 	"github.com/ovgate/ovgate/internal/host/redirect"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 var errClosed = errors.New("the host agent is closed")
@@ -146,10 +146,16 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	if record.ProcessStart != "" && record.ProcessStart != running.Start {
 		return nil, fmt.Errorf("PID %d belongs to another process now: %w", record.Process.Pid, syscall.ESRCH)
 	}
-	interfaces, err := findInterfaces(record)
+	if record.Version == 0 && record.Domain == nil {
+		if err := set.checkProcess(id, record, running); err != nil {
+			return nil, err
+		}
+	}
+	held, err := findHeldDevices(record, running, nil)
 	if err != nil {
 		return nil, err
 	}
+	interfaces := held.listInterfaces()
 	if err := set.releaseDevices(id, interfaces); err != nil {
 		return nil, err
 	}
@@ -162,24 +168,15 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
 	if record.Version == 0 {
-		if err := set.createRecord(record, running); err != nil {
+		record.Version, record.ProcessStart = recordVersion, running.Start
+		if err := set.saveRecord(record); err != nil {
 			return nil, errors.Join(err, link.RemoveFilters(), link.Close())
 		}
 	}
-	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown}
+	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, deviceSignal: wait.NewSignal()}
+	f.devices.Store(held)
 	f.ctx, f.stop = context.WithCancel(set.ctx)
 	return f, nil
-}
-
-func (set *Set) createRecord(record *ovgatev1.QEMURecord, running *process.Process) error {
-	// A migration proceeds without QMP, so only an attachment is refused.
-	if record.Domain == nil && record.ReceivedOffer == nil {
-		if err := qmp.CheckGreeting(record.Process.QmpSocket); err != nil {
-			return fmt.Errorf("%w; give the agent a QMP socket of its own, or start it with --libvirt: %w", err, placement.ErrInvalid)
-		}
-	}
-	record.Version, record.ProcessStart = recordVersion, running.Start
-	return set.saveRecord(record)
 }
 
 // RemoveFollower ends f and the VM's stay on this host, unless that has happened already.
@@ -238,7 +235,7 @@ func (set *Set) Attach(id model.VMID, vm *ovgatev1.VMIdentity, process *ovgatev1
 		case err != nil:
 			return err
 		case f != nil && proto.Equal(f.GetRecord().Vm, vm) && proto.Equal(f.GetRecord().Process, process):
-			return nil
+			return f.requireDevice()
 		case f == nil && (entry.Location.Epoch != 0 || entry.Prepared):
 			return fmt.Errorf("attach VM %s: its role here is %s, and a VM that is started again needs a new ID; if it has migrated here without an offer, "+
 				"run 'ovgate vm place %s --host %s' and repeat this command: %w", id, entry.Role, id, set.Agent.Host().Name, placement.ErrConflict)
@@ -259,7 +256,7 @@ func (set *Set) Prepare(id model.VMID, record *ovgatev1.QEMURecord) error {
 			// A follower at a lower epoch has a superseded offer, or a process that the guest has left.
 			switch existing := previous.GetRecord(); {
 			case existing.Epoch == record.Epoch && proto.Equal(existing.Process, record.Process):
-				return nil
+				return previous.requireDevice()
 			case existing.Epoch >= record.Epoch:
 				return fmt.Errorf("prepare VM %s at epoch %d: process %d has it at epoch %d: %w", id, record.Epoch, existing.Process.Pid, existing.Epoch, placement.ErrConflict)
 			}

@@ -57,8 +57,13 @@ type Interface struct {
 // IsMissing reports whether the device has been deleted.
 func (guest Interface) IsMissing() bool {
 	_, err := netlink.LinkByIndex(guest.DeviceIndex)
-	_, isMissing := errors.AsType[netlink.LinkNotFoundError](err)
-	return isMissing
+	return IsNotFound(err)
+}
+
+// IsNotFound reports whether err says that a device does not exist.
+func IsNotFound(err error) bool {
+	_, isNotFound := errors.AsType[netlink.LinkNotFoundError](err)
+	return isNotFound
 }
 
 // FindDevice returns the index of the named TAP device.
@@ -113,7 +118,7 @@ func (link *Link) enableOwnDevice(name string) error {
 	link.ownIndex = own.Attrs().Index
 	// Without a link-local address, the host sends nothing on the device. The call fails only without IPv6.
 	_ = netlink.LinkSetIP6AddrGenMode(own, nl.IN6_ADDR_GEN_MODE_NONE)
-	return errors.Join(addQdisc(link.ownIndex, QdiscClsact), netlink.LinkSetUp(own))
+	return netlink.LinkSetUp(own)
 }
 
 // Close deletes the agent's device and leaves the filters.
@@ -142,7 +147,7 @@ func (link *Link) Connect(interfaces []Interface) error {
 
 func (link *Link) replaceOwnFilters() error {
 	const priority = 1
-	if err := removeFilters(link.ownIndex, unix.ETH_P_ALL, priority); err != nil || len(link.interfaces) == 0 {
+	if err := errors.Join(addQdisc(link.ownIndex, QdiscClsact), removeFilters(link.ownIndex, unix.ETH_P_ALL, priority)); err != nil || len(link.interfaces) == 0 {
 		return err
 	}
 	var toAll []netlink.Action
@@ -183,10 +188,15 @@ func (link *Link) replaceGuestFilters(guest Interface) error {
 }
 
 // HasFilters reports whether every device that still exists has its filters.
-func (link *Link) HasFilters() bool { return !slices.ContainsFunc(link.interfaces, link.lacksFilters) }
+func (link *Link) HasFilters() bool {
+	return !link.lacksOwnFilters() && !slices.ContainsFunc(link.interfaces, link.lacksFilters)
+}
 
 // AddMissingFilters restores the filters of each device that lacks some.
 func (link *Link) AddMissingFilters() (err error) {
+	if link.lacksOwnFilters() {
+		err = link.replaceOwnFilters()
+	}
 	for _, guest := range link.interfaces {
 		if link.lacksFilters(guest) {
 			err = errors.Join(err, link.replaceGuestFilters(guest))
@@ -196,15 +206,33 @@ func (link *Link) AddMissingFilters() (err error) {
 }
 
 func (link *Link) lacksFilters(guest Interface) bool {
-	// A listing that fails counts as empty, and the repair then reports the error.
-	filters, _ := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: guest.DeviceIndex}}, netlink.HANDLE_MIN_INGRESS)
-	ownCount := 0
-	for _, filter := range filters {
-		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.RedirIndex == link.ownIndex {
-			ownCount++
+	return countRedirections(guest.DeviceIndex, link.ownIndex) < len(guestFilters)*len(link.ingressRanges) && !guest.IsMissing()
+}
+
+func (link *Link) lacksOwnFilters() bool {
+	for index, guest := range link.interfaces {
+		expectedCount := 1
+		if index == len(link.interfaces)-1 {
+			expectedCount++ // The filter for all other MAC addresses ends with this device.
+		}
+		if countRedirections(link.ownIndex, guest.DeviceIndex) < expectedCount {
+			// No filter can name a deleted device, so the next Connect has to remove that first.
+			return !slices.ContainsFunc(link.interfaces, Interface.IsMissing)
 		}
 	}
-	return ownCount < len(guestFilters)*len(link.ingressRanges) && !guest.IsMissing()
+	return false
+}
+
+// countRedirections returns the number of filters on the device sourceIndex whose last action leads to targetIndex.
+func countRedirections(sourceIndex, targetIndex int) (count int) {
+	// A listing that fails counts as empty, and the repair then reports the error.
+	filters, _ := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: sourceIndex}}, netlink.HANDLE_MIN_INGRESS)
+	for _, filter := range filters {
+		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.RedirIndex == targetIndex {
+			count++
+		}
+	}
+	return count
 }
 
 // addQdisc keeps an ingress or clsact qdisc that the device has already.

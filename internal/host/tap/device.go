@@ -33,6 +33,9 @@ type Config struct {
 	// IsRedirected is set if a filter selects the frames by their IP destination. They are then
 	// accepted with any destination MAC address, such as that of the provider's router.
 	IsRedirected bool
+	// ReachesGuest, unless it is nil, is asked for each batch in either direction. The batch is dropped
+	// if it returns false, since the device may then lead to another guest.
+	ReachesGuest func() bool
 }
 
 // Device is an open TAP device.
@@ -42,6 +45,7 @@ type Device struct {
 	neighbor     neighbor
 	router       netip.Addr
 	isRedirected bool
+	reachesGuest func() bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -56,7 +60,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router, isRedirected: config.IsRedirected}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest}
 	guestMAC, err := configureDescriptor(descriptor)
 	if err != nil {
 		unix.Close(descriptor)
@@ -71,6 +75,8 @@ func Open(config Config) (*Device, error) {
 	device.writer.writeFunc = device.writeFrames
 	return device, nil
 }
+
+func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }
 
 func openDescriptor(config Config) (descriptor int, err error) {
 	if config.File != nil {

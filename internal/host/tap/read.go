@@ -3,6 +3,7 @@ package tap
 import (
 	"encoding/binary"
 	"errors"
+	"os"
 	"sync"
 	"time"
 	"unsafe"
@@ -80,6 +81,25 @@ func (device *Device) Drain(handler Handler) {
 	})
 }
 
+// DiscardFrames drops the frames that are queued in the device of file.
+func DiscardFrames(file *os.File) error {
+	descriptor, err := openDescriptor(Config{File: file})
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	frame := framePool.Get().(*[maxFrameSize]byte)
+	defer framePool.Put(frame)
+	err = unix.SetNonblock(descriptor, true)
+	for count := 0; err == nil && count < maxDrainBatchCount*readBatchSize; count++ {
+		_, err = readFrame(descriptor, frame)
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
 // Close passes the frames that are still queued to the handler, and closes the descriptor.
 func (device *Device) Close() error {
 	if device.readerDone != nil {
@@ -93,10 +113,16 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 	frame := framePool.Get().(*[maxFrameSize]byte)
 	defer framePool.Put(frame)
 	defer handler.EndBatch()
-	for range readBatchSize {
+	isDetached := false
+	for index := range readBatchSize {
 		size, err := readFrame(descriptor, frame)
 		if err != nil {
 			return err
+		}
+		// The check follows the read, so that it covers the time at which the frame was sent.
+		if isDetached = isDetached || (index == 0 && device.isDetached()); isDetached {
+			handler.HandleForeignFrame()
+			continue
 		}
 		if reply := device.handleFrame(frame[:min(size, maxFrameSize)], handler); reply != nil {
 			// The guest repeats a request whose reply is lost.

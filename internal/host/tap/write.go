@@ -26,6 +26,9 @@ type writer struct {
 // Write gives one or more packets, which have passed packet.Parse, to the guest and returns how many the device
 // refused. Consecutive segments of a connection become one frame. Calls must not be concurrent.
 func (device *Device) Write(packets [][]byte) (failedCount int) {
+	if device.isDetached() {
+		return len(packets)
+	}
 	device.writer.packets, device.writer.failedCount = packets, 0
 	err := device.raw.Control(device.writer.writeFunc)
 	device.writer.packets = nil

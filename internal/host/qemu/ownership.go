@@ -1,0 +1,109 @@
+package qemu
+
+import (
+	"fmt"
+	"net"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/process"
+	"github.com/ovgate/ovgate/internal/host/redirect"
+)
+
+const (
+	// deviceCheckInterval separates the comparisons of a follower's devices with those of its process.
+	deviceCheckInterval = 250 * time.Millisecond
+	// maxDeviceCheckAge is the age of the last comparison beyond which a packet waits for a new one.
+	maxDeviceCheckAge = 2 * deviceCheckInterval
+)
+
+// heldDevice is a guest's interface with the evidence that its TAP device is the guest's. Names and
+// indexes are no evidence: a name is reused, and a persistent device keeps its index for the next VM.
+type heldDevice struct {
+	redirect.Interface
+	descriptor process.TAPDescriptor
+}
+
+// deviceList is the immutable result of a comparison that began at checkedAt.
+type deviceList struct {
+	devices   []heldDevice
+	checkedAt time.Time
+}
+
+func (list *deviceList) listInterfaces() (interfaces []redirect.Interface) {
+	for _, device := range list.devices {
+		interfaces = append(interfaces, device.Interface)
+	}
+	return interfaces
+}
+
+// isHeld reports whether there are devices, and the process holds all. Without comparesNames it does
+// not block, and misses a descriptor whose number the process has reused for another TAP device.
+func (list *deviceList) isHeld(comparesNames bool) bool {
+	for _, device := range list.devices {
+		if (comparesNames && device.descriptor.HasOtherDevice()) || !device.descriptor.IsOpen() {
+			return false
+		}
+	}
+	return len(list.devices) > 0
+}
+
+// holdsDevices reports whether frames may pass between the agent and the connected devices. It takes no lock.
+func (f *Follower) holdsDevices() bool {
+	list := f.devices.Load()
+	isHeld := list.isHeld(time.Since(list.checkedAt) > maxDeviceCheckAge)
+	if !isHeld && len(list.devices) > 0 {
+		f.deviceSignal.Notify()
+	}
+	return isHeld
+}
+
+// findHeldDevices returns the interfaces of record whose device running holds. A device of connected may have been renamed.
+func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, connected []redirect.Interface) (*deviceList, error) {
+	list := &deviceList{checkedAt: time.Now()}
+	descriptors, err := running.ListTAPDescriptors()
+	if err != nil {
+		return nil, err
+	}
+	candidates := connected
+	if record.Domain != nil {
+		candidates = decodeInterfaces(record.Domain.Interfaces)
+	}
+	descriptorsByIndex := map[int]process.TAPDescriptor{}
+	for _, descriptor := range descriptors {
+		deviceIndex, err := redirect.FindDevice(descriptor.DeviceName)
+		// The second read shows that the name was not reused before its resolution.
+		if redirect.IsNotFound(err) || descriptor.HasOtherDevice() || !descriptor.IsOpen() {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		descriptorsByIndex[deviceIndex] = descriptor
+		if descriptor.DeviceName == record.Process.Tap {
+			mac, err := parseGuestMAC(record.Process)
+			if err != nil {
+				return nil, err
+			}
+			candidates = []redirect.Interface{{DeviceIndex: deviceIndex, MAC: mac}}
+		}
+	}
+	for _, candidate := range candidates {
+		if descriptor, isHeld := descriptorsByIndex[candidate.DeviceIndex]; isHeld {
+			list.devices = append(list.devices, heldDevice{candidate, descriptor})
+		}
+	}
+	return list, nil
+}
+
+func parseGuestMAC(described *ovgatev1.QEMUProcess) ([6]byte, error) {
+	mac, err := net.ParseMAC(described.Mac)
+	if err != nil || len(mac) != 6 {
+		return [6]byte{}, fmt.Errorf("mac is %q, expected the guest's MAC address, such as 52:54:00:12:34:56: %w", described.Mac, placement.ErrInvalid)
+	}
+	return [6]byte(mac), nil
+}
+
+func newDeviceNotHeldError(described *ovgatev1.QEMUProcess) error {
+	return fmt.Errorf("process %d does not have TAP device %q open, expected the PID of QEMU and one of its devices: %w", described.Pid, described.Tap, placement.ErrInvalid)
+}
