@@ -3,10 +3,12 @@ package tap
 import (
 	"bytes"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -54,6 +56,35 @@ func TestOnlyFramesForTheAgentAreHandled(t *testing.T) {
 	device.handleFrame(newFrame([6]byte{2, 0, 0, 0, 0, 3}, guestMAC, []byte{8, 0}), handler)
 	if *handler != (countingHandler{packetCount: 1, foreignCount: 1}) {
 		t.Fatalf("counts are %+v, expected one of each", *handler)
+	}
+}
+
+func TestDetachedDevicePassesNoFrame(t *testing.T) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(pair[1])
+	device := &Device{file: os.NewFile(uintptr(pair[0]), "tap")}
+	defer device.Close()
+	if device.raw, err = device.file.SyscallConn(); err != nil {
+		t.Fatal(err)
+	}
+	device.writer.writeFunc = device.writeFrames
+	ip := header.IPv4(make([]byte, header.IPv4MinimumSize+header.TCPMinimumSize))
+	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), Protocol: unix.IPPROTO_ICMP})
+	for _, reachesGuest := range []bool{false, true} {
+		device.reachesGuest = func() bool { return reachesGuest }
+		if _, err := unix.Write(pair[1], newFrame(RouterMAC, guestMAC, []byte{8, 0}, ip)); err != nil {
+			t.Fatal(err)
+		}
+		handler := &countingHandler{}
+		device.Drain(handler)
+		device.Write([][]byte{ip})
+		_, err := unix.Read(pair[1], make([]byte, maxFrameSize))
+		if isRead, isWritten := handler.packetCount > 0, err == nil; isRead != reachesGuest || isWritten != reachesGuest {
+			t.Errorf("a packet was read: %t, and written: %t; expected %t", isRead, isWritten, reachesGuest)
+		}
 	}
 }
 
