@@ -3,6 +3,7 @@
 package locator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -102,7 +103,7 @@ func (table *Table) Len() int { return len(table.entries) }
 // CountRoutes returns the number of VMs that are on the named host, or return to it if their migration is aborted.
 func (table *Table) CountRoutes(host string) (count int) {
 	for _, e := range table.entries {
-		if state := e.location.State; state != model.StateDeleted && e.location.Host.Name == host || state == model.StatePaused && e.previousHost.Name == host {
+		if state := e.location.State; state != model.StateDeleted && e.location.Host.Name == host || state == model.StatePaused && cmp.Or(e.location.Source, e.previousHost.Name) == host {
 			count++
 		}
 	}

@@ -106,3 +106,15 @@ func TestLateAnswerCostsFewProbesAndNoResume(t *testing.T) {
 	table.Tick(time.Hour)
 	expect("probe a, probe a, lookup, probe a, lookup")
 }
+
+func TestOnlyTheSourceOfAPauseCountsAsARoute(t *testing.T) {
+	table, _ := startTable(t)
+	for index, source := range []string{"a", "b"} {
+		paused := newLocation(model.Epoch(2+index), model.StatePaused, "b")
+		paused.Source = source
+		table.Apply(paused, 0)
+		if count, expected := table.CountRoutes("a"), 1-index; count != expected {
+			t.Errorf("host a has %d routes during a pause by %s, expected %d", count, source, expected)
+		}
+	}
+}
