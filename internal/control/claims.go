@@ -36,6 +36,9 @@ func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev
 	}
 	results, refusals := make([]model.Ownership, len(claims)), make([]error, len(claims))
 	if err := service.mirror.Reports.WriteEach(ctx, len(claims), func(transaction *directory.Transaction, index int) error {
+		if err := authenticateWriter(transaction, getPeerCertificate(ctx)); err != nil {
+			return err
+		}
 		results[index], refusals[index] = transaction.ApplyClaim(claims[index])
 		return nil
 	}); err != nil {

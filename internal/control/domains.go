@@ -2,10 +2,12 @@ package control
 
 import (
 	"context"
+	"log/slog"
 
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
@@ -17,13 +19,13 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 	}
 	host := getPeer(ctx).Name
 	var vm *ovgatev1.StoredVM
-	var isChanged bool
-	if err := service.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) (err error) {
+	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
 		previousCount, _ := transaction.Size()
 		vm, err = transaction.ReportDomain(host, request)
-		writeCount, _ := transaction.Size()
-		isChanged = writeCount > previousCount
-		return err
+		if writeCount, _ := transaction.Size(); vm == nil || writeCount == previousCount {
+			return nil, err
+		}
+		return []audit.Record{append(describeRun("vm_started", host, directory.GetVMID(vm.Location)), slog.String("tenant", vm.Tenant), slog.String("name", vm.Name))}, err
 	}); err != nil {
 		return nil, err
 	}
@@ -31,9 +33,6 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 		return &ovgatev1.ReportDomainResponse{}, nil
 	}
 	id := directory.GetVMID(vm.Location)
-	if isChanged {
-		service.logger.Info("audit", "event", "vm_started", "host", host, "vm_id", id, "tenant", vm.Tenant, "name", vm.Name)
-	}
 	return &ovgatev1.ReportDomainResponse{Vm: &ovgatev1.VMIdentity{Id: id.String(), Vni: vm.Vni, Address: vm.Address}}, nil
 }
 
@@ -53,15 +52,18 @@ func (service nodeService) ReportStop(ctx context.Context, request *ovgatev1.Rep
 	var result model.Ownership
 	var refusal error
 	// Unlike a location, a stop moves the VM's name and address to another key.
-	if err := service.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
-		result, refusal = transaction.ApplyClaim(claim)
-		return nil
+	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (records []audit.Record, _ error) {
+		if result, refusal = transaction.ApplyClaim(claim); refusal == nil {
+			records = append(records, describeRun("vm_stopped", claim.Sender, claim.Location.VM))
+		}
+		return records, nil
 	}); err != nil {
 		return nil, err
 	}
-	if refusal == nil {
-		service.logger.Info("audit", "event", "vm_stopped", "host", claim.Sender, "vm_id", claim.Location.VM)
-	}
 	response := &ovgatev1.ReportStopResponse{Answer: &ovgatev1.ReportLocationsResponse{}}
 	return response, service.answerClaim(response.Answer, claim, result, refusal)
+}
+
+func describeRun(event, host string, id model.VMID) audit.Record {
+	return audit.Record{slog.String("event", event), slog.String("host", host), slog.String("vm_id", id.String())}
 }

@@ -36,6 +36,8 @@ type testCluster struct {
 	authority     *pki.Authority
 	operatorToken string
 	transport     *http.Transport
+	// logger is used by the nodes that start afterwards.
+	logger *slog.Logger
 }
 
 func requireSuccess(t testing.TB, err error) {
@@ -70,7 +72,7 @@ func startCluster(t testing.TB, controlCount int, configure func(*Config)) *test
 		initConfig.Controls = append(initConfig.Controls, fmt.Sprint("control-", index))
 		members = append(members, initConfig.Controls[index]+"="+storetest.ReserveAddress(t))
 	}
-	cluster := &testCluster{t: t, stoppers: make([]func(), controlCount)}
+	cluster := &testCluster{t: t, logger: discardLogger, stoppers: make([]func(), controlCount)}
 	var err error
 	cluster.operatorToken, err = enrollment.Initialize(initConfig)
 	requireSuccess(t, err)
@@ -99,7 +101,7 @@ func startCluster(t testing.TB, controlCount int, configure func(*Config)) *test
 func (cluster *testCluster) startNode(index int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	config, result := cluster.configs[index], make(chan error, 1)
-	go func() { result <- Run(ctx, config, Options{Logger: discardLogger}) }()
+	go func() { result <- Run(ctx, config, Options{Logger: cluster.logger}) }()
 	cluster.stoppers[index] = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {

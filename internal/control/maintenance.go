@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"maps"
 	"slices"
@@ -65,12 +66,21 @@ func repeatTask(ctx context.Context, interval time.Duration, trigger wait.Signal
 }
 
 func (n *node) registerSelf(ctx context.Context) error {
-	err := n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
-		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: n.self, Signed: n.mesh.GetRegistration()})
+	signed := n.mesh.GetRegistration()
+	certificate, err := x509.ParseCertificate(signed.Certificate)
+	if err != nil {
+		return err
+	}
+	err = n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
+		if err := authenticateWriter(transaction, certificate); err != nil {
+			return err
+		}
+		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: n.self, Signed: signed})
 		return transaction.Bootstrap(n.bootstrap)
 	})
 	if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && ctx.Err() == nil {
 		n.logger.Warn("registration not stored", "error", err)
+		wait.Sleep(ctx, janitorInterval) // A removed node is refused until it has new credentials.
 	}
 	return err
 }
@@ -143,17 +153,17 @@ func (n *node) storeLearnedVerdicts(ctx context.Context) {
 	n.mirror.Read(func(state *directory.State) { gateways = maps.Clone(state.Gateways) })
 	for incarnation, gateway := range gateways {
 		// After a failure, the next run tries again.
-		if verdict := n.mesh.GetVerdict(incarnation); verdict != nil && gateway.Verdict == nil && n.storeVerdict(ctx, incarnation, verdict) == nil {
+		if verdict := n.mesh.GetVerdict(incarnation); verdict != nil && gateway.Verdict == nil && n.mirror.Reports.Write(ctx, newVerdictMutation(incarnation, verdict)) == nil {
 			n.logger.Info("verdict stored", "gateway", gateway.Registration.Name, "incarnation", incarnation)
 		}
 	}
 }
 
-func (n *node) storeVerdict(ctx context.Context, incarnation model.IncarnationID, verdict *ovgatev1.Signed) error {
-	return n.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+func newVerdictMutation(incarnation model.IncarnationID, verdict *ovgatev1.Signed) directory.Mutation {
+	return func(transaction *directory.Transaction) error {
 		transaction.RecordVerdict(incarnation, verdict)
 		return nil
-	})
+	}
 }
 
 func (n *node) removeExpired(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
@@ -50,6 +51,31 @@ func getPeerCertificate(ctx context.Context) *x509.Certificate {
 }
 
 func getPeer(ctx context.Context) pki.Identity { return pki.GetIdentity(getPeerCertificate(ctx)) }
+
+// authenticateWriter fails if certificate is revoked in transaction. The list that authenticatePeer checks may lag behind the store.
+func authenticateWriter(transaction *directory.Transaction, certificate *x509.Certificate) error {
+	return transaction.AuthenticateNode(certificate.Subject.CommonName, pki.GetIssueTime(certificate))
+}
+
+// newPeerMutation returns mutate, preceded by authenticateWriter for the request's peer.
+func newPeerMutation(ctx context.Context, mutate directory.Mutation) directory.Mutation {
+	return func(transaction *directory.Transaction) error {
+		if err := authenticateWriter(transaction, getPeerCertificate(ctx)); err != nil {
+			return err
+		}
+		return mutate(transaction)
+	}
+}
+
+// writeAudited commits a catalog mutation of the request's peer, and logs its audit records.
+func (service nodeService) writeAudited(ctx context.Context, mutate audit.Mutation) error {
+	return audit.Write(ctx, service.mirror.Catalog, service.logger, func(transaction *directory.Transaction) ([]audit.Record, error) {
+		if err := authenticateWriter(transaction, getPeerCertificate(ctx)); err != nil {
+			return nil, err
+		}
+		return mutate(transaction)
+	})
+}
 
 func requirePeerRole(ctx context.Context, role ovgatev1.Role) error {
 	if peer := getPeer(ctx); peer.Role != role {
@@ -96,10 +122,10 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 		return nil, err
 	}
 	response := &ovgatev1.RegisterGatewayResponse{}
-	return response, service.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) (err error) {
+	return response, service.mirror.Catalog.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) (err error) {
 		response.Registration, err = transaction.RegisterGateway(request.Registration, service.ingressRanges, service.credentials.Sign)
 		return err
-	})
+	}))
 }
 
 func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.RegisterHostRequest) (*ovgatev1.RegisterHostResponse, error) {
@@ -116,10 +142,10 @@ func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.R
 	if err := validateRegistration(ctx, registration, ovgatev1.Role_ROLE_HOST); err != nil {
 		return nil, err
 	}
-	return &ovgatev1.RegisterHostResponse{}, service.mirror.Reports.Write(ctx, func(transaction *directory.Transaction) error {
+	return &ovgatev1.RegisterHostResponse{}, service.mirror.Reports.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) error {
 		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: registration, Signed: request.Registration})
 		return nil
-	})
+	}))
 }
 
 func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.ReportGatewayRequest) (*ovgatev1.ReportGatewayResponse, error) {
@@ -138,6 +164,9 @@ func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev
 	if err := service.mirror.Synchronize(ctx); err != nil {
 		return nil, err
 	}
+	if err := service.credentials.CheckRevocation(getPeerCertificate(ctx)); err != nil {
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
 	response := &ovgatev1.LookupLocationsResponse{}
 	service.mirror.Read(func(state *directory.State) {
 		for _, id := range ids {
@@ -155,7 +184,7 @@ func (service nodeService) ReportVerdict(ctx context.Context, request *ovgatev1.
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return &ovgatev1.ReportVerdictResponse{}, service.storeVerdict(ctx, model.IncarnationID(verdict.Incarnation), request.Verdict)
+	return &ovgatev1.ReportVerdictResponse{}, service.mirror.Reports.Write(ctx, newPeerMutation(ctx, newVerdictMutation(model.IncarnationID(verdict.Incarnation), request.Verdict)))
 }
 
 func (service nodeService) Subscribe(ctx context.Context, stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) error {

@@ -2,7 +2,7 @@ package mesh
 
 import (
 	"bytes"
-	"errors"
+	"crypto/x509"
 	"fmt"
 	"sync/atomic"
 
@@ -65,7 +65,8 @@ func (mesh *Mesh) Revoke(revocation *ovgatev1.Revocation) {
 	}
 }
 
+// isRevoked does not verify the certificate, which may have expired or lost its CA since the peer registered.
 func (mesh *Mesh) isRevoked(peer *Peer) bool {
-	_, err := mesh.credentials.CheckCertificate(peer.GetSigned().Certificate)
-	return errors.Is(err, pki.ErrRevoked)
+	certificate, err := x509.ParseCertificate(peer.GetSigned().Certificate)
+	return err != nil || mesh.credentials.CheckRevocation(certificate) != nil
 }

@@ -46,7 +46,7 @@ func (credentials *Credentials) GetIssuerPin() string {
 
 // GetAuthorityAge returns a lower bound on the age of the CA that issued the node's certificate.
 func (credentials *Credentials) GetAuthorityAge() time.Duration {
-	return time.Since(getIssueTime(credentials.current.Load().issuer)) - time.Second
+	return time.Since(GetIssueTime(credentials.current.Load().issuer)) - time.Second
 }
 
 // VerifyAuthorities checks that every CA in caPEM is the one with pin or follows from it. Each of

@@ -42,13 +42,14 @@ func (list *revocationList) checkIssueTime(name string, issuedAt time.Time) erro
 	return nil
 }
 
-func getIssueTime(certificate *x509.Certificate) time.Time {
+// GetIssueTime returns the time of issue of a certificate, without verifying it.
+func GetIssueTime(certificate *x509.Certificate) time.Time {
 	return certificate.NotBefore.Add(backdating)
 }
 
 // CheckRevocation returns ErrRevoked if a certificate that was verified earlier has been revoked.
 func (verifier *Verifier) CheckRevocation(certificate *x509.Certificate) error {
-	return verifier.revocations.checkIssueTime(certificate.Subject.CommonName, getIssueTime(certificate))
+	return verifier.revocations.checkIssueTime(certificate.Subject.CommonName, GetIssueTime(certificate))
 }
 
 // Revoke refuses the certificates that revocations name, and reports whether any of them is new.

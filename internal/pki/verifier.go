@@ -145,7 +145,7 @@ func (verifier *Verifier) verifyIssuer(der []byte) (signer, error) {
 	if err != nil {
 		return signer{}, fmt.Errorf("verify certificate: %w", err)
 	}
-	found = signer{Identity: GetIdentity(certificate), issuedAt: getIssueTime(certificate), expiresAt: certificate.NotAfter}
+	found = signer{Identity: GetIdentity(certificate), issuedAt: GetIssueTime(certificate), expiresAt: certificate.NotAfter}
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: trust.roots}); err != nil {
 		return signer{}, fmt.Errorf("verify certificate of %q: %w", found.Name, err)
 	}

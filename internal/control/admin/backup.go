@@ -22,5 +22,8 @@ func (writer backupWriter) Write(data []byte) (int, error) {
 
 // Backup implements AdminService.
 func (server *Server) Backup(ctx context.Context, _ *ovgatev1.BackupRequest, stream *connect.ServerStream[ovgatev1.BackupResponse]) error {
+	if err := server.confirmCaller(ctx); err != nil {
+		return err
+	}
 	return server.Mirror.Backup(ctx, backupWriter{stream})
 }

@@ -6,31 +6,32 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
 // PlaceVM implements AdminService.
 func (server *Server) PlaceVM(ctx context.Context, request *ovgatev1.PlaceVMRequest) (*ovgatev1.PlaceVMResponse, error) {
-	var previous, placed *ovgatev1.StoredVM
+	var placed *ovgatev1.StoredVM
 	response := &ovgatev1.PlaceVMResponse{}
-	err := server.Mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) (err error) {
-		if previous, err = findVM(transaction.State, getCaller(ctx), request.Tenant, request.Vm); err != nil {
-			return err
+	err := server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
+		previous, err := findVM(transaction.State, getCaller(ctx), request.Tenant, request.Vm)
+		if err != nil {
+			return nil, err
 		}
 		if placed, err = transaction.PlaceVM(previous, request.Host, time.Now()); err != nil {
-			return err
+			return nil, err
 		}
 		response.Vm = transaction.DescribeVM(placed)
-		return nil
+		return describeChange(placed.Tenant, placed.Name, slog.String("vm_id", response.Vm.Id),
+			slog.String("previous_host", previous.Location.Host), slog.String("host", request.Host), slog.Uint64("generation", placed.Location.Generation)), nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	// The host's next grant needs the new generation. If this message is lost, the next round repeats it.
 	server.Inventory.askHost(request.Host, []*ovgatev1.Location{placed.Location})
-	server.logChange(ctx, slog.String("tenant", placed.Tenant), slog.String("name", placed.Name), slog.String("vm_id", response.Vm.Id),
-		slog.String("previous_host", previous.Location.Host), slog.String("host", request.Host), slog.Uint64("generation", placed.Location.Generation))
 	return response, nil
 }
 

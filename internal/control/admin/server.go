@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// tenantRequestRate bounds, per second, one tenant's scans of the records and its writes. The
+	// tenantRequestRate bounds, per second and role, one tenant's scans of the records and its writes. The
 	// store keeps every write until the next compaction, so the quota on records alone does not bound its size.
 	tenantRequestRate = 100
 )
@@ -85,20 +85,19 @@ type Server struct {
 	Logger        *slog.Logger
 }
 
-type callerKey struct{}
-
 // NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.
 func (server *Server) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
-	path, handler := ovgatev1connect.NewAdminServiceHandler(server, options...)
+	path, handler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(server.interceptCall)))...)
 	var budgets admission.Budgets
 	errorWriter, limiter := connect.NewErrorWriter(), broker.NewTenantLimiter(tenantRequestRate)
 	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := server.authorizeRequest(request)
-		if err == nil && caller.Role != directory.RoleOperator && limiter.AdmitRequest(caller.Tenant, time.Now()) > 0 {
-			err = directory.NewError(connect.CodeResourceExhausted, "tenant %q exceeds %d management requests per second at this control node", caller.Tenant, tenantRequestRate)
+		presented, err := server.authorizeRequest(request)
+		caller := presented.caller
+		if err == nil && caller.Role != directory.RoleOperator && limiter.AdmitRequest(describeBudget(caller), time.Now()) > 0 {
+			err = directory.NewError(connect.CodeResourceExhausted, "%s exceed %d management requests per second at this control node", describeBudget(caller), tenantRequestRate)
 		}
 		if err == nil {
-			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
+			request = request.WithContext(presented.addToContext(request.Context()))
 			err = budgets.ServeRequest(writer, request, describeBudget(caller), allowances[caller.Role], handler)
 		}
 		if err != nil {
@@ -114,24 +113,6 @@ func describeBudget(caller directory.Caller) string {
 	return fmt.Sprintf("the %s tokens of tenant %q", caller.Role, caller.Tenant)
 }
 
-func (server *Server) authorizeRequest(request *http.Request) (caller directory.Caller, err error) {
-	if err := server.Mirror.Synchronize(request.Context()); err != nil {
-		return caller, err
-	}
-	server.Mirror.Read(func(state *directory.State) {
-		caller, err = state.Authenticate(request.Header.Get("Authorization"), time.Now())
-	})
-	if err != nil {
-		return caller, err
-	}
-	return caller, caller.RequireRole(cmp.Or(requiredRoles[request.URL.Path], directory.RoleOperator))
-}
-
-func getCaller(ctx context.Context) directory.Caller {
-	caller, _ := ctx.Value(callerKey{}).(directory.Caller) // NewHandler has set it.
-	return caller
-}
-
 // readTenant calls read with the tenant to which the request is limited, or "" for all tenants.
 func (server *Server) readTenant(ctx context.Context, requested string, read func(state *directory.State, tenant string)) error {
 	tenant, err := getCaller(ctx).SelectTenant(requested)
@@ -139,7 +120,7 @@ func (server *Server) readTenant(ctx context.Context, requested string, read fun
 		return err
 	}
 	server.Mirror.Read(func(state *directory.State) {
-		if tenant != "" {
+		if err = checkCaller(ctx, state); err == nil && tenant != "" {
 			err = state.CheckTenant(tenant)
 		}
 		if err == nil {
@@ -147,27 +128,6 @@ func (server *Server) readTenant(ctx context.Context, requested string, read fun
 		}
 	})
 	return err
-}
-
-// writeTenant commits mutate, with the tenant as in readTenant, and logs the change to the named object.
-func (server *Server) writeTenant(ctx context.Context, requested, name string, mutate func(transaction *directory.Transaction, tenant string) error) error {
-	tenant, err := getCaller(ctx).SelectTenant(requested)
-	if err == nil {
-		err = server.Mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error { return mutate(transaction, tenant) })
-	}
-	if err == nil {
-		server.logChange(ctx, slog.String("tenant", tenant), slog.String("name", name))
-	}
-	return err
-}
-
-func (server *Server) logChange(ctx context.Context, details ...slog.Attr) {
-	caller := getCaller(ctx)
-	attributes := []slog.Attr{slog.String("event", "change"), slog.String("user", caller.User), slog.String("token", caller.Name)}
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
-		attributes = append(attributes, slog.String("procedure", call.Spec().Procedure), slog.String("client", call.Peer().Addr))
-	}
-	server.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(attributes, details...)...)
 }
 
 type tenantObject interface {

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -85,7 +85,8 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 		return nil, err
 	}
 	var deleted atomic.Bool
-	failed := server.callGateways(ctx, "", func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
+	// The audit record needs the outcome, also if the client disconnects.
+	failed := server.callGateways(context.WithoutCancel(ctx), "", func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
 		_, err := client.DeleteSession(ctx, &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
 		if err == nil {
 			deleted.Store(true)
@@ -96,9 +97,10 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 	})
 	switch {
 	case deleted.Load():
-		server.logChange(ctx, slog.String("session", request.Id))
+		server.newAuditLogger(ctx).Info("audit", "session", request.Id)
 		return &ovgatev1.DeleteSessionResponse{}, nil
 	case len(failed) > 0:
+		server.newAuditLogger(ctx).Info("audit", "session", request.Id, audit.UnknownOutcome)
 		return nil, directory.NewError(connect.CodeDeadlineExceeded, "session %s was not found, but these gateways did not answer: %s", request.Id, strings.Join(failed, ", "))
 	}
 	return nil, directory.NewError(connect.CodeNotFound, "session %s does not exist", request.Id)

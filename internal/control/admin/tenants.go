@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -31,13 +32,8 @@ func (server *Server) ListTenants(ctx context.Context, _ *ovgatev1.ListTenantsRe
 
 // DeleteTenant implements AdminService.
 func (server *Server) DeleteTenant(ctx context.Context, request *ovgatev1.DeleteTenantRequest) (*ovgatev1.DeleteTenantResponse, error) {
-	for done := false; !done; {
-		if err := server.writeTenant(ctx, request.Name, request.Name, func(transaction *directory.Transaction, tenant string) (err error) {
-			done, err = transaction.DeleteTenant(tenant, server.Mirror.Catalog.MaxWriteCount())
-			return err
-		}); err != nil {
-			return nil, err
-		}
-	}
-	return &ovgatev1.DeleteTenantResponse{}, nil
+	return &ovgatev1.DeleteTenantResponse{}, server.writeParts(ctx, func(transaction *directory.Transaction, _ int) ([]audit.Record, bool, error) {
+		done, err := transaction.DeleteTenant(request.Name, server.Mirror.Catalog.MaxWriteCount())
+		return describeChange(request.Name, request.Name), done, err
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
@@ -28,30 +29,27 @@ func (server *Server) CreateVMs(ctx context.Context, request *ovgatev1.CreateVMs
 	order = append(order, allocated...)
 
 	response, created := &ovgatev1.CreateVMsResponse{Vms: make([]*ovgatev1.VM, len(order))}, make([]bool, len(order))
-	createVM := func(transaction *directory.Transaction, position int) error {
-		index := order[position]
-		vm, isNew, err := transaction.CreateVM(request.Vms[index])
-		if err != nil {
-			return directory.NewError(connect.CodeOf(err), "VM %.80q (%d of %d): %s", request.Vms[index].Name, index+1, len(order), directory.GetErrorMessage(err))
+	createRange := func(transaction *directory.Transaction, start, end int) error {
+		for _, index := range order[start:end] {
+			vm, isNew, err := transaction.CreateVM(request.Vms[index])
+			if err != nil {
+				return directory.NewError(connect.CodeOf(err), "VM %.80q (%d of %d): %s", request.Vms[index].Name, index+1, len(order), directory.GetErrorMessage(err))
+			}
+			response.Vms[index], created[index] = transaction.DescribeVM(vm), isNew
 		}
-		response.Vms[index], created[index] = transaction.DescribeVM(vm), isNew
 		return nil
 	}
 	if request.DryRun || len(order) > server.Mirror.Catalog.MaxWriteCount() {
-		if err := server.Mirror.Simulate(func(transaction *directory.Transaction) (err error) {
-			for position := 0; position < len(order) && err == nil; position++ {
-				err = createVM(transaction, position)
-			}
-			return err
-		}); err != nil {
+		if err := server.Mirror.Simulate(func(transaction *directory.Transaction) error { return createRange(transaction, 0, len(order)) }); err != nil {
 			return nil, err
 		}
 	}
 	if !request.DryRun {
-		if err := server.Mirror.Catalog.WriteEach(ctx, len(order), createVM); err != nil {
+		if err := server.writeRanges(ctx, len(order), func(transaction *directory.Transaction, start, end int) ([]audit.Record, error) {
+			return []audit.Record{{slog.Int("vm_count", end-start)}}, createRange(transaction, start, end)
+		}); err != nil {
 			return nil, err
 		}
-		server.logChange(ctx, slog.Int("vm_count", len(order)))
 	}
 	response.CreatedCount = countTrue(created)
 	return response, nil
@@ -94,16 +92,15 @@ func (server *Server) DeleteVMs(ctx context.Context, request *ovgatev1.DeleteVMs
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	tenant, deleted := getCaller(ctx).Tenant, make([]bool, len(ids))
-	if err := server.Mirror.Catalog.WriteEach(ctx, len(ids), func(transaction *directory.Transaction, index int) error {
-		deleted[index] = transaction.DeleteVM(tenant, ids[index])
-		return nil
+	if err := server.writeRanges(ctx, len(ids), func(transaction *directory.Transaction, start, end int) (records []audit.Record, _ error) {
+		for index := start; index < end; index++ {
+			if deleted[index] = transaction.DeleteVM(tenant, ids[index]); deleted[index] {
+				records = append(records, audit.Record{slog.String("vm_id", ids[index].String())})
+			}
+		}
+		return records, nil
 	}); err != nil {
 		return nil, err
-	}
-	for index, id := range ids {
-		if deleted[index] {
-			server.logChange(ctx, slog.String("vm_id", id.String()))
-		}
 	}
 	return &ovgatev1.DeleteVMsResponse{DeletedCount: countTrue(deleted)}, nil
 }

@@ -21,8 +21,9 @@ type Change struct {
 // Transaction applies writes to its State at once, so that later mutations see them, and can undo them.
 type Transaction struct {
 	*State
-	log       []Change
-	byteCount int
+	log          []Change
+	byteCount    int
+	dependencies []string
 }
 
 // Begin starts a Transaction. Nothing else may use state until its Rollback.
@@ -35,6 +36,16 @@ func (transaction *Transaction) setRecord(key string, record *ovgatev1.Record) {
 	transaction.byteCount += len(key) + proto.Size(record)
 }
 
+// addDependency makes a concurrent write of key a conflict.
+func (transaction *Transaction) addDependency(key string) {
+	if !slices.Contains(transaction.dependencies, key) {
+		transaction.dependencies = append(transaction.dependencies, key)
+	}
+}
+
+// ListDependencies returns the keys that must be unchanged at the commit, besides the written ones.
+func (transaction *Transaction) ListDependencies() []string { return transaction.dependencies }
+
 // Size returns the number of writes so far, and their size in bytes.
 func (transaction *Transaction) Size() (writeCount, byteCount int) {
 	return len(transaction.log), transaction.byteCount
@@ -43,10 +54,12 @@ func (transaction *Transaction) Size() (writeCount, byteCount int) {
 // Apply runs mutation, and undoes its writes if it fails.
 func (transaction *Transaction) Apply(mutation Mutation) error {
 	writeCount, byteCount := transaction.Size()
+	dependencyCount := len(transaction.dependencies)
 	err := mutation(transaction)
 	if err != nil {
 		transaction.undoWrites(writeCount)
 		transaction.byteCount = byteCount
+		transaction.dependencies = transaction.dependencies[:dependencyCount]
 	}
 	return err
 }

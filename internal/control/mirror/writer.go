@@ -51,6 +51,8 @@ type group struct {
 	results         []error
 	changes         []directory.Change
 	versionRevision int64
+	// dependencies compares the keys that the mutations of a report have only read.
+	dependencies []clientv3.Cmp
 }
 
 func newWriter(mirror *Mirror, isCatalog bool) *Writer {
@@ -173,7 +175,7 @@ func (writer *Writer) prepareGroup(pending []*writeRequest) group {
 			if err := request.mutation(transaction); err != nil {
 				return err
 			}
-			if writeCount, byteCount := transaction.Size(); index > 0 && (writeCount > writer.MaxWriteCount() || byteCount > maxGroupBytes) {
+			if writeCount, byteCount := transaction.Size(); index > 0 && (writeCount+len(transaction.ListDependencies()) > writer.MaxWriteCount() || byteCount > maxGroupBytes) {
 				return errGroupFull
 			}
 			return nil
@@ -184,6 +186,11 @@ func (writer *Writer) prepareGroup(pending []*writeRequest) group {
 		prepared.results = append(prepared.results, err)
 	}
 	prepared.changes = transaction.Rollback()
+	if !writer.isCatalog {
+		for _, key := range transaction.ListDependencies() {
+			prepared.dependencies = append(prepared.dependencies, clientv3.Compare(clientv3.ModRevision(keyPrefix+key), "=", transaction.GetEntry(key).Revision))
+		}
+	}
 	return prepared
 }
 
@@ -192,7 +199,7 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 	if len(prepared.changes) == 0 {
 		return true, nil // Synchronize has made the results linearizable.
 	}
-	var conditions []clientv3.Cmp
+	conditions := prepared.dependencies
 	var writes, fallback []clientv3.Op
 	for _, change := range prepared.changes {
 		key := keyPrefix + change.Key

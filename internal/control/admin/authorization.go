@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ovgate/ovgate/internal/control/directory"
+)
+
+// A token is checked before the request's body is read, which protects the node's memory. The body can
+// take minutes, so the check that decides is the one against the records that the call reads or writes.
+
+type authorizationKey struct{}
+
+// authorization is a request's Authorization header, with the caller that it identified on arrival.
+type authorization struct {
+	header string
+	caller directory.Caller
+}
+
+func getAuthorization(ctx context.Context) authorization {
+	presented, _ := ctx.Value(authorizationKey{}).(authorization) // NewHandler has set it.
+	return presented
+}
+
+func getCaller(ctx context.Context) directory.Caller { return getAuthorization(ctx).caller }
+
+// authorizeRequest needs a quorum round only for a refusal, since confirmCaller follows an admission.
+func (server *Server) authorizeRequest(request *http.Request) (presented authorization, err error) {
+	presented.header = request.Header.Get("Authorization")
+	authenticate := func(state *directory.State) { presented.caller, err = state.Authenticate(presented.header, time.Now()) }
+	if _, err := server.Mirror.CheckQuorum(); err != nil {
+		return presented, err
+	}
+	if server.Mirror.Read(authenticate); err != nil {
+		if err := server.Mirror.Synchronize(request.Context()); err != nil {
+			return presented, err
+		}
+		if server.Mirror.Read(authenticate); err != nil {
+			return presented, err
+		}
+	}
+	if err := presented.caller.RequireRole(cmp.Or(requiredRoles[request.URL.Path], directory.RoleOperator)); err != nil {
+		return presented, cmp.Or(server.confirmCaller(presented.addToContext(request.Context())), err)
+	}
+	return presented, nil
+}
+
+func (presented authorization) addToContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, authorizationKey{}, presented)
+}
+
+// checkCaller fails unless the request's token is valid in state. A token's role and tenant never change.
+func checkCaller(ctx context.Context, state *directory.State) error {
+	_, err := state.Authenticate(getAuthorization(ctx).header, time.Now())
+	return err
+}
+
+// confirmCaller makes the following reads linearizable, and fails unless the request's token is still valid.
+func (server *Server) confirmCaller(ctx context.Context) error {
+	err := server.Mirror.Synchronize(ctx)
+	if err == nil {
+		server.Mirror.Read(func(state *directory.State) { err = checkCaller(ctx, state) })
+	}
+	return err
+}
+
+// interceptCall runs confirmCaller between the arrival of a unary request's body and its procedure.
+func (server *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := server.confirmCaller(ctx); err != nil {
+			return nil, err
+		}
+		return next(ctx, request)
+	}
+}
