@@ -9,6 +9,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
 const (
@@ -29,6 +30,8 @@ type plainLeg struct {
 	readCredit  int32
 	kernelShare int32
 	hasReadEOF  bool
+	// isClientLost is set once CloseAfterFin has reported true.
+	isClientLost bool
 }
 
 // NewPlain takes over a non-blocking socket from a listener that ConfigureListener has prepared. With a
@@ -64,7 +67,7 @@ func (leg *plainLeg) Open(func() *ovgatev1.Opened) {
 }
 
 func (leg *plainLeg) HandleEvents(events uint32) {
-	if events&unix.EPOLLERR != 0 {
+	if events&unix.EPOLLERR != 0 && !leg.isClientLost {
 		// A read would not report the error without credit, or after the client's FIN.
 		code, _ := unix.GetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_ERROR)
 		leg.failWrite(cmp.Or(unix.Errno(code), unix.ECONNRESET))
@@ -82,7 +85,9 @@ func (leg *plainLeg) HandleEvents(events uint32) {
 func (leg *plainLeg) ContinueInput(size int) {
 	if leg.hasPendingInput() {
 		leg.readInput(size)
-		leg.reportWriteFailure()
+		if !leg.isClientLost {
+			leg.reportWriteFailure()
+		}
 	}
 }
 
@@ -96,9 +101,26 @@ func (leg *plainLeg) readInput(size int) {
 	leg.deliverInput(data)
 	leg.hasReadEOF = isEOF
 	// Once its error has been taken, a socket that was reset reads like one that was closed.
-	if isEOF && leg.writeErrno == 0 {
+	if isEOF && (leg.writeErrno == 0 || rawsocket.HasReceivedFin(leg.Descriptor())) {
 		leg.handler.OnClientFin()
 	}
+	if isEOF && leg.isClientLost {
+		leg.Close()
+	}
+}
+
+// CloseAfterFin relies on Linux, which keeps the received bytes of a socket that was reset.
+func (leg *plainLeg) CloseAfterFin() bool {
+	if !rawsocket.HasReceivedFin(leg.Descriptor()) {
+		return false
+	}
+	leg.isClientLost, leg.isReadable, leg.mustReadUntilEmpty = true, true, true
+	if leg.hasReadEOF {
+		leg.Close()
+	} else {
+		leg.handler.ScheduleInput(false)
+	}
+	return true
 }
 
 func (leg *plainLeg) deliverInput(data []byte) {
@@ -114,7 +136,7 @@ func (leg *plainLeg) SendData(data []byte) {
 	}
 }
 
-func (leg *plainLeg) SendFin() { leg.finishOutput(leg) }
+func (leg *plainLeg) SendFin() { leg.finishOutput(leg, true) }
 
 func (leg *plainLeg) SendCredit(increment, windowSize int) {
 	if leg.readCredit <= 0 {
@@ -152,7 +174,7 @@ func (leg *plainLeg) GetSilence() (time.Duration, bool) {
 // CanEnd waits for the client's acknowledgment, because closing the socket discards its queue.
 func (leg *plainLeg) CanEnd() bool {
 	leg.flushStaged()
-	return !leg.isOpen() || (leg.writeErrno == 0 && leg.GetQueuedSize() == 0)
+	return !leg.isOpen() || leg.isClientLost || (leg.writeErrno == 0 && leg.GetQueuedSize() == 0)
 }
 
 // End leaves the result to Close, which sends a RST unless both FINs have passed.

@@ -43,6 +43,8 @@ type socket struct {
 	writeErrno uint16
 	// isFinishing is set after the last output.
 	isFinishing bool
+	// isFinDue is set if a TCP FIN follows the last output.
+	isFinDue bool
 	// isReadable is set while the edge-triggered socket may hold more input.
 	isReadable bool
 	// mustReadUntilEmpty is set once a short read can leave input behind: a FIN, an error or the bytes after an urgent mark.
@@ -126,10 +128,10 @@ func (s *socket) flushStaged() {
 	}
 }
 
-// finishOutput ends the output, with a TCP FIN after what has been sent.
-func (s *socket) finishOutput(leg encoder) {
+// finishOutput ends the output, with a TCP FIN after what has been sent if sendsFin.
+func (s *socket) finishOutput(leg encoder, sendsFin bool) {
 	if s.stageOutput(leg) {
-		s.isFinishing = true
+		s.isFinishing, s.isFinDue = true, sendsFin
 		s.group.Flush()
 		s.shutDownIfFlushed()
 	}
@@ -173,7 +175,7 @@ func (s *socket) writeSocket(data []byte) int {
 		return len(data)
 	}
 	flags := uintptr(unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT)
-	if s.isFinishing {
+	if s.isFinDue {
 		flags |= unix.MSG_MORE // shutDownIfFlushed follows, and its FIN joins the last segment.
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
@@ -188,7 +190,7 @@ func (s *socket) writeSocket(data []byte) int {
 }
 
 func (s *socket) shutDownIfFlushed() {
-	if s.isFinishing && !s.IsBlocked() && s.checkWritable() && unix.Shutdown(s.Descriptor(), unix.SHUT_WR) != nil {
+	if s.isFinDue && !s.IsBlocked() && s.checkWritable() && unix.Shutdown(s.Descriptor(), unix.SHUT_WR) != nil {
 		s.failWrite(unix.ENOTCONN)
 	}
 }

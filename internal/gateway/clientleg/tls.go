@@ -225,13 +225,17 @@ func (*tlsLeg) CanEnd() bool { return true }
 
 // End sends a close_notify alert, which means success unless a Reset frame precedes it. The socket
 // stays open, because input that arrives after a close would make the kernel discard the unsent bytes.
+// A proxy's kernel would do the same, so there is no TCP FIN, at which the proxy would close.
 func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
 	if failure != nil {
 		leg.sendMessage(frame.TypeReset, failure)
 	}
-	leg.finishOutput(leg)
+	leg.finishOutput(leg, false)
 	return leg.isOpen()
 }
+
+// CloseAfterFin is always false, because a frame ends the stream.
+func (*tlsLeg) CloseAfterFin() bool { return false }
 
 func (leg *tlsLeg) Close() {
 	leg.socket.Close()

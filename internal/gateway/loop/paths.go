@@ -74,7 +74,7 @@ func (p *hostPath) OnSilence(duration time.Duration) {
 	for _, r := range slices.Collect(maps.Keys(p.routes)) {
 		switch {
 		case !r.isRunning() || r.vm.IsIdle():
-		case duration >= p.loop.config.HostTimeout:
+		case min(duration, p.loop.now-r.joinedPathAt) >= p.loop.config.HostTimeout:
 			p.loop.timeOutRoute(r)
 		default:
 			p.loop.config.Gateway.ReportTimeout(r.location.VM)

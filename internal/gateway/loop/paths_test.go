@@ -42,3 +42,19 @@ func TestSilentVMIsReportedWhateverItsSessionCount(t *testing.T) {
 		}
 	}
 }
+
+func TestHostTimeoutOmitsTheSilenceBeforeAVMArrives(t *testing.T) {
+	loop := newFuzzLoop(t)
+	loop.config.Gateway, loop.config.HostTimeout, loop.now = &timeoutRecorder{fuzzPeer: loop.peer}, time.Minute, time.Hour
+	s := loop.openPlainClient(t).session
+	s.OnClientData([]byte("unanswered"))
+	loop.finishIteration(0)
+	silentPath := s.guest.route.path
+	for _, elapsed := range []time.Duration{time.Minute - time.Second, time.Minute} {
+		loop.now = time.Hour + elapsed
+		silentPath.OnSilence(10*time.Minute + elapsed)
+		if hasEnded, expected := s.guest == nil, elapsed == time.Minute; hasEnded != expected {
+			t.Fatalf("%s after the VM's arrival, hasEnded is %t, expected %t", elapsed, hasEnded, expected)
+		}
+	}
+}

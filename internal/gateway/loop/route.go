@@ -27,6 +27,8 @@ type route struct {
 	// path leads to the host of location, and vm schedules the legs on it.
 	path *hostPath
 	vm   *path.VM
+	// joinedPathAt is the time since which the route uses path.
+	joinedPathAt time.Duration
 	// cost is the work for the VM in the current interval of overlayCosts.
 	cost int
 	// lastHost is the name of the host on which the VM last ran.
@@ -71,7 +73,7 @@ func (r *route) setPath(next *hostPath) {
 	if r.path != nil {
 		delete(r.path.routes, r)
 	}
-	r.path = next
+	r.path, r.joinedPathAt = next, next.loop.now
 	next.routes[r] = struct{}{}
 }
 

@@ -26,6 +26,9 @@ type Client interface {
 	// End tells the client the session's result, which is success if failure is nil. It reports
 	// whether the connection must stay open until the client closes it.
 	End(failure *ovgatev1.Failure) (mustLinger bool)
+	// CloseAfterFin reports whether a TCP FIN has ended the stream of a lost client. If so, the leg
+	// still passes on the rest of that stream as credit arrives, reports no further loss, and then closes.
+	CloseAfterFin() bool
 	// Close discards what is still queued. It may be called again, and other methods then have no effect.
 	Close()
 }

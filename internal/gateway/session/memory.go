@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/frame"
@@ -84,6 +85,18 @@ func (s *stream) reclaimClientWindow() {
 	if s.ToGuest.HasEnded || s.client.ReclaimCredit(growth) {
 		_ = s.shrinkClientWindow(growth) // The whole window is unused credit.
 	}
+}
+
+// acceptRelease returns as credit what exceeds the window's growth. A client that was unreachable
+// answers all the requests that have accumulated.
+func (s *stream) acceptRelease(size int) error {
+	window := &s.ToGuest.window
+	if credit := window.Size() - window.Buffered(); size > credit {
+		return fmt.Errorf("released %d bytes of credit, expected at most %d", size, credit)
+	}
+	excess := max(0, size-(window.Size()-frame.InitialCredit))
+	s.sendCredit(excess)
+	return s.shrinkClientWindow(size - excess)
 }
 
 func (s *stream) shrinkClientWindow(size int) error {

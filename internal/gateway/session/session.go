@@ -5,17 +5,21 @@
 //	Connecting     the guest's SYN-ACK                      5 s after any pause  next backend, or failure
 //	Open           the end of both streams                  client unreachable   client_timeout
 //	Delivering     the guest to acknowledge the last bytes  client unreachable   client_timeout
-//	Orphaned       the same, without a client               no progress          client_timeout
-//	Flushing       the client to take the last bytes        client unreachable   client_timeout
-//	GuestReset     the same, after the guest's RST          10 s                 connection_reset
+//	Orphaned       the same, without a client               see checkProgress    client_timeout
+//	Flushing       the client to finish, without a guest    client unreachable   client_timeout
+//	GuestReset     the client to take the last bytes        10 s of no progress  connection_reset
 //	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
 //	ClientClosing  the client's close, after the success    client timeout       close
 //	Failed         the client's close, after a failure      30 s if reachable    close
+//
+// A stream whose FIN has arrived is complete, and the loss of its sender does not discard it: Orphaned
+// delivers the client's, and Flushing the guest's.
 //
 // Only reportSuccess tells the client that the session has succeeded, and only checkCompletion calls it.
 package session
 
 import (
+	"cmp"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -53,7 +57,11 @@ type Session struct {
 	// deadline is the time of the present state's timeout. connectDeadline ends all attempts to connect.
 	deadline, connectDeadline time.Duration
 	reason                    string
-	state                     State
+	// guestFailure is the result that follows the guest's last bytes, unless it is nil.
+	guestFailure *ovgatev1.Failure
+	// takenCount is the latest result of countTakenBytes in GuestReset.
+	takenCount uint32
+	state      State
 	// isDelivered is set once the guest has acknowledged the client's whole stream.
 	isDelivered bool
 	// mustLinger is set from the report of success until the client closes its connection.
@@ -76,15 +84,22 @@ func (s *Session) State() State { return s.state }
 // IsClientUnreachable reports that further heartbeats would only accumulate in the client's socket.
 func (s *Session) IsClientUnreachable() bool { return s.isClientUnreachable }
 
-// FailAttempt is Fail, unless the session is connecting and has time for another backend.
+// FailAttempt takes the loss of the guest. It is Fail, unless the session is connecting and has time
+// for another backend, or must first deliver the guest's complete stream.
 func (s *Session) FailAttempt(failure *ovgatev1.Failure, now time.Duration) {
-	if s.state != Connecting || !s.owner.HasNextTarget() || now >= s.connectDeadline {
+	switch {
+	case s.state == Connecting && s.owner.HasNextTarget() && now < s.connectDeadline:
+		s.owner.AbortGuest()
+		s.startAttempt(now)
+		s.owner.ConnectNextTarget()
+	case s.state == Open && s.ToClient.HasEnded && (!s.IsFlushed() || !s.client.CanEnd()):
+		s.owner.AbortGuest()
+		s.guestFailure = failure
+		s.enterState(Flushing, now)
+		s.checkCompletion(now)
+	default:
 		s.Fail(failure, now)
-		return
 	}
-	s.owner.AbortGuest()
-	s.startAttempt(now)
-	s.owner.ConnectNextTarget()
 }
 
 // Fail resets the guest's connection, and reports failure unless the client already has a result.
@@ -126,6 +141,9 @@ func (s *Session) OnGuestConnected(now time.Duration) {
 		s.ToGuest.LastProgress, s.ToClient.LastProgress = now, now
 		s.restoreGuestWindow()
 		s.enterState(Open, now)
+		if s.isDiscarding {
+			s.enterState(Orphaned, now)
+		}
 	}
 }
 
@@ -165,15 +183,11 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 	case s.state == GuestClosing:
 		s.finishGuestClosing(now)
 	case !s.isRelaying():
-	case s.state != Open && s.ToGuest.Queued() == 0:
-		// A guest that has closed and forgotten its socket acknowledges the FIN with a RST.
-		s.isDelivered = true
-		s.enterState(Flushing, now)
-	case isReset && (!s.ToGuest.HasEnded || !s.ToClient.HasEnded):
+	case isReset && !s.ToClient.HasEnded && !s.isDiscarding:
 		s.enterState(GuestReset, now)
 	default:
-		// The guest's stream is complete and no writer waits, so a RST can follow its last byte.
-		s.isDelivered = !isReset
+		// A guest that has closed and forgotten its socket answers any segment with a RST, also the
+		// client's FIN or the ACK of a resume. That only means that it takes no more bytes.
 		s.enterState(Flushing, now)
 	}
 	s.checkCompletion(now)
@@ -183,6 +197,7 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 func (s *Session) OnClientData(data []byte, now time.Duration) {
 	if s.admitStreamEvent(now) {
 		s.OnClientError(s.relayToGuest(data), now)
+		s.checkCompletion(now)
 	}
 }
 
@@ -190,6 +205,7 @@ func (s *Session) OnClientData(data []byte, now time.Duration) {
 func (s *Session) OnClientFin(now time.Duration) {
 	if s.admitStreamEvent(now) {
 		s.OnClientError(s.relayFinToGuest(), now)
+		s.checkCompletion(now)
 	}
 }
 
@@ -204,7 +220,7 @@ func (s *Session) OnClientCredit(increment int, now time.Duration) {
 // OnClientRelease takes the client's answer to Client.ReclaimCredit.
 func (s *Session) OnClientRelease(size int, now time.Duration) {
 	if s.admitStreamEvent(now) {
-		s.OnClientError(s.shrinkClientWindow(size), now)
+		s.OnClientError(s.acceptRelease(size), now)
 	}
 }
 
@@ -240,23 +256,42 @@ func (s *Session) OnClientClose(now time.Duration) {
 
 // OnClientLoss takes the end of the client's connection.
 func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
-	s.client.Close()
+	isUndelivered := s.state < Orphaned && !s.isDelivered
+	isInputKept := isUndelivered && s.client.CloseAfterFin()
+	if !isInputKept {
+		s.client.Close()
+	}
 	s.mustLinger = false
 	// A client that has nothing more to send or to read may leave without waiting for the result.
+	// Any other RST on a leg with frames is the client's Abort.
 	isOrderly := s.ToGuest.HasEnded && (loss == LossEOF || (loss == LossReset && s.hasSentFin))
 	switch {
 	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
 	case s.state == Failed:
 		s.release()
+	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
+		s.reason = reasonClientTimeout
+		s.continueWithoutClient(now)
+		if s.state == Orphaned && s.account.limits.IsDraining() {
+			s.setDeadline(now) // The client has held up the drain for its timeout already.
+		}
 	case loss == LossTimeout:
 		s.abandon(reasonClientTimeout)
 	case s.state == ClientClosing:
 		s.release()
-	case isOrderly && s.isRelaying():
-		s.enterState(Orphaned, now)
-		s.OnClientClose(now)
+	case isInputKept || (isOrderly && s.isRelaying()):
+		s.continueWithoutClient(now)
 	default:
 		s.abandon(reasonClientReset)
+	}
+}
+
+// continueWithoutClient enters Orphaned, or leaves that to OnGuestConnected.
+func (s *Session) continueWithoutClient(now time.Duration) {
+	s.isDiscarding = true
+	if s.state != Connecting {
+		s.enterState(Orphaned, now)
+		s.Flush(now)
 	}
 }
 
@@ -274,24 +309,35 @@ func (s *Session) isRelaying() bool { return s.state >= Open && s.state <= Orpha
 
 // checkCompletion gives the client its result if the present state has nothing more to wait for.
 func (s *Session) checkCompletion(now time.Duration) {
+	if s.state == Flushing {
+		s.isDelivered = s.ToGuest.HasEnded && s.ToGuest.Queued() == 0
+		if s.mayBlockClient() {
+			// A client that reads only after its write would wait forever.
+			s.enterState(GuestReset, now)
+		}
+	}
 	switch {
 	case s.state <= Open || s.state >= GuestClosing || !s.IsFlushed():
 	case !s.client.CanEnd():
 		s.schedulePoll(now)
-	case s.state == GuestReset || (s.state == Flushing && !s.isDelivered):
-		s.Fail(NewReset(guestResetMessage), now)
+	case s.state == GuestReset || s.guestFailure != nil || (s.state == Flushing && s.ToGuest.Queued() > 0):
+		s.reportGuestFailure(now)
 	case s.isDelivered:
 		s.reportSuccess(now)
 	}
 }
 
+func (s *Session) reportGuestFailure(now time.Duration) {
+	s.Fail(cmp.Or(s.guestFailure, NewReset(guestResetMessage)), now)
+}
+
 // reportSuccess requires that the guest has acknowledged the client's whole stream, and that the
 // client has been given the guest's whole stream or has declined the rest.
 func (s *Session) reportSuccess(now time.Duration) {
-	s.reason = reasonClosed
+	s.reason = cmp.Or(s.reason, reasonClosed)
 	s.mustLinger = s.client.End(nil)
 	// As after the close of a TCP socket, a guest whose bytes nobody reads gets a RST.
-	if s.state == Flushing || (s.hasDiscardedData && !s.ToClient.HasEnded) {
+	if s.state == Flushing || s.reason != reasonClosed || (s.hasDiscardedData && !s.ToClient.HasEnded) {
 		s.finishGuestClosing(now)
 	} else {
 		s.enterState(GuestClosing, now)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -37,6 +38,7 @@ type script struct {
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
+	hasUnreadFin                   bool
 }
 
 func newScript() *script {
@@ -73,6 +75,11 @@ func (s *script) End(failure *ovgatev1.Failure) bool {
 		s.recordUnless(s.isClientClosed, wire.FormatErrorCode(failure.Code))
 	}
 	return !s.isPlain && !s.isClientClosed
+}
+
+func (s *script) CloseAfterFin() bool {
+	s.isClientClosed = s.isPlain && (s.hasUnreadFin || s.ToGuest.HasEnded)
+	return s.isClientClosed
 }
 
 func (s *script) Close() { s.isClientClosed = true }
@@ -142,7 +149,8 @@ var events = map[string]func(*script){
 	"data":         func(s *script) { s.OnClientData([]byte("request"), s.now) },
 	"fin":          func(s *script) { s.OnClientFin(s.now) },
 	"close":        func(s *script) { s.OnClientClose(s.now) },
-	"release":      func(s *script) { s.OnClientRelease(1, s.now) },
+	"release":      func(s *script) { s.OnClientRelease(frame.InitialCredit+1, s.now) },
+	"bulk-data":    func(s *script) { s.OnClientData(make([]byte, frame.InitialCredit/4), s.now) },
 	"violation":    func(s *script) { s.OnClientError(errors.New("malformed frame"), s.now) },
 	"eof":          func(s *script) { s.OnClientLoss(LossEOF, s.now) },
 	"rst":          func(s *script) { s.OnClientLoss(LossReset, s.now) },
@@ -157,6 +165,8 @@ var events = map[string]func(*script){
 	},
 
 	"plain":       func(s *script) { s.isPlain = true },
+	"unread-fin":  func(s *script) { s.hasUnreadFin = true },
+	"queued-more": func(s *script) { s.queuedSize = 2 },
 	"blocked":     func(s *script) { s.isBlocked = true },
 	"queued":      func(s *script) { s.queuedSize = 1 },
 	"delivered":   func(s *script) { s.queuedSize = 0 },
@@ -219,10 +229,10 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
-			"eof": "Orphaned", "rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+			"eof": "Orphaned", "rst abort": reset, "timed-out": "Orphaned", "fail evict": failed, "stop": stopped,
 		}},
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
-			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed", "24h": timedOut,
+			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
 		}},
 		Flushing: {"connected blocked guest-data guest-fin fin ack-all guest-closed", "", map[string]string{
 			"credit": "data fin success ClientClosing", "close": "success ClientClosing", "data fin release violation": "connection_reset Failed",
@@ -288,11 +298,46 @@ func TestScripts(t *testing.T) {
 			"connected data ack-data fin close => guest-data guest-fin Delivering", "guest-rst => success ClientClosing",
 		},
 		"progress and pauses restart an orphan's timeout": {
-			"connected data fin eof => guest-data guest-fin Orphaned", "100s ack-data 100s paused 5m host-silent 5m running 100s =>",
+			"connected draining data fin eof => guest-data guest-fin Orphaned", "100s ack-data 100s paused 5m host-silent 5m running 100s =>",
 			"20s => guest-rst release:client_timeout Closed",
 		},
 		"a pause restarts the wait for the guest's FIN": {
 			"connected fin close ack-all eof => guest-fin success GuestClosing", "paused 5m running 50s =>", "10s => guest-rst release:closed Closed",
+		},
+		"an orphan waits for a late reader until a drain": {
+			"connected data fin eof 24h => guest-data guest-fin Orphaned", "draining 1s => guest-rst release:client_timeout Closed",
+		},
+		"an orphan does not wait for a guest that only writes": {
+			"connected data fin eof guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
+		},
+		"a complete upload outlasts its client's timeout": {
+			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
+		},
+		"a complete upload of a vanished client holds up a drain for one client timeout": {
+			"connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
+		},
+		"a complete upload outlasts a plain client's RST": {
+			"plain connected data unread-fin rst 24h => guest-data Orphaned",
+			"data fin ack-all guest-fin guest-closed => guest-data guest-fin release:closed Closed",
+		},
+		"a complete upload outlasts a RST before the guest has accepted": {
+			"plain paused unread-fin rst 4m =>", "running connected data fin ack-all => guest-data guest-fin GuestClosing",
+		},
+		"a complete download outlasts the guest's RST": {
+			"connected blocked guest-data guest-fin guest-rst 24h => Flushing", "credit 24h => data fin", "fin => success ClientClosing",
+		},
+		"a RST may acknowledge the FIN that follows the guest's": {"connected guest-fin fin guest-rst => fin guest-fin success ClientClosing"},
+		"undeliverable bytes fail the session after the complete download": {
+			"connected blocked guest-data guest-fin guest-rst data 24h => Flushing", "credit => data fin connection_reset Failed",
+		},
+		"a blocked writer does not wait for the complete download": {
+			"connected blocked guest-data guest-fin guest-rst bulk-data 9900ms => GuestReset", "100ms => connection_reset Failed",
+		},
+		"a complete download outlasts its VM": {
+			"connected blocked guest-data guest-fin fail 24h => guest-rst Flushing", "credit => data fin vm_gone Failed",
+		},
+		"progress restarts the wait after a guest's RST": {
+			"plain connected guest-data queued-more guest-rst 9s queued 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
 		},
 		"a half-closed client's RST is a reset": {"connected fin rst => guest-fin guest-rst release:client_reset Closed"},
 		"a guest's RST waits 10 s for a client that does not read": {

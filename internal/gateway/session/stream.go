@@ -59,6 +59,17 @@ func (s *stream) ClientCredit() int { return s.clientCredit }
 // IsFlushed reports whether the client's leg has taken everything that the guest sent.
 func (s *stream) IsFlushed() bool { return s.backlog.Len() == 0 }
 
+// mayBlockClient reports whether the client may have used up its credit. A plain leg reads only half
+// of the window, and up to a quarter has not been returned.
+func (s *stream) mayBlockClient() bool {
+	return !s.ToGuest.HasEnded && s.ToGuest.Queued() >= s.ToGuest.window.Size()/4
+}
+
+// countTakenBytes returns the wrapped number of the guest's bytes that have left the client leg's queue.
+func (s *stream) countTakenBytes() uint32 {
+	return uint32(s.ToClient.ByteCount) - uint32(s.client.GetQueuedSize())
+}
+
 func (s *stream) relayToGuest(data []byte) error {
 	if s.ToGuest.HasEnded {
 		return errAfterFin

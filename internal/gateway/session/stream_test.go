@@ -172,6 +172,23 @@ func TestIdleSessionsReturnTheirGrowthUnderPressure(t *testing.T) {
 	}
 }
 
+func TestRepeatedReleaseKeepsTheInitialCredit(t *testing.T) {
+	limits := newLimits(256 << 10)
+	x := openTransfer(limits.GetAccount("tenant"))
+	x.sendFromClient(make([]byte, frame.InitialCredit))
+	x.runSteps(t, "ack-data")
+	x.OnTimer(x.now + 5*time.Second)
+	size := x.reclaimedSize
+	for range 3 {
+		x.reclaimedSize = size
+		x.answerReclaim()
+	}
+	if size == 0 || x.state != Open || x.uploadCredit != frame.InitialCredit || limits.reserved.Load() != 0 {
+		t.Errorf("after three releases of %d bytes: state %s, credit %d, %d bytes reserved; expected Open, the initial credit and 0",
+			size, stateNames[x.state], x.uploadCredit, limits.reserved.Load())
+	}
+}
+
 func TestTenantLeavesMemoryToOthers(t *testing.T) {
 	limits := newLimits(8 << 20)
 	for range 100 {

@@ -7,7 +7,7 @@ const (
 	ConnectTimeout = 5 * time.Second
 	// BackendTimeout bounds one attempt while a service has further backends, or the host is silent.
 	BackendTimeout = 2 * time.Second
-	// guestResetTimeout is the time that a client has to take the bytes that preceded the guest's RST.
+	// guestResetTimeout is the time that a client has to take more of the bytes that preceded the guest's RST.
 	guestResetTimeout = 10 * time.Second
 	// guestFinTimeout is the time that a guest has to end its stream after the client has closed.
 	guestFinTimeout = time.Minute
@@ -25,7 +25,8 @@ func (s *Session) enterState(state State, now time.Duration) {
 	timeout := s.account.limits.ClientTimeout
 	switch state {
 	case GuestReset:
-		timeout = guestResetTimeout
+		timeout, s.takenCount = guestResetTimeout, s.countTakenBytes()
+		s.schedulePoll(now)
 	case GuestClosing:
 		timeout = guestFinTimeout
 	case Failed:
@@ -54,13 +55,16 @@ func (s *Session) OnTimer(now time.Duration) {
 		s.checkAttempt(now)
 		return
 	}
-	if s.isRelaying() {
+	if s.isRelaying() || s.state == Flushing {
 		s.maintainMemory(now)
 	}
 	s.checkCompletion(now)
 	if (s.state == Orphaned || s.state == GuestClosing) && s.owner.GetGuestStatus() != GuestRunning {
 		// A wait for the guest starts again when the guest can answer.
 		s.enterState(s.state, now)
+	}
+	if s.state == GuestReset && int32(s.countTakenBytes()-s.takenCount) > 0 {
+		s.enterState(GuestReset, now)
 	}
 	if now >= s.deadline {
 		s.handleTimeout(now)
@@ -92,7 +96,7 @@ func (s *Session) handleTimeout(now time.Duration) {
 	case Orphaned:
 		s.checkProgress(now)
 	case GuestReset:
-		s.Fail(NewReset(guestResetMessage), now)
+		s.reportGuestFailure(now)
 	case GuestClosing:
 		s.finishGuestClosing(now)
 	case ClientClosing:
@@ -134,14 +138,20 @@ func (s *Session) checkClient(now time.Duration) {
 	isIdle := s.state == Open && s.IsFlushed() && !s.ToClient.HasEnded && s.ToClient.LastProgress <= now-silence
 	mayWait := isIdle && silence < limits.IdleClientTimeout && !limits.IsDraining()
 	if isUnreachable && !mayWait {
-		s.abandon(reasonClientTimeout)
+		s.OnClientLoss(LossTimeout, now)
 	}
 }
 
-// checkProgress ends an orphaned session whose running guest has taken nothing for the client timeout.
+// checkProgress ends an orphaned session whose running guest has taken nothing for the client timeout,
+// if it holds up a drain or the guest has written bytes that nobody reads.
 func (s *Session) checkProgress(now time.Duration) {
-	s.deadline = s.ToGuest.LastProgress + s.account.limits.ClientTimeout
-	if now >= s.deadline {
+	limits := s.account.limits
+	s.deadline = s.ToGuest.LastProgress + limits.ClientTimeout
+	switch {
+	case now < s.deadline:
+	case s.hasDiscardedData || limits.IsDraining():
 		s.abandon(reasonClientTimeout)
+	default:
+		s.deadline = now + silenceCheckInterval
 	}
 }
