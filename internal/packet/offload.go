@@ -31,8 +31,13 @@ func (packet *Packet) WriteWithin(mtu int, reserve func(size int) []byte) {
 		copy(reserve(len(packet.Data)), packet.Data)
 		return
 	}
+	packet.VerifyChecksums()
 	packet.WriteSegments(mtu-packet.GetHeaderSize(), reserve, nil)
 }
+
+// VerifyChecksums precedes the segmentation of a TCP packet whose sender has computed its checksums.
+// If one is wrong, each segment gets a wrong TCP checksum too.
+func (packet *Packet) VerifyChecksums() { packet.isCorrupted = !hasValidChecksums(packet.Data) }
 
 // WriteSegment fills output with the TCP packet that carries the payload of packet from offset on.
 // The length of output selects the payload's size. The checksums are complete.
@@ -55,10 +60,14 @@ func (packet *Packet) WriteSegment(output []byte, offset int) {
 	}
 	tcp.SetFlags(uint8(flags))
 	setChecksums(ip)
+	if packet.isCorrupted {
+		tcp.SetChecksum(tcp.Checksum() ^ 1)
+	}
 }
 
 // CountCoalescible returns how many leading packets, at least one, are the segments of one larger
-// TCP packet: the inverse of segmentation. All packets must have passed Parse.
+// TCP packet: the inverse of segmentation. All packets must have passed Parse. A corrupted
+// packet stays alone, because the receiver verifies no checksum of a coalesced one.
 func CountCoalescible(packets [][]byte) int {
 	first := header.IPv4(packets[0])
 	if first.TransportProtocol() != header.TCPProtocolNumber || first.HeaderLength() != header.IPv4MinimumSize {
@@ -79,6 +88,9 @@ func CountCoalescible(packets [][]byte) int {
 		tcp := header.TCP(next[header.IPv4MinimumSize:])
 		if tcp.Flags()&^header.TCPFlagPsh != header.TCPFlagAck || tcp.SequenceNumber() != firstTCP.SequenceNumber()+uint32(payloadSize) ||
 			!haveSameHeaders(first[:headerSize], next[:headerSize]) {
+			break
+		}
+		if !hasValidChecksums(next) || (count == 1 && !hasValidChecksums(first)) {
 			break
 		}
 		payloadSize += size

@@ -2,6 +2,7 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type Packet struct {
 	Source, Destination Address
 	// TCP is the segment with its payload, or nil for ICMP.
 	TCP header.TCP
+	// isCorrupted is the result of VerifyChecksums.
+	isCorrupted bool
 }
 
 // Parse validates the lengths of data and decodes it into packet, which aliases data. It verifies no checksum.
@@ -80,8 +83,34 @@ func (packet *Packet) GetDestinationPort() uint16 {
 	return 0
 }
 
+// ParseFragmentationNeeded decodes the ICMP error "fragmentation needed" (RFC 1191): the next hop's MTU,
+// and the sequence number of the quoted TCP segment. It reports false for any other or a corrupted packet.
+func (packet *Packet) ParseFragmentationNeeded() (mtu int, sequence uint32, isValid bool) {
+	if packet.TCP != nil {
+		return 0, 0, false
+	}
+	icmp := header.ICMPv4(header.IPv4(packet.Data).Payload())
+	quoted := header.IPv4(icmp.Payload())
+	if icmp.Type() != header.ICMPv4DstUnreachable || icmp.Code() != header.ICMPv4FragmentationNeeded || checksum.Sum(icmp, 0) != 0xFFFF ||
+		len(quoted) < header.IPv4MinimumSize || quoted.TransportProtocol() != header.TCPProtocolNumber {
+		return 0, 0, false
+	}
+	offset := int(quoted.HeaderLength()) + header.TCPSeqNumOffset
+	if offset+4 > len(quoted) {
+		return 0, 0, false
+	}
+	// A router that predates RFC 1191 states no MTU.
+	return cmp.Or(int(icmp.MTU()), header.IPv4MinimumProcessableDatagramSize), binary.BigEndian.Uint32(quoted[offset:]), true
+}
+
+// hasValidChecksums verifies the IPv4 and TCP checksums of a TCP packet that has passed Parse.
+func hasValidChecksums(ip header.IPv4) bool {
+	tcp := ip[ip.HeaderLength():]
+	return checksum.Sum(ip[:ip.HeaderLength()], 0) == 0xFFFF && checksum.Sum(tcp, sumPseudoHeader(ip, len(tcp))) == 0xFFFF
+}
+
 // ClampMSS lowers the MSS option of a SYN segment, so that the peer's packets have at most mtu bytes.
-// It reports whether it changed the packet, whose checksum is then complete.
+// It reports whether it changed the packet. It updates the checksum incrementally, so that a corrupted packet stays invalid.
 func (packet *Packet) ClampMSS(mtu int) bool {
 	if packet.TCP == nil || !packet.TCP.Flags().Contains(header.TCPFlagSyn) {
 		return false
@@ -95,8 +124,9 @@ func (packet *Packet) ClampMSS(mtu int) bool {
 		case options[0] == header.TCPOptionEOL, size < 2, size > len(options):
 			return false
 		case options[0] == header.TCPOptionMSS && size == header.TCPOptionMSSLength && binary.BigEndian.Uint16(options[2:]) > limit:
+			sumWithoutOptions := checksum.Combine(^packet.TCP.Checksum(), ^checksum.Sum(packet.TCP.Options(), 0))
 			binary.BigEndian.PutUint16(options[2:], limit)
-			setChecksums(packet.Data)
+			packet.TCP.SetChecksum(^checksum.Sum(packet.TCP.Options(), sumWithoutOptions))
 			return true
 		}
 		options = options[size:]

@@ -122,8 +122,9 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		first.GetDestinationPort()
-		if first.ClampMSS(1000) {
-			requireChecksums(t, first.Data)
+		first.ParseFragmentationNeeded()
+		if wasValid := hasValidChecksums(first.Data); first.ClampMSS(1000) && hasValidChecksums(first.Data) != wasValid {
+			t.Fatalf("ClampMSS has changed the validity of %x from %t", first.Data, wasValid)
 		}
 		if first.TCP != nil {
 			first.ListSACKBlocks()

@@ -68,7 +68,7 @@ func (writer *writer) buildFrame(segments [][]byte) {
 	virtio, headerSize := writer.header[:virtioHeaderSize], 0
 	clear(virtio)
 	if len(segments) > 1 {
-		// The outer UDP checksum has covered the payloads, so the guest need not verify them again.
+		// CountCoalescible has verified the checksums, so the guest need not verify them again.
 		headerSize = packet.WriteCoalescedHeader(writer.header[frameHeaderSize:], segments)
 		virtio[flagsOffset], virtio[gsoTypeOffset] = unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, unix.VIRTIO_NET_HDR_GSO_TCPV4
 		binary.NativeEndian.PutUint16(virtio[headerSizeOffset:], uint16(header.EthernetMinimumSize+headerSize))
