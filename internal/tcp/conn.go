@@ -53,6 +53,8 @@ type Conn struct {
 	state    state
 	isPaused bool
 	hasSACK  bool
+	// isLastSegmentCurrent is set by each Input.
+	isLastSegmentCurrent bool
 	// isPassiveClose means that the peer's FIN preceded ours, so that the peer keeps TIME-WAIT.
 	isPassiveClose bool
 	// isGuestEstablished means that the guest has sent a segment after its SYN-ACK.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
 const (
@@ -84,4 +85,19 @@ func (c *Conn) SetMTU(mtu int) {
 	if c.timestamps.isEnabled {
 		c.send.mss -= timestampOptionSize
 	}
+}
+
+// ReduceGuestMTU handles the guest's ICMP error "fragmentation needed" for the segment at sequence
+// (RFC 1191), unless that is not outstanding (RFC 5927, section 4.1). The limit lasts as long as the connection.
+func (c *Conn) ReduceGuestMTU(mtu int, sequence uint32) {
+	send := &c.send
+	limit := max(minMSS, mtu-baseHeaderSize)
+	if c.state != stateSynchronized || limit >= int(send.offeredMSS) || !seqnum.Value(sequence).InRange(send.unacknowledged, send.next) {
+		return
+	}
+	previousMSS := send.mss
+	send.offeredMSS = uint16(limit)
+	c.SetMTU(baseHeaderSize + limit)
+	send.mss = min(send.mss, previousMSS)
+	send.markAllLost(false)
 }

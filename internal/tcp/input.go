@@ -14,10 +14,12 @@ const challengeInterval = 100 * time.Millisecond
 // Input processes an IPv4 packet of this connection, which must hold at least a minimal TCP
 // header and no padding. The steps are those of RFC 9293, section 3.10.7.4.
 func (c *Conn) Input(packet []byte, now time.Duration) {
+	c.isLastSegmentCurrent = false
 	var in incoming
 	if c.state == stateClosed || !c.parseSegment(packet, &in) {
 		return
 	}
+	c.isLastSegmentCurrent = c.state == stateSynSent || c.send.isUnconfirmed
 	if c.preloadEnd != 0 {
 		c.send.handlePreloadDelivery(now) // The guest's ACK can overtake the announcement of the resume.
 	}
@@ -38,9 +40,17 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 			c.receive.isAckDue, c.receive.nextChallenge = true, now+challengeInterval
 		}
 	case c.state == stateSynchronized:
+		c.isLastSegmentCurrent = c.send.unacknowledged.LessThanEq(in.acknowledgment)
+		if c.isLastSegmentCurrent {
+			c.confirmConnection(now)
+		}
 		c.handleSegment(&in, now)
 	}
 }
+
+// IsLastSegmentCurrent reports whether the last Input has shown a guest that can continue the
+// connection. One that was reverted to a snapshot answers too, but with old numbers.
+func (c *Conn) IsLastSegmentCurrent() bool { return c.isLastSegmentCurrent }
 
 // handleReset follows RFC 5961, section 3.2. TIME-WAIT ignores a RST (RFC 1337).
 func (c *Conn) handleReset(in *incoming) {
@@ -75,7 +85,6 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 	if c.timestamps.isEnabled && in.hasTimestamp && in.sequence.LessThanEq(c.receive.acknowledged) {
 		c.timestamps.recent, c.timestamps.validUntil = in.timestamp, now+timestampLifetime
 	}
-	c.confirmConnection(now)
 	previous := c.send.unacknowledged
 	if count := c.send.handleAck(in, c.hasSACK, now); c.send.unacknowledged != previous {
 		c.owner.OnAcknowledged(count)

@@ -13,6 +13,9 @@ import (
 const (
 	// keepaliveDelay is the guest's silence before the first keepalive probe.
 	keepaliveDelay = time.Minute
+	// halfClosedKeepaliveDelay applies after the gateway's FIN, when netfilter in the guest keeps the
+	// connection for only 60 s (nf_conntrack_tcp_timeout_close_wait).
+	halfClosedKeepaliveDelay = 20 * time.Second
 	// keepaliveInterval exceeds Linux's tcp_invalid_ratelimit of 500 ms.
 	keepaliveInterval = time.Second
 	// After the short repeats, the ACK of an unconfirmed connection is repeated at half of its age, up to this interval.
@@ -22,9 +25,12 @@ const (
 	cookieSequenceRange = 8
 )
 
-// confirmConnection takes an acceptable segment as proof that the guest has the connection.
+// confirmConnection takes an acceptable segment with a current acknowledgment as proof that the guest has the connection.
 func (c *Conn) confirmConnection(now time.Duration) {
 	c.keepaliveAt = now + keepaliveDelay
+	if c.send.hasSentFin {
+		c.keepaliveAt = now + halfClosedKeepaliveDelay
+	}
 	if c.send.isUnconfirmed {
 		c.send.isUnconfirmed = false
 		c.receive.repeatsLeft, c.receive.timerAt = 0, 0
@@ -80,6 +86,14 @@ func (s *sender) getProbeSequence() seqnum.Value {
 // mustAwaitConfirmation keeps every segment at the first sequence number until the guest has the
 // connection. A listener would reset a later one, or take it for the first.
 func (s *sender) mustAwaitConfirmation() bool { return s.isUnconfirmed && len(s.flights) > 0 }
+
+// getFirstSegmentRange returns the outstanding sequence numbers that fit in one segment. A FIN takes no room in it.
+func (s *sender) getFirstSegmentRange() (start, end seqnum.Value) {
+	if min(s.getOutstanding(), int32(s.queue.Len())) > s.mss {
+		return s.unacknowledged, s.unacknowledged.Add(seqnum.Size(s.mss))
+	}
+	return s.unacknowledged, s.next
+}
 
 // getConfirmationTime returns the time after now at which an unconfirmed connection repeats its ACK.
 func (c *Conn) getConfirmationTime(now time.Duration) time.Duration {

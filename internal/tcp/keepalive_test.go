@@ -76,3 +76,16 @@ func TestOnlyTheFirstSegmentPrecedesTheConfirmation(t *testing.T) {
 	s.CloseWrite()
 	s.expect("")
 }
+
+func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
+	s := connect(t)
+	s.CloseWrite()
+	s.expect("FA 0+0 ack 0")
+	s.inject(ack, 0, 1, nil, nil)
+	s.expect("acked 0")
+	for range 3 {
+		s.expectKeepalive(19*time.Second, "")
+		s.expectKeepalive(time.Second, "A 0+0 ack 0")
+		s.inject(ack, 0, 1, nil, nil)
+	}
+}

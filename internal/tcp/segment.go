@@ -64,7 +64,8 @@ func (t *timestamps) read(now time.Duration) uint32 { return t.offset + uint32(n
 type segment struct {
 	sequence seqnum.Value
 	flags    header.TCPFlags
-	// payloadSize bytes come from the send queue, or are zeros if isProbe.
+	// payloadSize bytes come from the send queue, or from sender.acknowledgedTail if isProbe.
+	// A guest that was reverted to a snapshot takes a probe for new data.
 	payloadSize int
 	isProbe     bool
 	// options follow the timestamps option. Their size is a multiple of 4.
@@ -109,7 +110,9 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 	copy(data[headerSize-len(outgoing.options):], outgoing.options)
 	sum := checksum.Sum(data[:headerSize], c.sumPseudoHeader(len(data)))
 	if outgoing.isProbe {
-		clear(data[headerSize:])
+		tail := c.send.acknowledgedTail[:]
+		copy(data[headerSize:], tail[len(tail)-int(outgoing.sequence.Size(c.send.unacknowledged)):])
+		sum = checksum.Sum(data[headerSize:], sum)
 	} else if outgoing.payloadSize > 0 {
 		sum = c.send.copyPayload(data[headerSize:], outgoing.sequence, sum)
 	}

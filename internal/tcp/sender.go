@@ -20,6 +20,8 @@ type sender struct {
 	// queue starts at unacknowledged (SND.UNA). next is SND.NXT, which a retransmission does not move back.
 	queue                bytequeue.Queue
 	unacknowledged, next seqnum.Value
+	// acknowledgedTail holds the stream's bytes before unacknowledged, with 0 for the SYN, the FIN and earlier numbers.
+	acknowledgedTail [1 + requestProbeSize]byte
 	// window is SND.WND, and windowSequence SND.WL1. SND.WL2 always equals unacknowledged.
 	window, maxWindow uint32
 	windowSequence    seqnum.Value
@@ -115,8 +117,20 @@ func (s *sender) handleAck(in *incoming, hasSACK bool, now time.Duration) int {
 	}
 	dataCount := min(int(count), s.queue.Len())
 	s.isFinAcknowledged = int(count) > dataCount
+	s.saveAcknowledgedTail(int(count))
 	s.queue.Discard(dataCount)
 	return dataCount
+}
+
+// saveAcknowledgedTail takes the next count sequence numbers before their bytes leave the queue.
+func (s *sender) saveAcknowledgedTail(count int) {
+	tail := s.acknowledgedTail[:]
+	addedCount := min(count, len(tail))
+	added := tail[copy(tail, tail[addedCount:]):]
+	clear(added)
+	if offset := count - addedCount; addedCount > 0 && offset < s.queue.Len() {
+		s.queue.CopyTo(added[:min(addedCount, s.queue.Len()-offset)], offset)
+	}
 }
 
 func (s *sender) advanceUnacknowledged(acknowledgment seqnum.Value, now time.Duration) {
@@ -291,8 +305,12 @@ func (c *Conn) sendProbe(now time.Duration) {
 	c.retransmitFlight(index, now)
 }
 
-// emitRange sends the sequence numbers from start to end, and returns the number of packets.
+// emitRange sends the sequence numbers from start to end, and returns the number of packets. An
+// unconfirmed connection sends its first segment instead.
 func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint32) {
+	if c.send.isUnconfirmed {
+		start, end = c.send.getFirstSegmentRange()
+	}
 	lastFlags := header.TCPFlagAck | header.TCPFlagPsh
 	if c.send.hasSentFin && end == c.send.next {
 		lastFlags |= header.TCPFlagFin

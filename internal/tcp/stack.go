@@ -120,6 +120,12 @@ func (e *Endpoint) Input(packet []byte) {
 	e.markPending()
 }
 
+// ReduceGuestMTU is Conn.ReduceGuestMTU.
+func (e *Endpoint) ReduceGuestMTU(mtu int, sequence uint32) {
+	e.Conn.ReduceGuestMTU(mtu, sequence)
+	e.markPending()
+}
+
 // Write copies all of data into the send queue. The owner bounds the queue through OnAcknowledged.
 func (e *Endpoint) Write(data []byte) {
 	e.Conn.Write(data)

@@ -18,6 +18,7 @@ const (
 //
 // A gateway that has missed a pause gets the resumed guest's packets before the grant. Dropping them
 // would make the session wait for the guest's retransmission timer, which the pause may have backed off.
+// No packet outlasts its epoch: when the VM returns to that host, the sequence numbers may have wrapped.
 type heldDatagrams struct {
 	queue []heldDatagram
 	size  int
@@ -25,13 +26,14 @@ type heldDatagrams struct {
 
 type heldDatagram struct {
 	vm     model.VMID
+	epoch  model.Epoch
 	source netip.AddrPort
 	data   []byte
 }
 
 // addDatagram copies datagram, which may displace the oldest ones.
-func (held *heldDatagrams) addDatagram(vm model.VMID, source netip.AddrPort, datagram []byte) {
-	held.queue = append(held.queue, heldDatagram{vm: vm, source: source, data: bytes.Clone(datagram)})
+func (held *heldDatagrams) addDatagram(vm model.VMID, epoch model.Epoch, source netip.AddrPort, datagram []byte) {
+	held.queue = append(held.queue, heldDatagram{vm: vm, epoch: epoch, source: source, data: bytes.Clone(datagram)})
 	held.size += len(datagram)
 	for len(held.queue) > maxHeldCount || held.size > maxHeldSize {
 		held.size -= len(held.queue[0].data)
@@ -41,14 +43,18 @@ func (held *heldDatagrams) addDatagram(vm model.VMID, source netip.AddrPort, dat
 }
 
 // takeDatagrams removes and returns what the host of location has sent for its VM, in order.
+// It discards the VM's packets from earlier epochs.
 func (held *heldDatagrams) takeDatagrams(location model.Location) (taken [][]byte) {
 	held.queue = slices.DeleteFunc(held.queue, func(datagram heldDatagram) bool {
-		isTaken := datagram.vm == location.VM && datagram.source == location.Host.Endpoint
-		if isTaken {
-			taken = append(taken, datagram.data)
-			held.size -= len(datagram.data)
+		isStale := datagram.epoch < location.Epoch
+		if datagram.vm != location.VM || (!isStale && datagram.source != location.Host.Endpoint) {
+			return false
 		}
-		return isTaken
+		if !isStale {
+			taken = append(taken, datagram.data)
+		}
+		held.size -= len(datagram.data)
+		return true
 	})
 	return taken
 }

@@ -75,23 +75,37 @@ func (loop *Loop) handleDatagram(source netip.AddrPort, datagram []byte) {
 	}
 	if !isInChain {
 		loop.config.Metrics.CountDrop("host_not_in_chain")
-		loop.held.addDatagram(outer.VM, source, datagram)
+		if outer.Epoch >= r.location.Epoch {
+			loop.held.addDatagram(outer.VM, outer.Epoch, source, datagram)
+		}
 		return
 	}
 	loop.counters.packetsFromGuests++
 	loop.overlayCosts.addRouteCost(r, cost)
 	switch {
 	case inner.TCP == nil:
-		if leg.isRelaying() && header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {
-			leg.session.handleGuestUnreachable()
-		}
+		leg.handleICMP(&inner)
 	case leg.conn != nil:
-		leg.unansweredSince = 0
-		leg.conn.Input(inner.Data)
+		conn := leg.conn // Input may release the leg.
+		conn.Input(inner.Data)
+		if conn.IsLastSegmentCurrent() {
+			leg.unansweredSince = 0
+		}
 	case inner.TCP.Flags().Contains(header.TCPFlagRst):
 		leg.release()
 	default:
 		loop.sendReset(source, &outer, &inner)
+	}
+}
+
+func (leg *guestLeg) handleICMP(inner *packet.Packet) {
+	if !leg.isRelaying() {
+		return
+	}
+	if mtu, sequence, isValid := inner.ParseFragmentationNeeded(); isValid {
+		leg.conn.ReduceGuestMTU(mtu, sequence)
+	} else if header.ICMPv4(header.IPv4(inner.Data).Payload()).Type() == header.ICMPv4DstUnreachable {
+		leg.session.handleGuestUnreachable()
 	}
 }
 

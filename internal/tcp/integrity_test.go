@@ -1,0 +1,68 @@
+package tcp
+
+import (
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+func TestUnconfirmedConnectionSendsOnlyAtItsFirstSequenceNumber(t *testing.T) {
+	for _, size := range []int{0, 1, 460, 461, testMSS - 1, testMSS, testMSS + 1, 4000} {
+		for _, mtu := range []int{1424, baseHeaderSize + testMSS - 1, 500} {
+			s := runHandshake(t)
+			s.Write(make([]byte, size))
+			s.CloseWrite()
+			s.Flush(s.now)
+			s.SetMTU(mtu)
+			for step := range 40 {
+				if s.now = s.GetDeadline(); step == 20 {
+					s.Resume(s.now)
+				}
+				s.RunTimers(s.now)
+				s.Flush(s.now)
+			}
+			for index, packet := range s.packets[1:] {
+				segment := header.TCP(packet[ipHeaderSize:])
+				offset, payloadSize := segment.SequenceNumber()-localInitial-1, len(segment.Payload())
+				if offset != 0 || len(packet) > mtu || (segment.Flags().Contains(fin) && payloadSize != size) {
+					t.Fatalf("size %d, MTU %d: packet %d is %s %d+%d, expected a first segment", size, mtu, index, segment.Flags(), offset, payloadSize)
+				}
+			}
+		}
+	}
+}
+
+func TestRestartProbeRepeatsTheStreamsBytes(t *testing.T) {
+	const stream = "abcdefgh"
+	// The last sequence number is the FIN's.
+	for _, acknowledgments := range [][]int{{8}, {3}, {5, 6}, {1, 2, 3, 4}, {4, 6}, {9}, {8, 9}, {7, 9}} {
+		for _, phase := range []restartPhase{restartProbing, restartRequesting} {
+			s := connect(t)
+			s.Write([]byte(stream))
+			s.CloseWrite()
+			s.Flush(s.now)
+			for _, acknowledged := range acknowledgments {
+				s.inject(ack, 0, acknowledged, nil, nil)
+			}
+			s.beginRestart().enterPhase(phase)
+			s.probeGuest(s.now)
+			var probe incoming
+			if !s.parseSegment(s.packets[len(s.packets)-1], &probe) {
+				t.Fatalf("after the ACKs %v, the probe has a wrong checksum", acknowledgments)
+			}
+			if expected := stream[uint32(probe.sequence)-localInitial-1:][:s.restart.getProbeSize()]; string(probe.payload) != expected {
+				t.Errorf("after the ACKs %v, the probe carries %q, expected %q", acknowledgments, probe.payload, expected)
+			}
+		}
+	}
+}
+
+func TestOldAcknowledgmentDoesNotAnswerAKeepalive(t *testing.T) {
+	s := connect(t)
+	s.Write([]byte("ab"))
+	s.expect("A 0+2 ack 0")
+	s.inject(ack, 0, 2, nil, nil)
+	s.expectKeepalive(keepaliveDelay, "acked 2, A 1+0 ack 0")
+	s.inject(ack, 0, 0, nil, nil)
+	s.expectKeepalive(keepaliveInterval, "timeout, A 1+0 ack 0")
+}
