@@ -15,14 +15,19 @@ const guestFirewall = "table inet filter { chain input { type filter hook input 
 
 func TestGatewayLossResetsGuestBehindStatefulFirewall(t *testing.T) {
 	t.Parallel()
+	checkGuestResets(t, func(_ *testing.T, fleet *duplex.Fleet) { fleet.RunSim("vm", "exec", "web", "--", "nft", guestFirewall) })
+}
+
+// checkGuestResets loses the gateway of a guest in each state that the agent's connection table can have.
+func checkGuestResets(t *testing.T, configureGuest func(*testing.T, *duplex.Fleet)) {
+	testenv.RequireProgram(t, "nft")
 	// The firewall passes some tickle ACKs by chance, so a few connections would prove nothing.
 	const idleSessionCount = 100
 	for _, situation := range []string{"running", "after_migration", "after_agent_restart", "during_agent_restart"} {
 		t.Run(situation, func(t *testing.T) {
 			t.Parallel()
-			nft := testenv.RequireProgram(t, "nft")
 			fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1", "--standalone-agents")
-			fleet.RunSim("vm", "exec", "web", "--", nft, guestFirewall)
+			configureGuest(t, fleet)
 			sessions := fleet.OpenEachState(victim)
 			for range idleSessionCount {
 				sessions = append(sessions, fleet.Guest.Open(fleet.Dialer))
@@ -75,20 +80,20 @@ func TestLateDuplicateSYNKeepsHalfClosedSessionBehindStatefulFirewall(t *testing
 	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
 	fleet.RunSim("vm", "exec", "web", "--", testenv.RequireProgram(t, "nft"), guestFirewall)
 	fleet.RunSim("fault", "network", "--duplicate", "1", "--replay-after", replayDelay.String())
-	for _, isForwarded := range []bool{false, true} {
+	for _, migrationFlag := range []string{"", "--abort=false", "--abort"} {
 		session := fleet.Guest.Open(fleet.Dialer)
 		if err := session.EnterState(duplex.HalfClosed); err != nil {
 			t.Fatal(err)
 		}
 		duplex.RequireExchange(t, session)
-		if isForwarded {
-			fleet.RunSim("vm", "migrate", "web")
+		if migrationFlag != "" {
+			fleet.RunSim("vm", "migrate", "web", migrationFlag)
 		}
 		time.Sleep(replayDelay)
 		// The total exceeds every window, so it needs the gateway's ACKs.
 		for range 20 {
 			if err := session.Download(largeMessageSize, stallLimit); err != nil {
-				t.Fatalf("isForwarded is %t: %v", isForwarded, err)
+				t.Fatalf("migrationFlag is %q: %v", migrationFlag, err)
 			}
 		}
 	}

@@ -117,14 +117,19 @@ func startDialing(t *testing.T, endpoint netip.AddrPort) (stopDialing func() []n
 	}
 }
 
-func TestTakeover(t *testing.T) {
-	if !runInNamespace(t) {
-		return
-	}
+func createBridge(t *testing.T) {
+	t.Helper()
 	if _, err := harness.Run(exec.Command("sh", "-ec", `ip link add bridge0 address 02:00:00:00:00:01 up type bridge; ip address add 10.88.0.1/24 dev bridge0
 		sysctl -q net.ipv4.conf.all.route_localnet=1 net.ipv4.conf.all.arp_announce=2`)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestTakeover(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	createBridge(t)
 	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "4")
 	c.RunSim("vm", "create", "server")
 	// Half of the clients, by their port, are behind a stateful firewall.

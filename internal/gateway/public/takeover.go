@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"slices"
@@ -58,6 +59,8 @@ type resetter struct {
 	// hasSuccessor leaves the RSTs to the kernel from the time at which a live gateway has the address.
 	// That gateway may have accepted a listed tuple again, with a SYN that the resetter has not seen.
 	hasSuccessor atomic.Bool
+	// confirmationSequence is the acknowledgment number of each SYN-ACK tickle, and so the sequence number of a RST for it.
+	confirmationSequence uint32
 
 	mutex       sync.Mutex
 	connections map[tuple]struct{}
@@ -71,6 +74,7 @@ func (r *resetter) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.confirmationSequence = rand.Uint32()
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer socket.Close()
@@ -122,20 +126,27 @@ func (r *resetter) sendTickles(socket *os.File, flags header.TCPFlags) {
 			clientAddress, clientPort, publicPort := t.getParts()
 			tickle := packet.NewTickle(r.address.As4(), clientAddress, publicPort, clientPort)
 			tickle.Flags = flags
+			if flags.Contains(header.TCPFlagSyn) {
+				tickle.Acknowledgment = r.confirmationSequence
+			}
 			sendSegment(socket, tickle)
 		}
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// handleSegment returns the RST for a client's segment on a listed connection. A RST or a SYN
-// shows that the client no longer has that connection.
+// handleSegment returns the RST for a client's segment on a listed connection. A SYN, or a RST for a
+// SYN-ACK tickle, shows that the client no longer has that connection. Another RST shows nothing: a NAT
+// or a firewall sends one for a tickle ACK outside its window.
 func (r *resetter) handleSegment(data []byte) (reset packet.EmptySegment, ok bool) {
 	var received packet.Packet
 	if packet.Parse(data, &received) != nil || received.TCP == nil || received.Destination != r.address.As4() {
 		return reset, false
 	}
 	segment := received.TCP
+	if segment.Flags().Contains(header.TCPFlagRst) && segment.SequenceNumber() != r.confirmationSequence {
+		return reset, false
+	}
 	t := newTuple(received.Source, segment.SourcePort(), segment.DestinationPort())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -25,9 +26,12 @@ const (
 	SweepInterval = 30 * time.Second
 
 	// A connection that is idle for idleSweepCount sweeps gets a tickle ACK at each further one. The
-	// guest's ACK keeps the entry. Its RST, or no answer to maxProbeCount of them, removes it.
+	// guest's ACK keeps the entry, and maxProbeCount tickles without one remove it.
 	idleSweepCount = 20
 	maxProbeCount  = 20
+	// refusedIdleCount marks a connection for which only RSTs have arrived on this host. The next Sweep
+	// removes it, unless a packet of either end or a verdict comes first.
+	refusedIdleCount = math.MaxUint8
 )
 
 // Key identifies a connection of one guest.
@@ -67,6 +71,9 @@ type entry struct {
 	guestSentAt time.Duration
 	// guestAck is the last number that TrackGuestAck has seen on this host, or 0.
 	guestAck seqnum.Value
+	// gatewaySequence and gatewayAck are the last numbers that TrackGatewayNumbers has seen on this host, if hasGatewayNumbers.
+	gatewaySequence, gatewayAck seqnum.Value
+	hasGatewayNumbers           bool
 }
 
 func (value entry) isDead() bool { return value.flags&flagDead != 0 }
@@ -86,7 +93,7 @@ type Table struct {
 // Len returns the number of connections, including recently closed ones.
 func (table *Table) Len() (count int) {
 	for _, value := range table.entries {
-		if !value.isDisowned() {
+		if !value.isDisowned() && value.idleCount != refusedIdleCount {
 			count++
 		}
 	}
@@ -111,6 +118,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
 		next.initialSequence = previous.initialSequence
 		next.guestAck = previous.guestAck
+		next.gatewaySequence, next.gatewayAck, next.hasGatewayNumbers = previous.gatewaySequence, previous.gatewayAck, previous.hasGatewayNumbers
 	}
 	switch {
 	case flags.Contains(header.TCPFlagRst) && isNew:
@@ -135,6 +143,11 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 // A forwarded SYN may predate this host's entry, and a gateway repeats a current one directly.
 func (table *Table) IsOldSYN(key Key, sequence seqnum.Value, isForwarded bool) bool {
 	value := table.entries[key]
+	// A handoff and the state file omit initialSequence. A gateway opens no connection on the port of a half-closed one.
+	isHalfClosed := value.flags&flagsClosed != 0 && value.flags&flagsClosed != flagsClosed
+	if isHalfClosed && value.initialSequence == 0 && (!value.hasGatewayNumbers || sequence.LessThan(value.gatewaySequence)) {
+		return true
+	}
 	return value.flags&flagsClosed != 0 && (isForwarded || sequence == value.initialSequence)
 }
 
@@ -155,6 +168,11 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	}
 	next := previous
 	isDead = previous.isDead()
+	// A NAT or a firewall in the guest may answer a tickle ACK with a RST, although the socket is open.
+	// Only a RST for a SYN counts, and that has the ACK flag.
+	if isDead && flags.Contains(header.TCPFlagRst) && (previous.hasUnansweredACK || !flags.Contains(header.TCPFlagAck)) {
+		return previous.incarnation, true
+	}
 	next.hasUnansweredACK = false
 	if !isDead {
 		next.idleCount = 0

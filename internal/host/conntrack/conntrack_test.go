@@ -124,8 +124,8 @@ func TestUnansweredTickleACKIsFollowedByASYN(t *testing.T) {
 // Each case leaves the guest's listener with a half-open connection, whose SYN-ACK it repeats.
 func TestListenerIsResetAfterTheGuestDisownedTheConnection(t *testing.T) {
 	for name, firstAnswer := range map[string]header.TCPFlags{
-		"the tickle ACK is answered after the tickle SYN was sent": header.TCPFlagRst,
-		"a pause drops the RST for the first SYN-ACK":              header.TCPFlagSyn | ack,
+		"the socket is aborted after the tickle SYN was sent": header.TCPFlagRst | ack,
+		"a pause drops the RST for the first SYN-ACK":         header.TCPFlagSyn | ack,
 	} {
 		source := newOpenTable()
 		listTickles(source)

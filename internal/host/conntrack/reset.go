@@ -26,7 +26,7 @@ type Evidence interface {
 // Tickle is a segment that makes the guest state the sequence number of a connection.
 type Tickle struct {
 	Key
-	// IsSYN selects a SYN instead of an ACK. A stateful firewall in the guest drops an ACK outside its
+	// IsSYN adds a SYN to the ACK. A stateful firewall in the guest drops an ACK outside its
 	// window, but passes a SYN, which the guest answers with a challenge ACK (RFC 5961, section 4.2).
 	// A SYN is the second choice, because it reaches the listener if the connection has ended.
 	IsSYN bool
@@ -41,7 +41,7 @@ func (value *entry) takeTickle(key Key) Tickle {
 }
 
 // ListResets marks the connections of dead incarnations, and returns the tickles that are due. The
-// owner answers the guest's ACK with a RST. The guest's answer to the next tickle confirms the reset
+// owner answers the guest's ACK with a RST. The guest's answer to a later SYN confirms the reset
 // and removes the entry. needsRepetition asks for another call after ResetInterval.
 //
 // A verdict on the incarnation of an unverified entry is not enough, because a later holder of the
@@ -60,6 +60,9 @@ func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepeti
 				continue
 			}
 			needsRepetition = true
+			if value.idleCount == refusedIdleCount {
+				value.idleCount = idleSweepCount
+			}
 			if isVerified || evidence.IsAddressUnused(key.Gateway) {
 				value.flags |= flagDead
 				value.idleCount = max(value.idleCount, idleSweepCount)

@@ -106,7 +106,7 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
 			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
 				isSYN, sequence := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.SequenceNumber())
-				if isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {
+				if isSYN && attached.connections.GetIncarnation(key) == inbound.gateway && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {
 					plane.CountDrops("old_syn", 1)
 					continue
 				}
@@ -116,6 +116,8 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				}
 				if isSYN {
 					attached.connections.TrackSYN(key, sequence)
+				} else if flags.Contains(header.TCPFlagAck) {
+					attached.connections.TrackGatewayNumbers(key, sequence, seqnum.Value(inbound.TCP.AckNumber()))
 				}
 			}
 			previousKey = key

@@ -113,6 +113,9 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 	}
 	switch mtu := batch.getInnerMTU(gatewayPort); {
 	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > mtu):
+		if offload == (tap.Offload{}) {
+			outbound.VerifyChecksums()
+		}
 		batch.sendSegments(&outbound, mtu, offload.SegmentSize)
 	case len(outbound.Data) > mtu:
 		return "too_large"
@@ -172,6 +175,11 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	outbound.ClampMSS(batch.attached.plane.InnerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
+	if batch.attached.connections.TrackStrayReset(key, flags, seqnum.Value(outbound.TCP.SequenceNumber())) {
+		// The gateway checks the RST itself. The next segment is tracked, since it may be the socket's answer.
+		batch.liveKey, batch.liveIncarnation, batch.isCaching = conntrack.Key{}, batch.attached.connections.GetIncarnation(key), false
+		return false
+	}
 	incarnation, isDead := batch.attached.connections.TrackOutbound(key, flags)
 	if !isDead {
 		batch.liveIncarnation = incarnation

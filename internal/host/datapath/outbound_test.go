@@ -2,8 +2,10 @@ package datapath
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -69,5 +71,18 @@ func TestBareAckIsOmittedOnlyIfTheNextSegmentRepeatsIt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestSegmentationKeepsAGuestsWrongChecksum(t *testing.T) {
+	path, sent := newRecordedPath(t)
+	// The checksum does not cover the payload that encode appends.
+	path.attached.SendPackets([][]byte{guestSegment{payload: strings.Repeat("x", 2000)}.encode()})
+	for index := range 2 {
+		ip := header.IPv4(receiveValue(t, sent.packets).data)
+		tcp := header.TCP(ip.Payload())
+		if tcp.IsChecksumValid(ip.SourceAddress(), ip.DestinationAddress(), checksum.Checksum(tcp.Payload(), 0), uint16(len(tcp.Payload()))) {
+			t.Errorf("segment %d of a corrupted packet has a valid checksum", index)
+		}
 	}
 }

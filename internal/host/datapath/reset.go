@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -119,19 +118,39 @@ func (attached *Attachment) runResetRound(ctx context.Context, verdictCount uint
 // guest answers with an ACK that holds its expected sequence number, unless it has no such connection.
 func (attached *Attachment) sendTickles(ctx context.Context, tickles []conntrack.Tickle) {
 	var segments []packet.EmptySegment
-	for burst := range slices.Chunk(tickles, TickleBurstSize) {
+	for len(tickles) > 0 {
 		if len(segments) > 0 && !wait.Sleep(ctx, tickleBurstInterval) {
 			return
 		}
 		segments = segments[:0]
-		for _, tickle := range burst {
-			segment := packet.NewTickle(tickle.Gateway, attached.address, tickle.GatewayPort, tickle.GuestPort)
-			if tickle.IsSYN {
-				segment.Flags = header.TCPFlagSyn
-			}
-			segments = append(segments, segment)
+		for ; len(tickles) > 0 && len(segments) < TickleBurstSize; tickles = tickles[1:] {
+			segments = attached.appendTickleSegments(segments, tickles[0])
 		}
 		attached.deliverSegments(segments)
 		attached.plane.metrics.tickles.Add(float64(len(segments)))
 	}
+}
+
+// appendTickleSegments puts an ACK before each SYN, because a SYN proxy answers the SYN in place of the socket.
+func (attached *Attachment) appendTickleSegments(segments []packet.EmptySegment, tickle conntrack.Tickle) []packet.EmptySegment {
+	attached.mutex.Lock()
+	sequence, ack, isKnown := attached.connections.GetTickleNumbers(tickle.Key)
+	attached.mutex.Unlock()
+	random := packet.NewTickle(tickle.Gateway, attached.address, tickle.GatewayPort, tickle.GuestPort)
+	segment := random
+	if isKnown {
+		segment.Sequence, segment.Acknowledgment = uint32(sequence), uint32(ack)
+		segments = append(segments, segment)
+	} else {
+		// In one of these four, both numbers are old. Netfilter passes that one since Linux 6.1.
+		for quadrant := range uint32(4) {
+			segment.Sequence, segment.Acknowledgment = random.Sequence+(quadrant&1)<<31, random.Acknowledgment+(quadrant>>1)<<31
+			segments = append(segments, segment)
+		}
+	}
+	if tickle.IsSYN {
+		random.Flags = header.TCPFlagSyn
+		segments = append(segments, random)
+	}
+	return segments
 }

@@ -1,0 +1,58 @@
+package conntrack
+
+import (
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+const (
+	// maxResetDistance exceeds a gateway's receive window, and so the distance from its ACK to a socket's RST.
+	maxResetDistance = 4 << 20
+	// tickleDistance puts a tickle below the socket's window and inside a firewall's. With a distance
+	// of a few bytes, a listener could take the tickle for a SYN cookie once the socket is closed.
+	tickleDistance = 1021
+)
+
+// TrackGatewayNumbers records the numbers of a segment with the ACK flag that TrackInbound has had.
+func (table *Table) TrackGatewayNumbers(key Key, sequence, ack seqnum.Value) {
+	if value, found := table.entries[key]; found {
+		value.gatewaySequence, value.gatewayAck, value.hasGatewayNumbers = sequence, ack, true
+		table.entries[key] = value
+	}
+}
+
+// GetTickleNumbers returns the numbers of a tickle ACK that passes the guest's firewall and that its
+// socket must answer. It has them only for a dead connection: a firewall's RST for such a tickle
+// would be in sequence, and a live gateway would end the session.
+func (table *Table) GetTickleNumbers(key Key) (sequence, ack seqnum.Value, isKnown bool) {
+	value := table.entries[key]
+	sequence, ack = value.gatewaySequence, value.gatewayAck
+	if value.guestAck != 0 {
+		sequence = value.guestAck
+	}
+	if value.guestSentAt != 0 && ack.LessThan(value.guestNext) {
+		ack = value.guestNext
+	}
+	return sequence - tickleDistance, ack, value.isDead() && value.hasGatewayNumbers
+}
+
+// TrackStrayReset reports whether a guest's segment on a live connection is a RST that need not come
+// from the socket. A NAT or a firewall sends one for a tickle or an old duplicate that is outside its
+// window. The owner does not pass such a segment to TrackOutbound.
+func (table *Table) TrackStrayReset(key Key, flags header.TCPFlags, sequence seqnum.Value) (isStray bool) {
+	if !flags.Contains(header.TCPFlagRst) {
+		return false
+	}
+	value, found := table.entries[key]
+	switch {
+	case !found || value.isDead():
+		return false
+	case value.hasGatewayNumbers:
+		return !sequence.InRange(value.gatewayAck-maxResetDistance, value.gatewayAck+maxResetDistance)
+	case value.idleCount > idleSweepCount && value.resetCount == 0:
+		value.idleCount = refusedIdleCount
+		table.entries[key] = value
+		return true
+	}
+	return value.resetCount > 0 || !flags.Contains(header.TCPFlagAck)
+}
