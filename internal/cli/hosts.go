@@ -73,6 +73,9 @@ func describeRebootBlockers(response *ovgatev1.CheckHostRebootResponse) string {
 	if !response.AgentAnswered {
 		blockers = append(blockers, "an answer from its agent")
 	}
+	if response.DomainsUnknown {
+		blockers = append(blockers, "its agent's connection to libvirt")
+	}
 	if response.VmCount > 0 {
 		blockers = append(blockers, fmt.Sprintf("VMs to leave: %d", response.VmCount))
 	}

@@ -18,6 +18,13 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 		return nil, err
 	}
 	host := getPeer(ctx).Name
+	if request.Claim != nil {
+		claim, err := wire.DecodeClaim(host, request.Claim)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		request.Claim.Grants = wire.EncodeGrants(service.selectVerifiedGrants(claim)...)
+	}
 	var vm *ovgatev1.StoredVM
 	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
 		previousCount, _ := transaction.Size()

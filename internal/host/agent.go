@@ -62,6 +62,7 @@ type Agent struct {
 	deletions    deletionFiles
 	followers    *qemu.Set
 	domains      *libvirt.Manager
+	usesLibvirt  bool
 
 	announcerSignal, reporterSignal wait.Signal
 	isRegistered, hasSnapshot       atomic.Bool
@@ -94,6 +95,7 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 	}
 	agent := &Agent{
 		logger:          cmp.Or(options.Logger, slog.Default()),
+		usesLibvirt:     config.Libvirt,
 		announcerSignal: wait.NewSignal(),
 		reporterSignal:  wait.NewSignal(),
 		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},

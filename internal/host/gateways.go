@@ -151,6 +151,7 @@ func (agent *Agent) handleSnapshot() {
 	if agent.hasSnapshot.Swap(true) {
 		// The control plane may have been restored from a backup that lacks this incarnation and its reports.
 		agent.table.RepeatReports()
+		agent.domains.RepeatReports()
 		agent.needsRegistration.Store(true)
 		agent.reporterSignal.Notify()
 	}

@@ -17,8 +17,8 @@ func (agent *Agent) GetStatus(context.Context) (Status, error) {
 }
 
 func (agent *Agent) buildStatus() Status {
-	vmCount, awaited := agent.findRebootBlockers()
-	status := Status{Host: agent.self, RebootSafe: vmCount == 0 && len(awaited) == 0, AwaitedGateways: agent.listGatewayNames(awaited)}
+	vmCount, awaited, knowsDomains := agent.findRebootBlockers()
+	status := Status{Host: agent.self, RebootSafe: knowsDomains && vmCount == 0 && len(awaited) == 0, AwaitedGateways: agent.listGatewayNames(awaited)}
 	qemuStates := map[model.VMID]string{}
 	for _, f := range agent.followers.ListFollowers() {
 		qemuStates[f.ID] = string(f.GetState())
@@ -45,9 +45,14 @@ func (agent *Agent) buildStatus() Status {
 }
 
 // findRebootBlockers returns the number of VMs that are running, paused or prepared here or have a
-// QEMU process here, and the gateways that have not acknowledged a departure.
-func (agent *Agent) findRebootBlockers() (vmCount int, awaited []model.IncarnationID) {
+// QEMU process here, and the gateways that have not acknowledged a departure. Without knowsDomains, there may be more VMs.
+func (agent *Agent) findRebootBlockers() (vmCount int, awaited []model.IncarnationID, knowsDomains bool) {
+	domainCount, isComplete := agent.domains.CountActiveDomains()
+	unfollowed := agent.followers.ListUnfollowed()
 	present := map[model.VMID]bool{}
+	for _, id := range unfollowed {
+		present[id] = true
+	}
 	for _, f := range agent.followers.ListFollowers() {
 		present[f.ID] = true
 	}
@@ -62,12 +67,15 @@ func (agent *Agent) findRebootBlockers() (vmCount int, awaited []model.Incarnati
 		}
 	}
 	slices.Sort(awaited)
-	return len(present), slices.Compact(awaited)
+	return max(len(present), domainCount), slices.Compact(awaited), isComplete || !agent.usesLibvirt
 }
 
 func (agent *Agent) answerRebootQuery(control *mesh.Peer, query *ovgatev1.RebootQuery) {
-	vmCount, awaited := agent.findRebootBlockers()
-	reply := &ovgatev1.RebootReply{Id: query.Id, VmCount: uint32(vmCount)}
+	vmCount, awaited, knowsDomains := agent.findRebootBlockers()
+	reply := &ovgatev1.RebootReply{Id: query.Id, VmCount: uint32(vmCount), DomainsUnknown: !knowsDomains}
+	if reply.DomainsUnknown {
+		reply.VmCount++
+	}
 	for _, incarnation := range awaited {
 		reply.AwaitedGateways = append(reply.AwaitedGateways, uint64(incarnation))
 	}

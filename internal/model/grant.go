@@ -17,7 +17,9 @@ type Grant struct {
 	LacksGeneration bool
 	Epoch           Epoch
 	From, To        string
-	Proof           Proof
+	// IssuedUnixMS is a time at which VM was the current ID in the directory, or 0. Only a placement has one.
+	IssuedUnixMS int64
+	Proof        Proof
 }
 
 // Proof is the signed form of a Grant, which this package only carries.

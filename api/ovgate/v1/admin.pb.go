@@ -3102,15 +3102,17 @@ func (x *CheckHostRebootRequest) GetName() string {
 
 type CheckHostRebootResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if the agent answered, and there is neither a VM nor an awaited gateway.
+	// Set if the agent answered and knows its domains, and there is neither a VM nor an awaited gateway.
 	RebootSafe    bool `protobuf:"varint,1,opt,name=reboot_safe,json=rebootSafe,proto3" json:"reboot_safe,omitempty"`
 	AgentAnswered bool `protobuf:"varint,2,opt,name=agent_answered,json=agentAnswered,proto3" json:"agent_answered,omitempty"`
 	// The VMs on the host according to the directory or to its agent, whichever has more.
 	VmCount uint32 `protobuf:"varint,3,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
 	// The live gateways that still route a VM to the host, or did not answer.
 	AwaitedGateways []string `protobuf:"bytes,4,rep,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The agent is not connected to libvirt, so it does not know which domains the host runs.
+	DomainsUnknown bool `protobuf:"varint,5,opt,name=domains_unknown,json=domainsUnknown,proto3" json:"domains_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckHostRebootResponse) Reset() {
@@ -3169,6 +3171,13 @@ func (x *CheckHostRebootResponse) GetAwaitedGateways() []string {
 		return x.AwaitedGateways
 	}
 	return nil
+}
+
+func (x *CheckHostRebootResponse) GetDomainsUnknown() bool {
+	if x != nil {
+		return x.DomainsUnknown
+	}
+	return false
 }
 
 type RemoveNodeRequest struct {
@@ -4004,13 +4013,14 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x11ListHostsResponse\x12%\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0f.ovgate.v1.HostR\x05hosts\",\n" +
 	"\x16CheckHostRebootRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa7\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x01\n" +
 	"\x17CheckHostRebootResponse\x12\x1f\n" +
 	"\vreboot_safe\x18\x01 \x01(\bR\n" +
 	"rebootSafe\x12%\n" +
 	"\x0eagent_answered\x18\x02 \x01(\bR\ragentAnswered\x12\x19\n" +
 	"\bvm_count\x18\x03 \x01(\rR\avmCount\x12)\n" +
-	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\"=\n" +
+	"\x10awaited_gateways\x18\x04 \x03(\tR\x0fawaitedGateways\x12'\n" +
+	"\x0fdomains_unknown\x18\x05 \x01(\bR\x0edomainsUnknown\"=\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +

@@ -390,7 +390,9 @@ type Grant struct {
 	// private key appends the fields to and key_signature to the signed payload.
 	Key []byte `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// The signature with key, of the host's payload followed by the value of to.
-	KeySignature  []byte `protobuf:"bytes,8,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	KeySignature []byte `protobuf:"bytes,8,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	// In a placement: a time at which vm_id was the current ID of its VM.
+	IssuedUnixMs  int64 `protobuf:"varint,9,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *Grant) GetKeySignature() []byte {
 		return x.KeySignature
 	}
 	return nil
+}
+
+func (x *Grant) GetIssuedUnixMs() int64 {
+	if x != nil {
+		return x.IssuedUnixMs
+	}
+	return 0
 }
 
 // Signed is a document with the signature and certificate of the node that issued it.
@@ -916,7 +925,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xd8\x01\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xfe\x01\n" +
 	"\x05Grant\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
 	"\n" +
@@ -927,7 +936,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12)\n" +
 	"\x10lacks_generation\x18\x06 \x01(\bR\x0flacksGeneration\x12\x10\n" +
 	"\x03key\x18\a \x01(\fR\x03key\x12#\n" +
-	"\rkey_signature\x18\b \x01(\fR\fkeySignature\"b\n" +
+	"\rkey_signature\x18\b \x01(\fR\fkeySignature\x12$\n" +
+	"\x0eissued_unix_ms\x18\t \x01(\x03R\fissuedUnixMs\"b\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +

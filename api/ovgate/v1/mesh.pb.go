@@ -1565,8 +1565,10 @@ type RebootReply struct {
 	VmCount uint32 `protobuf:"varint,2,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
 	// Gateway incarnations that have not acknowledged the departure of a VM.
 	AwaitedGateways []uint64 `protobuf:"fixed64,3,rep,packed,name=awaited_gateways,json=awaitedGateways,proto3" json:"awaited_gateways,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in CheckHostRebootResponse. vm_count then has one more, for a receiver that does not know this field.
+	DomainsUnknown bool `protobuf:"varint,4,opt,name=domains_unknown,json=domainsUnknown,proto3" json:"domains_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RebootReply) Reset() {
@@ -1618,6 +1620,13 @@ func (x *RebootReply) GetAwaitedGateways() []uint64 {
 		return x.AwaitedGateways
 	}
 	return nil
+}
+
+func (x *RebootReply) GetDomainsUnknown() bool {
+	if x != nil {
+		return x.DomainsUnknown
+	}
+	return false
 }
 
 var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
@@ -1710,11 +1719,12 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\fVerdictQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x1d\n" +
 	"\vRebootQuery\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"c\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\x8c\x01\n" +
 	"\vRebootReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bvm_count\x18\x02 \x01(\rR\avmCount\x12)\n" +
-	"\x10awaited_gateways\x18\x03 \x03(\x06R\x0fawaitedGateways*\x8d\x01\n" +
+	"\x10awaited_gateways\x18\x03 \x03(\x06R\x0fawaitedGateways\x12'\n" +
+	"\x0fdomains_unknown\x18\x04 \x01(\bR\x0edomainsUnknown*\x8d\x01\n" +
 	"\rLocationCause\x12\x1e\n" +
 	"\x1aLOCATION_CAUSE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bLOCATION_CAUSE_ANNOUNCEMENT\x10\x01\x12\x1b\n" +

@@ -759,7 +759,11 @@ type ReportDomainRequest struct {
 	// 16 random bytes that last from the domain's start to its stop, through migrations. Empty if it is shut off.
 	RunId []byte `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The run began in another QEMU process.
-	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The ID under which the host runs the domain, if it does.
+	VmId []byte `protobuf:"bytes,4,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The host's location of vm_id, with its chain of grants, if it has one.
+	Claim         *Location `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +817,20 @@ func (x *ReportDomainRequest) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *ReportDomainRequest) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *ReportDomainRequest) GetClaim() *Location {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 type ReportDomainResponse struct {
@@ -1264,12 +1282,14 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"k\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xab\x01\n" +
 	"\x13ReportDomainRequest\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
-	"\tinherited\x18\x03 \x01(\bR\tinherited\"=\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x13\n" +
+	"\x05vm_id\x18\x04 \x01(\fR\x04vmId\x12)\n" +
+	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\"=\n" +
 	"\x14ReportDomainResponse\x12%\n" +
 	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
 	"\x11ReportStopRequest\x12/\n" +
@@ -1356,38 +1376,39 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	23, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
 	23, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
 	22, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	24, // 9: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	23, // 10: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	10, // 11: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	23, // 12: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	22, // 13: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	0,  // 14: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 15: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 16: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 17: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 18: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	13, // 19: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	15, // 20: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	17, // 21: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	25, // 22: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	26, // 23: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	19, // 24: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 25: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 26: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 27: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 28: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 29: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	14, // 30: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	16, // 31: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	18, // 32: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	27, // 33: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	28, // 34: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	20, // 35: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	25, // [25:36] is the sub-list for method output_type
-	14, // [14:25] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 9: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	24, // 10: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	23, // 11: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	10, // 12: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	23, // 13: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	22, // 14: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	0,  // 15: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 16: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 17: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 18: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 19: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	13, // 20: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	15, // 21: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	17, // 22: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	25, // 23: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	26, // 24: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	19, // 25: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 26: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 27: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	8,  // 28: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 29: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 30: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	14, // 31: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	16, // 32: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	18, // 33: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	27, // 34: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	28, // 35: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	20, // 36: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }

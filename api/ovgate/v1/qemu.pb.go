@@ -568,9 +568,11 @@ type DomainRecord struct {
 	Inherited  bool              `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Interfaces []*GuestInterface `protobuf:"bytes,4,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
 	// The completed DomainOffer.spare_grant of the offer with which the domain arrived.
-	SpareGrant    *Signed `protobuf:"bytes,5,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpareGrant *Signed `protobuf:"bytes,5,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
+	// The process was restored from a saved state, and its guest has not been seen to run.
+	RestoredPaused bool `protobuf:"varint,6,opt,name=restored_paused,json=restoredPaused,proto3" json:"restored_paused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DomainRecord) Reset() {
@@ -636,6 +638,13 @@ func (x *DomainRecord) GetSpareGrant() *Signed {
 		return x.SpareGrant
 	}
 	return nil
+}
+
+func (x *DomainRecord) GetRestoredPaused() bool {
+	if x != nil {
+		return x.RestoredPaused
+	}
+	return false
 }
 
 // GuestInterface is a network interface of a guest.
@@ -843,7 +852,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
-	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xc6\x01\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xef\x01\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -852,7 +861,8 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"interfaces\x18\x04 \x03(\v2\x19.ovgate.v1.GuestInterfaceR\n" +
 	"interfaces\x122\n" +
 	"\vspare_grant\x18\x05 \x01(\v2\x11.ovgate.v1.SignedR\n" +
-	"spareGrant\"E\n" +
+	"spareGrant\x12'\n" +
+	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\"E\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x02\n" +

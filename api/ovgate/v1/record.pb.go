@@ -359,9 +359,11 @@ type StoredVM struct {
 	// The last ReportDomainRequest.run_id that was accepted.
 	RunId []byte `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The last owner of a stopped VM, which has no host in location.
-	StoppedOn     string `protobuf:"bytes,9,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoppedOn string `protobuf:"bytes,9,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
+	// The time at which run_id was accepted, or else that of the registration. Only set with a provider_id.
+	RunAcceptedUnixMs int64 `protobuf:"varint,10,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoredVM) Reset() {
@@ -455,6 +457,13 @@ func (x *StoredVM) GetStoppedOn() string {
 		return x.StoppedOn
 	}
 	return ""
+}
+
+func (x *StoredVM) GetRunAcceptedUnixMs() int64 {
+	if x != nil {
+		return x.RunAcceptedUnixMs
+	}
+	return 0
 }
 
 type StoredNode struct {
@@ -616,7 +625,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\x95\x02\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xc6\x02\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -628,7 +637,9 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x06grants\x18\a \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x15\n" +
 	"\x06run_id\x18\b \x01(\fR\x05runId\x12\x1d\n" +
 	"\n" +
-	"stopped_on\x18\t \x01(\tR\tstoppedOn\"t\n" +
+	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12/\n" +
+	"\x14run_accepted_unix_ms\x18\n" +
+	" \x01(\x03R\x11runAcceptedUnixMs\"t\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +

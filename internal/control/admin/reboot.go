@@ -83,7 +83,11 @@ func (server *Server) CheckHostReboot(ctx context.Context, request *ovgatev1.Che
 		return nil, directory.NewError(connect.CodeNotFound, "host %.80q does not exist", request.Name)
 	}
 	reply := server.RebootQueries.queryHost(ctx, server.Mesh, request.Name)
-	response := &ovgatev1.CheckHostRebootResponse{AgentAnswered: reply != nil}
+	response := &ovgatev1.CheckHostRebootResponse{AgentAnswered: reply != nil, DomainsUnknown: reply.GetDomainsUnknown()}
+	agentVMCount := reply.GetVmCount()
+	if response.DomainsUnknown && agentVMCount > 0 {
+		agentVMCount--
+	}
 	var mutex sync.Mutex
 	silent := server.callGateways(ctx, "", func(ctx context.Context, name string, client ovgatev1connect.GatewayServiceClient) error {
 		routes, err := client.CountHostRoutes(ctx, &ovgatev1.CountHostRoutesRequest{Host: request.Name})
@@ -97,7 +101,7 @@ func (server *Server) CheckHostReboot(ctx context.Context, request *ovgatev1.Che
 	response.AwaitedGateways = append(response.AwaitedGateways, silent...)
 	server.Mirror.Read(func(state *directory.State) {
 		for _, vm := range state.VMs {
-			if vm.Location.Host == request.Name {
+			if vm.Location.Host == request.Name || (vm.Location.State == ovgatev1.State_STATE_PAUSED && vm.Location.Source == request.Name) {
 				response.VmCount++
 			}
 		}
@@ -108,7 +112,7 @@ func (server *Server) CheckHostReboot(ctx context.Context, request *ovgatev1.Che
 		}
 	})
 	slices.Sort(response.AwaitedGateways)
-	response.AwaitedGateways, response.VmCount = slices.Compact(response.AwaitedGateways), max(response.VmCount, reply.GetVmCount())
-	response.RebootSafe = response.AgentAnswered && response.VmCount == 0 && len(response.AwaitedGateways) == 0
+	response.AwaitedGateways, response.VmCount = slices.Compact(response.AwaitedGateways), max(response.VmCount, agentVMCount)
+	response.RebootSafe = response.AgentAnswered && !response.DomainsUnknown && response.VmCount == 0 && len(response.AwaitedGateways) == 0
 	return response, nil
 }

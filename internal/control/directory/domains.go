@@ -5,20 +5,23 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const runIDSize = 16
 
 // ReportDomain returns the VM of the domain that the named host reports, or nil if the domain is shut
-// off or its run has ended. It makes at most two writes.
+// off or its run has ended. It makes at most two writes. The grants of the report's claim must be verified.
 //
 // The first run keeps the registered ID. Each later one gets a new ID, and only on the VM's last owner.
+// A run that a restore has lost keeps the ID that it uses.
 func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.ReportDomainRequest) (*ovgatev1.StoredVM, error) {
 	if size := len(report.RunId); size != 0 && size != runIDSize {
 		return nil, NewError(connect.CodeInvalidArgument, "run_id has %d bytes, expected %d", size, runIDSize)
@@ -36,24 +39,26 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		return nil, nil
 	}
 	isSameRun := bytes.Equal(vm.RunId, report.RunId)
-	id := deriveVMID(report)
+	id, isInUse := selectRunVMID(vm, report)
 	switch {
-	case vm.StoppedOn != "" && (isSameRun || report.Inherited):
+	case vm.StoppedOn != "" && (isSameRun || (report.Inherited && len(report.VmId) == 0)):
 		return nil, nil
 	case isSameRun:
 		return vm, nil
-	case owner != "" && owner != host:
+	case isInUse && transaction.Tombstones[id] != nil:
+		return nil, nil
+	case owner != "" && owner != host && !transaction.ownsLaterRun(host, id, vm, report.Claim):
 		return nil, NewError(connect.CodeFailedPrecondition, "its VM belongs to host %s; if it does run here, run 'ovgate vm place %s --host %s'", owner, GetVMID(vm.Location), host)
 	case transaction.Hosts[host] == nil:
 		return nil, NewError(connect.CodeFailedPrecondition, "host %q has not registered yet", host)
 	case transaction.Tombstones[id] != nil, transaction.VMs[id] != nil && transaction.VMs[id] != vm:
 		return nil, nil
 	}
-	if vm.RunId != nil && transaction.VMs[id] != vm {
+	if transaction.VMs[id] != vm {
 		vm = transaction.replaceVMID(vm, id)
 	}
 	vm = proto.CloneOf(vm)
-	vm.RunId = report.RunId
+	vm.RunId, vm.RunAcceptedUnixMs = report.RunId, time.Now().UnixMilli()
 	if vm.Location.State != ovgatev1.State_STATE_UNSPECIFIED {
 		transaction.setVM(vm)
 		return vm, nil
@@ -69,9 +74,47 @@ func deriveVMID(report *ovgatev1.ReportDomainRequest) model.VMID {
 	return model.VMID(hash[:])
 }
 
+// deriveStoppedID returns the ID that vm has after its stop, and in its first run if it has not run yet.
+func deriveStoppedID(vm *ovgatev1.StoredVM) model.VMID {
+	hash := sha256.Sum256(vm.Location.VmId)
+	return model.VMID(hash[:])
+}
+
+// selectRunVMID returns the ID of the reported run, and whether the host uses it already. The ID in use
+// counts only if a store with the record vm could have given it to that run.
+func selectRunVMID(vm *ovgatev1.StoredVM, report *ovgatev1.ReportDomainRequest) (id model.VMID, isInUse bool) {
+	candidates := []model.VMID{deriveVMID(report)}
+	if vm.RunId == nil {
+		candidates = []model.VMID{GetVMID(vm.Location), deriveStoppedID(vm), deriveVMID(report)}
+	}
+	if usedID, err := model.DecodeVMID(report.VmId); err == nil && slices.Contains(candidates, usedID) {
+		return usedID, true
+	}
+	return candidates[0], false
+}
+
+// ownsLaterRun reports whether message proves that host owns id, and that id was current after the run of vm
+// had begun. A former owner has placements too, but only earlier ones.
+func (transaction *Transaction) ownsLaterRun(host string, id model.VMID, vm *ovgatev1.StoredVM, message *ovgatev1.Location) bool {
+	claim, err := wire.DecodeClaim(host, message)
+	if err != nil || claim.Location.VM != id || id == GetVMID(vm.Location) {
+		return false
+	}
+	claim.Grants = slices.DeleteFunc(claim.Grants, func(grant model.Grant) bool {
+		return grant.IsPlacement() && grant.IssuedUnixMS <= vm.RunAcceptedUnixMs
+	})
+	ownership, err := model.Ownership{}.ApplyClaim(claim, transaction.getHostRegistration)
+	return err == nil && ownership.Location.GetOwner() == host
+}
+
 // stopVM ends the ID of vm, and keeps its record without a location.
 func (transaction *Transaction) stopVM(vm *ovgatev1.StoredVM, lastOwner string) {
-	vm = transaction.replaceVMID(vm, model.NewVMID())
+	id := deriveStoppedID(vm)
+	// An import may have chosen that ID.
+	if _, isUsed := transaction.GetLocation(id); isUsed {
+		id = model.NewVMID()
+	}
+	vm = transaction.replaceVMID(vm, id)
 	vm.StoppedOn = lastOwner
 	transaction.setVM(vm)
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const testUUID = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11"
@@ -119,4 +121,54 @@ func TestShutOffDomainStopsOnlyAVMThatHasNeverRun(t *testing.T) {
 	test.reportDomain("a", newRunReport(1))
 	test.reportDomain("a", shutOff)
 	test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
+}
+
+// newMigratedReport returns the report of a host that runs the domain as id, with a placement that was issued at issuedAt.
+func newMigratedReport(runNumber byte, id model.VMID, host string, issuedAt time.Time) *ovgatev1.ReportDomainRequest {
+	payload, _ := proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: host, IssuedUnixMS: issuedAt.UnixMilli()}))
+	report := newRunReport(runNumber)
+	report.Inherited, report.VmId = true, id[:]
+	report.Claim = wire.EncodeClaim(newClaim(host, id, 1001, model.StateRunning))
+	report.Claim.Grants = []*ovgatev1.Signed{{Payload: payload}}
+	return report
+}
+
+func TestStoppedVMAdoptsOnlyAProvenLaterRun(t *testing.T) {
+	test := newDomainTest(t)
+	requireCode(t, "stop", test.reportStop("a", GetVMID(test.reportDomain("a", newRunReport(1)).Location)), success)
+	id, later := deriveVMID(newRunReport(2)), time.Now().Add(time.Minute)
+	unproven := newMigratedReport(2, id, "b", later)
+	unproven.Claim = nil
+	for name, report := range map[string]*ovgatev1.ReportDomainRequest{
+		"no claim":                 unproven,
+		"earlier run":              newMigratedReport(2, id, "b", time.Now().Add(-time.Minute)),
+		"another host's placement": newMigratedReport(2, id, "a", later),
+		"another VM's placement":   newMigratedReport(2, model.NewVMID(), "b", later),
+	} {
+		_, err := test.transaction.ReportDomain("b", report)
+		requireCode(t, name, err, connect.CodeFailedPrecondition)
+	}
+	test.reportDomain("b", newMigratedReport(2, id, "b", later))
+	if adopted := test.requireVM(ovgatev1.State_STATE_RUNNING, "b"); adopted != id {
+		t.Errorf("the run has the ID %s, expected %s", adopted, id)
+	}
+}
+
+func TestRunKeepsItsIDInAStoreFromBeforeTheFirstRun(t *testing.T) {
+	for _, runCount := range []byte{1, 2} {
+		test := newDomainTest(t)
+		test.transaction = test.transaction.Begin()
+		test.reportDomain("a", &ovgatev1.ReportDomainRequest{ProviderId: testUUID})
+		var id model.VMID
+		for index := range runCount {
+			id = GetVMID(test.reportDomain("a", newRunReport(index+1)).Location)
+		}
+		test.transaction.Rollback()
+		report := newRunReport(runCount)
+		report.VmId = id[:]
+		test.reportDomain("a", report)
+		if adopted := test.requireVM(ovgatev1.State_STATE_RUNNING, "a"); adopted != id {
+			t.Errorf("run %d has the ID %s, expected %s", runCount, adopted, id)
+		}
+	}
 }

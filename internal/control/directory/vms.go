@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"net/netip"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -89,6 +90,9 @@ func (transaction *Transaction) CreateVM(request *ovgatev1.VM) (vm *ovgatev1.Sto
 	}
 	vm = &ovgatev1.StoredVM{
 		Name: request.Name, Tenant: overlay.Tenant, Vni: overlay.Vni, Address: address.String(), ProviderId: request.ProviderId, Location: location,
+	}
+	if vm.ProviderId != "" {
+		vm.RunAcceptedUnixMs = time.Now().UnixMilli()
 	}
 	transaction.setVM(vm)
 	return vm, true, nil

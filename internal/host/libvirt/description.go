@@ -101,14 +101,23 @@ type status struct {
 	reason int32
 }
 
+// suspensionReasons are those of the pauses that last until an operator ends them, and that no migration causes.
+var suspensionReasons = []golibvirt.DomainPausedReason{
+	golibvirt.DomainPausedUser, golibvirt.DomainPausedFromSnapshot, golibvirt.DomainPausedIoerror, golibvirt.DomainPausedWatchdog, golibvirt.DomainPausedCrashed,
+}
+
 func (current status) getGuestState() qemu.State {
 	switch {
 	case current.state == golibvirt.DomainRunning:
 		return qemu.StateRunning
-	case current == status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedUser)}:
+	case current.state == golibvirt.DomainPmsuspended, current.state == golibvirt.DomainPaused && slices.Contains(suspensionReasons, golibvirt.DomainPausedReason(current.reason)):
 		return qemu.StateSuspended
 	}
 	return qemu.StateStopped
+}
+
+func (current status) isActive() bool {
+	return current.state != golibvirt.DomainNostate && current.state != golibvirt.DomainShutoff
 }
 
 // isSettled reports whether the guest is in this process, and stays unless a migration takes it away.
@@ -128,6 +137,10 @@ type description struct {
 	interfaceErr error
 	// definedInterfaces includes those without a TAP device.
 	definedInterfaces []interfaceDefinition
+	// isRestoredPaused is set for a saved guest that was restored without a resume. status is then that of a suspension.
+	isRestoredPaused bool
+	// isIdleArrival is set for a guest that was either restored in that way, or left by an unfinished migration.
+	isIdleArrival bool
 }
 
 func (described description) hasProcess() bool { return described.processStart != "" }
@@ -137,6 +150,7 @@ func (described description) hasProcess() bool { return described.processStart !
 func (described description) ownsOffer(id uuid.UUID) bool {
 	startStatuses := []status{
 		{golibvirt.DomainPaused, int32(golibvirt.DomainPausedStartingUp)},
+		{golibvirt.DomainPaused, int32(golibvirt.DomainPausedFromSnapshot)},
 		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningBooted)},
 		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningRestored)},
 		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningFromSnapshot)},
@@ -194,7 +208,7 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 	if err != nil {
 		return description{}, err
 	}
-	if current, err := readStatus(client, id); err != nil || current.state == golibvirt.DomainNostate || current.state == golibvirt.DomainShutoff {
+	if current, err := readStatus(client, id); err != nil || !current.isActive() {
 		return description{status: current}, err
 	}
 	before, err := readDefinition(client, id)

@@ -32,6 +32,8 @@ type domain struct {
 
 	// isChanged is set while description may be outdated.
 	isChanged atomic.Bool
+	// isInactive is set while the last read has found no process. It is cleared before isChanged is.
+	isInactive atomic.Bool
 	// isOfferDisclosed is set once a migration has copied the offer to another host.
 	isOfferDisclosed atomic.Bool
 	// isReportDue is set when the directory's answer may have changed.
@@ -123,13 +125,19 @@ func (d *domain) reconcile() error {
 	if err := d.releaseEndedFollower(); err != nil {
 		return err
 	}
-	if d.isChanged.Swap(false) {
+	if d.isChanged.Load() {
+		d.isInactive.Store(false)
+		d.isChanged.Store(false)
 		described, err := d.manager.describeDomain(d.uuid)
+		if err == nil {
+			err = d.classifyPause(&described)
+		}
 		if err != nil {
 			d.isChanged.Store(true)
 			return err
 		}
 		d.description = described
+		d.isInactive.Store(!described.isActive())
 	}
 	exitErr := d.resolveExits()
 	if d.follower.Load() == nil && d.description.hasProcess() {
@@ -169,6 +177,7 @@ func (d *domain) followProcess(record *ovgatev1.QEMURecord) error {
 	record.Process = &ovgatev1.QEMUProcess{Pid: int32(d.description.pid), Mac: d.description.getMAC()}
 	record.ProcessStart = d.description.processStart
 	record.Domain.Uuid = d.uuid.String()
+	record.Domain.RestoredPaused = d.description.isRestoredPaused
 	record.Domain.Interfaces = d.description.interfaces
 	follower, err := d.manager.Followers.AddFollower(record)
 	if err != nil {

@@ -82,7 +82,9 @@ type Manager struct {
 	// client is nil without a connection, and connectionErr then has the reason once Run has started.
 	client        *golibvirt.Libvirt
 	connectionErr error
-	domains       map[uuid.UUID]*domain
+	// isListed is set while domains has every domain of the daemon.
+	isListed bool
+	domains  map[uuid.UUID]*domain
 	// absent holds the arguments of NoteAbsentVM.
 	absent map[model.Location]bool
 }
@@ -138,7 +140,7 @@ func (manager *Manager) setConnection(client *golibvirt.Libvirt, err error) bool
 	manager.mutex.Lock()
 	defer manager.mutex.Unlock()
 	hadNoError := manager.connectionErr == nil
-	manager.client, manager.connectionErr = client, err
+	manager.client, manager.connectionErr, manager.isListed = client, err, false
 	return hadNoError
 }
 
@@ -170,6 +172,9 @@ func (manager *Manager) followConnection() error {
 	for _, d := range manager.listDomains() {
 		d.markChanged()
 	}
+	manager.mutex.Lock()
+	manager.isListed = true
+	manager.mutex.Unlock()
 	manager.Logger.Info("libvirt is connected", "domain_count", len(listed))
 	opened.waitForEnd(manager.ctx)
 	return errors.New("the daemon has closed the connection")
@@ -240,6 +245,18 @@ func (manager *Manager) WaitForDomain(encodedUUID string) {
 		// A new bandwidth limit has no event.
 		manager.markDomainChanged(id)
 	}
+}
+
+// CountActiveDomains returns the number of domains that may have a process, attached or not, and whether there can be no others.
+func (manager *Manager) CountActiveDomains() (count int, isComplete bool) {
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	for _, d := range manager.domains {
+		if d.isChanged.Load() || !d.isInactive.Load() {
+			count++
+		}
+	}
+	return count, manager.isListed
 }
 
 // ListProblems describes why libvirt or a domain is not followed.

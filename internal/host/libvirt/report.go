@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const (
@@ -57,6 +59,30 @@ func (manager *Manager) NoteAbsentVM(location model.Location) {
 	}
 }
 
+// RepeatReports reports the run of every followed domain again, for a directory that may have lost it.
+func (manager *Manager) RepeatReports() {
+	for _, d := range manager.listDomains() {
+		if d.follower.Load() != nil {
+			d.isReportDue.Store(true)
+			d.signal.Notify()
+		}
+	}
+}
+
+// addClaim returns a copy of request with this host's proof that it owns the ID in use, if it has one.
+func (manager *Manager) addClaim(request *ovgatev1.ReportDomainRequest) *ovgatev1.ReportDomainRequest {
+	request = proto.CloneOf(request)
+	if id, err := model.DecodeVMID(request.VmId); err == nil {
+		_ = manager.Agent.UpdateTable(func(table *placement.Table, _ time.Time) error {
+			if claim := table.GetClaim(id); claim.Location.State != 0 {
+				request.Claim = wire.EncodeClaim(claim)
+			}
+			return nil
+		})
+	}
+	return request
+}
+
 // buildReport returns nil while it is open whether the guest stays here.
 func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
 	request := &ovgatev1.ReportDomainRequest{ProviderId: d.uuid.String()}
@@ -65,11 +91,14 @@ func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
 	case d.description.status == status{}:
 		return nil
 	case !d.description.hasProcess():
+	case d.description.isIdleArrival && follower != nil:
+		// Without an ID in use, this asks whether the run has ended.
+		request.RunId, request.Inherited = follower.GetRecord().Domain.RunId, true
 	case !d.description.isSettled():
 		return nil
 	case follower != nil:
 		run := follower.GetRecord().Domain
-		request.RunId, request.Inherited = run.RunId, run.Inherited
+		request.RunId, request.Inherited, request.VmId = run.RunId, run.Inherited, follower.ID[:]
 	case d.reporter.processStart == d.description.processStart:
 		return d.reporter.request
 	default:
@@ -104,7 +133,7 @@ func (d *domain) reportRun() error {
 		pending := make(chan reportAnswer, 1)
 		d.reporter.pending = pending
 		d.manager.goroutines.Go(func() {
-			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, request)
+			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, d.manager.addClaim(request))
 			pending <- reportAnswer{vm, err}
 			d.signal.Notify()
 		})

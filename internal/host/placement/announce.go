@@ -173,6 +173,12 @@ func (table *Table) GetReport(id model.VMID) model.Claim {
 	return table.newClaim(record, record.chain)
 }
 
+// GetClaim returns the location of the VM id with its whole chain. The location is zero for RoleNone.
+func (table *Table) GetClaim(id model.VMID) model.Claim {
+	record := table.getRecord(id)
+	return table.newClaim(record, record.chain)
+}
+
 // RepeatReports makes the location of every running VM a report again.
 func (table *Table) RepeatReports() {
 	for id, record := range table.records {

@@ -114,7 +114,10 @@ func (f *Follower) SetState(state State, trigger string) {
 	f.applyChange(func() error {
 		f.state = state
 		f.hasRun = f.hasRun || state == StateRunning
-		return f.applyStateLocked(trigger)
+		if err := f.applyStateLocked(trigger); err != nil || !f.hasRun || !f.record.Domain.GetRestoredPaused() {
+			return err
+		}
+		return f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Domain.RestoredPaused = false })
 	})
 }
 

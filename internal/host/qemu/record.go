@@ -13,6 +13,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/atomicfile"
+	"github.com/ovgate/ovgate/internal/host/process"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 const (
@@ -70,10 +72,31 @@ func (set *Set) RestoreFollowers() (exited []*ovgatev1.QEMURecord, err error) {
 			err = os.Remove(path)
 		}
 		if err != nil {
+			set.unfollowed = append(set.unfollowed, record)
 			set.Logger.Warn("a QEMU process is not followed until it is attached again", "path", path, "error", err)
 		}
 	}
 	return exited, nil
+}
+
+// ListUnfollowed returns the VMs whose process RestoreFollowers could not follow, unless that is known to have exited.
+func (set *Set) ListUnfollowed() (ids []model.VMID) {
+	for _, record := range set.unfollowed {
+		id, err := model.ParseVMID(record.GetVm().GetId())
+		if err != nil {
+			continue // The file is damaged.
+		}
+		running, err := process.Open(int(record.Process.GetPid()))
+		hasExited := errors.Is(err, syscall.ESRCH)
+		if err == nil {
+			hasExited = running.Start != record.ProcessStart
+			running.Close()
+		}
+		if !hasExited {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func readRecord(path string) (*ovgatev1.QEMURecord, error) {

@@ -47,6 +47,8 @@ type Set struct {
 	// mutex guards byID for readers without commandMutex. A writer holds both.
 	mutex sync.Mutex
 	byID  map[model.VMID]*Follower
+	// unfollowed holds the records for which RestoreFollowers has failed. It is immutable after that call.
+	unfollowed []*ovgatev1.QEMURecord
 }
 
 // NewSet returns an empty Set whose followers end with ctx.
