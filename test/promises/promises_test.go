@@ -87,13 +87,17 @@ func TestSavedHistory(t *testing.T) {
 }
 
 func TestFleetKeepsPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	checkHistory(recordHistory(t, newFleetScenario("fleet"))).report(t, append(fleetRules, ruleEpoch)...)
 }
 
 // TestPublishedServicesKeepPromises has the fleet's faults, and clients without the client library.
 func TestPublishedServicesKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newFleetScenario("published")
 	// The port of each removed VM stays in quarantine.
 	s.publishesServices, s.upFlags = true, []string{"--publish", "--control-flag=--tenant-public-ports=10000"}
@@ -103,7 +107,9 @@ func TestPublishedServicesKeepPromises(t *testing.T) {
 
 // TestLossyTunnelsKeepPromises loses and reorders datagrams throughout. That is no recorded fault, so it excuses no stall.
 func TestLossyTunnelsKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newScenario("lossy")
 	s.duration = max(s.duration, 25*time.Second)
 	s.setupCommand = strings.Fields("fault network --loss 0.01 --reorder 0.05 --duplicate 0.01")
@@ -122,7 +128,9 @@ func newAgentScenario(name string) scenario {
 // TestRestartedAgentsKeepPromises is a patch wave: the agents' disks hold the connections and
 // verdicts of incarnations whose addresses and ports are in use again.
 func TestRestartedAgentsKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newAgentScenario("agents")
 	s.duration = max(s.duration, 75*time.Second)
 	s.gatewayCount, s.idleClientCount = 2, 1000
@@ -141,7 +149,9 @@ func TestRestartedAgentsKeepPromises(t *testing.T) {
 
 // TestInterruptedMigrationsKeepPromises freezes or restarts an agent at each call of a migration.
 func TestInterruptedMigrationsKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newAgentScenario("migrations")
 	s.schedules = []faultSchedule{
 		{listMigrationFaults(), 600 * time.Millisecond},
@@ -153,7 +163,9 @@ func TestInterruptedMigrationsKeepPromises(t *testing.T) {
 
 // TestPartitionsKeepPromises has even numbers of gateways and hosts, so that a side can have exactly half of them.
 func TestPartitionsKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newScenario("partitions")
 	s.gatewayCount = 4
 	s.schedules = []faultSchedule{{append(listPartitionFaults(), addGatewayLoss(gatewayDrain), addGatewayLoss(controlOutage)), 3 * time.Second}}
@@ -163,7 +175,9 @@ func TestPartitionsKeepPromises(t *testing.T) {
 
 // TestRestoredStoresKeepPromises returns the store to earlier states, while an operator drains and restarts gateways.
 func TestRestoredStoresKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newScenario("restores")
 	// A restore would undo the registration of a new VM.
 	s.keepsVMs = true
@@ -177,7 +191,9 @@ func TestRestoredStoresKeepPromises(t *testing.T) {
 
 // TestGuestsKeepPromises has a client timeout below the slow readers' delay, faults inside the guests, and the commands as clients.
 func TestGuestsKeepPromises(t *testing.T) {
-	allowParallelRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
 	s := newScenario("guests")
 	s.duration = max(s.duration, 45*time.Second)
 	s.upFlags = []string{"--client-timeout", "5s"}

@@ -102,8 +102,7 @@ type run struct {
 	drainProbes        sync.WaitGroup
 }
 
-// recordHistory runs s on a new cluster.
-func recordHistory(t *testing.T, s scenario) *history {
+func requirePrivileges(t *testing.T) {
 	if _, err := exec.LookPath("nft"); err != nil || os.Geteuid() != 0 {
 		const reason = "linux VMs and partitions need root, and the guests' firewalls need nft"
 		if os.Getenv("CI") == "true" {
@@ -111,6 +110,11 @@ func recordHistory(t *testing.T, s scenario) *history {
 		}
 		t.Skip(reason)
 	}
+}
+
+// recordHistory runs s on a new cluster.
+func recordHistory(t *testing.T, s scenario) *history {
+	requirePrivileges(t)
 	// The small range and the short quarantine make gateways reuse addresses within the run.
 	flags := append([]string{"--seed", fmt.Sprint(s.seed), "--hosts", "4", "--gateways", fmt.Sprint(s.gatewayCount), "--gateway-cores", "2", "--ingress-range", "198.19.240.0/28", "--control-flag=--ingress-quarantine=10s"}, s.upFlags...)
 	if s.hasStandaloneAgents {

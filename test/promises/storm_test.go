@@ -73,6 +73,9 @@ func (r *run) createVM(s *slot, host string) error {
 // getGuestProgram returns this test program, built without the race detector. A guest runs no code
 // of the product, and its delays would count as stalls.
 var getGuestProgram = sync.OnceValues(func() (string, error) {
+	if program := os.Getenv(guestProgramVariable); program != "" {
+		return program, nil
+	}
 	if info, _ := debug.ReadBuildInfo(); !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return os.Args[0], nil
 	}

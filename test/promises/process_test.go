@@ -1,0 +1,51 @@
+package promises
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// guestProgramVariable is set in the process of one test, and names the guest program that its parent has built.
+const guestProgramVariable = "OVGATE_TEST_GUEST_PROGRAM"
+
+// runInOwnProcess runs the test again in a new process, beside other tests, and returns true in that copy.
+//
+// The recorder's own delays count as stalls. The race detector stops a whole process whenever it resets
+// its shadow memory, and both the frequency and the length of those stops grow with the process's load.
+func runInOwnProcess(t *testing.T) (isOwnProcess bool) {
+	t.Helper()
+	requirePrivileges(t)
+	if os.Getenv(guestProgramVariable) != "" {
+		return true
+	}
+	allowParallelRun(t)
+	guestProgram, err := getGuestProgram()
+	if err != nil {
+		t.Fatal(err)
+	}
+	arguments := []string{"-test.run=^" + t.Name() + "$", "-test.v"}
+	flag.Visit(func(option *flag.Flag) {
+		if !strings.HasPrefix(option.Name, "test.") {
+			arguments = append(arguments, "-"+option.Name+"="+option.Value.String())
+		}
+	})
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env = append(os.Environ(), guestProgramVariable+"="+guestProgram, "OVGATE_TEST_BIN="+filepath.Dir(harness.GetBinary(t, "ovgate")))
+	// The parent-death signal is tied to the thread that starts the process.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	output, err := command.CombinedOutput()
+	if t.Logf("%s", output); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
+		t.Fatalf("the test's process reported no pass, and ended with error %v", err)
+	}
+	return false
+}
