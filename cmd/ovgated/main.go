@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ovgate/ovgate/internal/strictflag"
 	"github.com/ovgate/ovgate/internal/version"
 )
 
@@ -26,6 +27,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newInitCommand(), newCACommand(), newControlCommand(), newRestoreCommand(), newCreateStoreCommand(), newGatewayCommand(), newHostCommand())
+	strictflag.UseDecimalIntegers(root)
 	// The first signal ends the command's context. The second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -37,12 +37,22 @@ func TestMistakesAreOneLineWithACode(t *testing.T) {
 		"conect": 2, "tenant creat": 2, "connect a": 2, "connect a 0": 2, "connect a 7 extra": 2, "forward a 70000:7": 2, "forward a :7": 2,
 		"vm list -o yaml": 2, "vm list --connect-timeout 0": 2, "overlay create a": 2, "token create --role root": 2, "token create --vm=": 2,
 		"ssh a;b": 2, "ssh -- -oProxyCommand=x": 2, "ssh @a": 2, "login --token-stdin": 2,
+		"service publish a --allow=": 2, "service publish a --allow 10.0.0.0/8 --allow=": 2,
 		"connect a 7": 1, "vm list": 1, "ssh a": 1,
 	} {
 		status, stdout, stderr := runCommand(t, strings.Fields(line)...)
 		expectedPrefix := map[int]string{1: "ovgate: invalid_config: ", 2: "ovgate: invalid_argument: "}[expectedStatus]
 		if status != expectedStatus || stdout != "" || !strings.HasPrefix(stderr, expectedPrefix) || strings.Count(stderr, "\n") != 1 {
 			t.Errorf("%s: got status %d, stdout %q and stderr %q, expected status %d and one line after %q", line, status, stdout, stderr, expectedStatus, expectedPrefix)
+		}
+	}
+}
+
+func TestNumbersWithLeadingZerosAreDecimal(t *testing.T) {
+	command, _, err := (&application{}).newRootCommand().Find([]string{"service", "create"})
+	for text, expected := range map[string]string{"0022": "22", "080": "80", "000": "0", "100": "100"} {
+		if err := cmp.Or(err, command.ParseFlags([]string{"--port", text})); err != nil || command.Flag("port").Value.String() != expected {
+			t.Errorf("--port %s is %s with error %v, expected %s", text, command.Flag("port").Value, err, expected)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/strictflag"
 	"github.com/ovgate/ovgate/internal/version"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -117,6 +118,9 @@ func (app *application) newRootCommand() *cobra.Command {
 	addGroup(root, "Setup commands:", app.newLoginCommand(), app.newConfigSSHCommand(), app.newDoctorCommand())
 	addGroup(root, "Tenant commands:", app.newTenantCommand(), app.newOverlayCommand(), app.newTokenCommand(), app.newVMCommand(), app.newServiceCommand(), app.newSessionCommand())
 	addGroup(root, "Fleet commands:", app.newStatusCommand(), app.newGatewayCommand(), app.newHostCommand(), app.newNodeCommand(), app.newLeaseCommand(), app.newBackupCommand())
+	strictflag.UseDecimalIntegers(root)
+	// An unset shell variable must not yield a token for every VM, or a service for every source.
+	strictflag.RefuseEmptyLists(root)
 	return root
 }
 

@@ -93,13 +93,6 @@ admin also manages its tenant, and an operator manages the fleet.`,
 			return app.printResult(response, "%s", response.Secret)
 		}),
 	}
-	create.PreRunE = func(*cobra.Command, []string) error {
-		// An unset shell variable must not yield a token for every VM.
-		if create.Flags().Changed("vm") && len(request.Vms) == 0 {
-			return newUsageError("--vm is empty, expected a VM's name")
-		}
-		return nil
-	}
 	create.Flags().StringVar(&request.User, "user", "", "the `USER` that audit records and session listings name")
 	create.Flags().StringSliceVar(&request.Vms, "vm", nil, "restrict the token to this `VM` (repeatable)")
 	create.Flags().DurationVar(&lifetime, "ttl", 0, "the token's lifetime (default: unlimited)")

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -174,7 +175,19 @@ func (checker *checker) checkLeaf(node *yaml.Node, targetType reflect.Type, fiel
 	if err != nil {
 		return checker.errorf(node, field, "%v", err)
 	}
+	if isReadAsOctal(node, value.Elem()) {
+		return checker.errorf(node, field, "value %s has a leading zero, which YAML reads as octal", describeNode(node))
+	}
 	return nil
+}
+
+// isReadAsOctal reports whether value differs from the decimal number that node shows.
+func isReadAsOctal(node *yaml.Node, value reflect.Value) bool {
+	number, err := strconv.ParseInt(node.Value, 10, 64)
+	if err != nil || hasUnmarshaler(value.Type()) {
+		return false
+	}
+	return (value.CanInt() && value.Int() != number) || (value.CanUint() && value.Uint() != uint64(number))
 }
 
 // isTruncated reports whether the library dropped the fractional part of node to store it in value.

@@ -77,6 +77,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"\nrange: 10.0.0.0", "c.yaml:2: range: netip.ParsePrefix"},
 		{"peers:\n- name: a\n- name: b\n  port: 70000", `c.yaml:4: peers[1].port: value is "70000"`},
 		{"peers:\n- port: 1", "c.yaml:2: peers[0].name: required field is missing"},
+		{"count: 0100\n", `c.yaml:1: count: value "0100" has a leading zero, which YAML reads as octal`},
 		{"peers:\n-\n", "c.yaml:2: peers[0]: list element is empty"},
 		{"peers: {name: a}", "c.yaml:1: peers: value is a mapping, expected a list"},
 		{"limits: {a: [1]}", "c.yaml:1: limits.a: value is a list"},
