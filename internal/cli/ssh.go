@@ -64,7 +64,8 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if err != nil {
 		return nil, err
 	}
-	arguments := []string{"-o", "ProxyCommand=" + proxyCommand}
+	// The argument names a VM, so no alias of that name may select another VM's host key.
+	arguments := []string{"-o", "ProxyCommand=" + proxyCommand, "-o", "HostName=" + vm + sshHostSuffix}
 	if app.tenant != "" {
 		// VMs of different tenants can have the same name, but not the same host key.
 		arguments = append(arguments, "-o", "HostKeyAlias="+vm+"."+app.tenant+sshHostSuffix)
@@ -147,7 +148,11 @@ func (app *application) formatOwnCommand(name string, arguments ...string) (stri
 		}
 		words = append(words, "--tenant", app.tenant)
 	}
-	words = append(words, arguments...)
+	return formatShellCommand(append(words, arguments...))
+}
+
+// formatShellCommand protects words from the shell and from OpenSSH's tokens.
+func formatShellCommand(words []string) (string, error) {
 	for index, word := range words {
 		if strings.ContainsFunc(word, unicode.IsControl) {
 			return "", newFailure(codeInvalidArgument, "use another path", "%q has a control character, which a ProxyCommand cannot hold", word)

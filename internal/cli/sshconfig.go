@@ -26,12 +26,12 @@ const (
 )
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
-	var path, expectedScope string
+	var path, expectedScope, aliasHost, aliasFile string
 	var isDryRun, isRemoval bool
 	command := &cobra.Command{
 		Use:   "config-ssh",
 		Short: "Let ssh, scp, rsync and editors reach every VM as VM.ovgate",
-		Long: `Add a "Host *.ovgate" block to the OpenSSH configuration, or update it. Every other line stays as
+		Long: `Add a block for *.ovgate to the OpenSSH configuration, or update it. Every other line stays as
 it is. A new block goes first, because ssh uses the first value that it finds.`,
 		Example: `  ovgate config-ssh
   scp report.pdf alice@web-1.ovgate:
@@ -41,6 +41,9 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 			if expectedScope != "" {
 				return app.checkScope(expectedScope)
 			}
+			if aliasFile != "" {
+				return app.checkAlias(aliasHost, aliasFile)
+			}
 			return app.runConfigSSH(path, isDryRun, isRemoval)
 		},
 	}
@@ -48,22 +51,29 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the block")
 	command.Flags().StringVar(&expectedScope, "check-scope", "", "only check that the token and the tenant are those of the block with this `SCOPE`")
-	mustSucceed(command.Flags().MarkHidden("check-scope"))
+	command.Flags().StringVar(&aliasHost, "check-alias", "", "only check that `HOST` is an alias of a VM")
+	command.Flags().StringVar(&aliasFile, "alias-file", "", "`PATH` of the block's file for --check-alias, in base64")
+	command.MarkFlagsRequiredTogether("check-alias", "alias-file")
+	for _, name := range []string{"check-scope", "check-alias", "alias-file"} {
+		mustSucceed(command.Flags().MarkHidden(name))
+	}
 	return command
 }
 
-func (app *application) formatBlock() ([]string, error) {
-	proxyCommand, proxyErr := app.formatProxyCommand(originalHostToken)
-	aliasCommand, aliasErr := app.formatProxyCommand(hostNameToken)
-	controlPathLines, controlErr := app.formatControlPathLines()
-	return slices.Concat(
-		// An alias's HostName is known only in the final pass, where it also matches the Host line.
-		[]string{blockBegin, "Match final host *" + sshHostSuffix, "    ProxyCommand " + aliasCommand},
-		[]string{"Host *" + sshHostSuffix, "    ProxyCommand " + proxyCommand},
-		controlPathLines,
-		// "Host *" makes the user's options that follow the block apply to all hosts again.
-		[]string{"Host *", blockEnd},
-	), cmp.Or(proxyErr, aliasErr, controlErr)
+func (app *application) formatBlock(path string) ([]string, error) {
+	aliasCriteria, err := listAliasCriteria(path)
+	lines := []string{blockBegin}
+	addHosts := func(criteria, hostToken string) {
+		match, matchErr := app.formatScopedMatch(criteria)
+		proxyCommand, proxyErr := app.formatProxyCommand(hostToken)
+		lines, err = append(append(lines, match...), "    ProxyCommand "+proxyCommand), cmp.Or(err, proxyErr, matchErr)
+	}
+	for _, criteria := range aliasCriteria {
+		addHosts(criteria, hostNameToken)
+	}
+	addHosts("originalhost *"+sshHostSuffix, originalHostToken)
+	// "Host *" makes the user's options that follow the block apply to all hosts again.
+	return append(lines, "Host *", blockEnd), err
 }
 
 func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) error {
@@ -77,7 +87,7 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) erro
 	var block []string
 	if !isRemoval {
 		var err error
-		if block, err = app.formatBlock(); err != nil {
+		if block, err = app.formatBlock(path); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -28,13 +27,7 @@ func (app *application) getScope(config client.Config) string {
 
 // scopeControlPath returns the options that must precede arguments, if ssh would use a control socket with them.
 func scopeControlPath(arguments []string, scope, vm string) []string {
-	// If ssh refuses the arguments, it does so again in the real run.
-	output, _ := exec.Command("ssh", append([]string{"-G"}, arguments...)...).Output()
-	settings := map[string]string{}
-	for line := range strings.Lines(string(output)) {
-		name, value, _ := strings.Cut(strings.TrimRight(line, "\r\n"), " ")
-		settings[name] = value
-	}
+	settings, _ := querySSHSettings(nil, arguments...)
 	path := settings["controlpath"]
 	if path == "" || path == "none" {
 		return nil
@@ -43,26 +36,24 @@ func scopeControlPath(arguments []string, scope, vm string) []string {
 	return []string{"-o", `ControlPath="` + strings.NewReplacer(`%`, `%%`, `\`, `\\`, `"`, `\"`).Replace(path) + `"`}
 }
 
-// formatControlPathLines returns the part of the managed block that scopes the control sockets. The
-// block outlasts a login and applies to any OVGATE_TOKEN, so ssh shares no connection in another scope.
-func (app *application) formatControlPathLines() ([]string, error) {
+// formatScopedMatch returns the lines that scope the control sockets of the hosts that meet criteria.
+// Further settings for those hosts may follow. The block outlasts a login and applies to any
+// OVGATE_TOKEN, so ssh shares no connection in another scope.
+func (app *application) formatScopedMatch(criteria string) ([]string, error) {
+	match := "Match " + criteria
 	if runtime.GOOS == "windows" {
-		return nil, nil // Its OpenSSH has no control sockets.
+		return []string{match}, nil // Its OpenSSH has no control sockets.
 	}
 	// The block may be written before the first login. That scope has an empty token.
 	config, _ := app.loadConfig()
 	scope := app.getScope(config)
 	check, err := app.formatOwnCommand("config-ssh", "--check-scope", scope)
 	var lines []string
-	for _, criterion := range []string{"originalhost", "final !originalhost *" + sshHostSuffix + " host"} {
-		match := "Match " + criterion + " *" + sshHostSuffix
-		// The argument of exec cannot hold a double quote.
-		if !strings.Contains(check, `"`) {
-			lines = append(lines, match+` exec "`+check+`"`, "    ControlPath ~/.ssh/"+scope+"%C")
-		}
-		lines = append(lines, match, "    ControlPath none")
+	// The argument of exec cannot hold a double quote.
+	if !strings.Contains(check, `"`) {
+		lines = []string{match + ` exec "` + check + `"`, "    ControlPath ~/.ssh/" + scope + "%C"}
 	}
-	return lines, err
+	return append(lines, match, "    ControlPath none"), err
 }
 
 // checkScope is the command that the managed block runs.

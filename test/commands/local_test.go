@@ -173,3 +173,29 @@ func TestSSHAliasSurvivesAnUpgradeOfTheProgram(t *testing.T) {
 	check(t, errors.Join(os.Remove(oldVersion), os.Remove(link), os.Symlink(harness.GetBinary(t, "ovgate"), link)))
 	expectText(t, runProgram(t, cluster.NewCommand("ssh", "-F", config, "Box", "echo reached")), "reached")
 }
+
+func TestSSHAliasSharesNoConnectionAfterALogin(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	cluster.RunSim("vm", "create", "web", "--kind", "linux")
+	cluster.RunOvgate("tenant", "create", "staging")
+	server, directory := cluster.StartSSHServer("web"), t.TempDir()
+	path := filepath.Join(directory, "config")
+	const aliases = "Host database Box.ovgate\nHostName web.ovgate\nHost *\nControlMaster auto\nControlPersist 10\nControlPath ./shared-%%h\n"
+	check(t, os.WriteFile(path, fmt.Appendf(nil, aliases+"User root\nBatchMode yes\nIdentityFile %s\nUserKnownHostsFile %s\n", server.IdentityFile, server.KnownHostsFile), 0o600))
+	newCommand := func(tenant, host string) *exec.Cmd {
+		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", path, "--dry-run")
+		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
+		command := cluster.NewCommand("ssh", "-F", path, host, "echo $SSH_CONNECTION")
+		command.Dir = directory
+		return command
+	}
+	// The VM Box has no SSH server.
+	for _, host := range []string{"database", "Box.ovgate"} {
+		if first, second := runProgram(t, newCommand("demo", host)), runProgram(t, newCommand("demo", host)); first != second {
+			t.Errorf("two commands for %s used the connections %q and %q, expected a shared one", host, first, second)
+		}
+		_, err := harness.Run(newCommand("staging", host))
+		expectFailure(t, err, "Connection closed by")
+	}
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+)
+
+const userSSHConfig = `Host database
+    HostName db.ovgate
+Host old.ovgate
+    HostName new.ovgate
+Host staging
+    HostName db.ovgate
+    ProxyCommand ovgate connect --tenant staging db 22
+Host bastion
+    HostName bastion.corp.example
+Host *.corp.example
+    User deploy
+    ForwardAgent yes
+Host *
+    ProxyCommand corporate-proxy
+    ControlMaster auto
+    ControlPath /tmp/shared-%h
+`
+
+func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
+	testenv.RequireProgram(t, "ssh")
+	directory := t.TempDir()
+	t.Chdir(directory)
+	path := filepath.Join(directory, `the "user's" config`)
+	if err := os.WriteFile(path, []byte(userSSHConfig), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	getSettings := func(arguments ...string) map[string]string {
+		settings, _ := querySSHSettings(nil, append([]string{"-F", path}, arguments...)...)
+		return settings
+	}
+	original := map[string]map[string]string{}
+	for _, host := range []string{"bastion", "web.corp.example", "staging", "a'$(>injected)'", "$(>injected)"} {
+		original[host] = getSettings(host)
+	}
+	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", path, "--config", "config.yaml"); status != 0 {
+		t.Fatal(stderr)
+	}
+	for host, expected := range original {
+		if settings := getSettings(host); !maps.Equal(settings, expected) {
+			maps.DeleteFunc(settings, func(name, value string) bool { return expected[name] == value })
+			t.Errorf("the block changed the settings of %q to %v", host, settings)
+		}
+	}
+	if _, err := os.Stat("injected"); err == nil {
+		t.Error("the shell interpreted a host name")
+	}
+	// Without a login, no scope has a shared connection.
+	for arguments, token := range map[string]string{"Web.ovgate": "%n", "database": "%h", "old.ovgate": "%h", "-o HostName=db.ovgate other": "%h"} {
+		settings := getSettings(strings.Fields(arguments)...)
+		if proxy, socket := settings["proxycommand"], settings["controlpath"]; !strings.HasSuffix(proxy, " --ssh-host -- '"+token+"' %p") || socket != "" {
+			t.Errorf("ssh %s has ProxyCommand %q and ControlPath %q, expected a session to %s and no control socket", arguments, proxy, socket, token)
+		}
+	}
+}
