@@ -26,10 +26,7 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 	}
 	defer pool.transport.CloseIdleConnections()
 	hash := sha256.Sum256([]byte(token))
-	hintOnly := credential{serverName: newCredential(token).serverName}
-	response, broker, failure := callBrokers(ctx, pool, hintOnly, func(ctx context.Context) (*ovgatev1.GetAuthorityResponse, error) {
-		return pool.service.GetAuthority(ctx, &ovgatev1.GetAuthorityRequest{TokenHint: admission.TokenHint(hash[:])})
-	})
+	response, broker, failure := requestAuthority(ctx, pool, newCredential(token), hash[:])
 	if failure != nil {
 		return "", failure
 	}
@@ -42,4 +39,25 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 		}
 	}
 	return string(response.CaPem), nil
+}
+
+// IsSameCluster reports whether previousCA, an earlier Config.CA, belongs to the cluster of this Client.
+// If the two have no certificate in common, it asks a broker for the signed replacements of the CA.
+func (client *Client) IsSameCluster(ctx context.Context, previousCA string) (bool, error) {
+	if pki.IsSameCluster([]byte(client.ca), []byte(previousCA), nil) {
+		return true, nil
+	}
+	hash := sha256.Sum256([]byte(client.credential.token))
+	response, _, failure := requestAuthority(ctx, client.brokers, client.credential, hash[:])
+	if failure != nil {
+		return false, failure
+	}
+	return pki.IsSameCluster([]byte(client.ca), []byte(previousCA), response.Rotations), nil
+}
+
+// requestAuthority sends the token's hint, and not the token.
+func requestAuthority(ctx context.Context, pool *brokerPool, holder credential, tokenHash []byte) (*ovgatev1.GetAuthorityResponse, *broker, *Error) {
+	return callBrokers(ctx, pool, credential{serverName: holder.serverName}, func(ctx context.Context) (*ovgatev1.GetAuthorityResponse, error) {
+		return pool.service.GetAuthority(ctx, &ovgatev1.GetAuthorityRequest{TokenHint: admission.TokenHint(tokenHash)})
+	})
 }

@@ -25,6 +25,8 @@ type Info struct {
 	// VM and VMID identify the VM, which for a service is the chosen backend.
 	VM   string
 	VMID string
+	// Tenant owns the VM.
+	Tenant string
 	// IngressEndpoint is the source IP:PORT that the guest sees.
 	IngressEndpoint string
 }

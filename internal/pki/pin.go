@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -74,6 +75,13 @@ func VerifyAuthorities(caPEM []byte, pin string, rotations []*ovgatev1.Signed) e
 		}
 	}
 	return nil
+}
+
+// IsSameCluster reports whether caPEM has a CA of previousPEM, or follows from one by rotations.
+func IsSameCluster(caPEM, previousPEM []byte, rotations []*ovgatev1.Signed) bool {
+	return slices.ContainsFunc(parseCertificates(previousPEM), func(previous *x509.Certificate) bool {
+		return slices.ContainsFunc(parseCertificates(caPEM), previous.Equal) || VerifyAuthorities(caPEM, computePin(previous), rotations) == nil
+	})
 }
 
 var errNoAuthority = errors.New("parse CA: no PEM certificate found")
