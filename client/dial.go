@@ -32,6 +32,9 @@ const resultTimeout = 7 * time.Second
 // attempt's whole cost has been paid, and the guest may have its connection.
 const minOpenTimeout = 1500 * time.Millisecond
 
+// minEarlyDataTimeout is the 5 s for which a gateway repeats its SYN, and the time for its answer to arrive.
+const minEarlyDataTimeout = 5500 * time.Millisecond
+
 const (
 	// maxRestartCount limits the restarts of one Dial's connect timeout.
 	maxRestartCount           = 3
@@ -210,7 +213,8 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 // presentTicket opens the session of conn, and accounts for the result in state. The failure has
 // CodeGatewayLost only if the guest may have received early data.
 func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovgatev1.Signed, witnesses []string, state *dialState) *Error {
-	if state.peek != nil {
+	// Early data makes an unanswered ticket final, so the wait must outlast the gateway's wait for the guest.
+	if state.peek != nil && state.attemptDeadline-readClock() >= minEarlyDataTimeout {
 		buffer := make([]byte, frame.MaxEarlyDataSize)
 		conn.earlyData = buffer[:state.peek(buffer)]
 	}
@@ -305,7 +309,7 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 	// The session ID serves error messages until Opened confirms it; the gateway checks the ticket.
 	var content ovgatev1.Ticket
 	if proto.Unmarshal(ticket.GetPayload(), &content) == nil {
-		conn.info.SessionID = formatSessionID(content.Id)
+		conn.info.SessionID, conn.info.Tenant = formatSessionID(content.Id), content.Tenant
 	}
 	conn.brokerWitnesses = internEndpoints(witnesses)
 	conn.gatewayWitnesses = internEndpoints(nil)

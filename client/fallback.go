@@ -180,7 +180,7 @@ func (client *Client) openFallback(ctx context.Context, encoded []byte, state *d
 }
 
 // isGuestResult reports whether a conditional ticket's result stands. Any other says nothing about
-// the broker's answer: the name may belong to a new VM, for example.
+// the broker's answer: the name may belong to a new VM, or a service may have further backends.
 func isGuestResult(failure *Error) bool {
 	if failure == nil {
 		return true
@@ -188,8 +188,6 @@ func isGuestResult(failure *Error) bool {
 	switch failure.Code {
 	case CodeGatewayLost, CodeClientTimeout, CodeConnectionReset:
 		return true // The guest may have received early data.
-	case CodeConnectionRefused:
-		return failure.Cause == ""
 	}
 	return false
 }

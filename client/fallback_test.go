@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
@@ -51,6 +52,22 @@ func TestEarlyDataIsRepeatedOnlyIfDiscarded(t *testing.T) {
 	paused.sendMessage(frame.TypeReset, lost)
 	cluster.acceptTicket().reset()
 	expectCode(t, receive(t, results), CodeGatewayLost)
+}
+
+// The second gateway's wait for the guest would end after the attempt.
+func TestEarlyDataDoesNotHideAnUnansweredSYN(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.broker.tickets.Offers = append(cluster.broker.tickets.Offers, cluster.startGateway(admission.Config{}))
+	client, results := cluster.newClient(Options{}), make(chan error, 1)
+	go func() {
+		_, _, err := client.DialEarly(t.Context(), testTarget, func(buffer []byte) int { return copy(buffer, "request") })
+		results <- err
+	}()
+	first := cluster.acceptTicket()
+	time.Sleep(5 * time.Second)
+	first.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, Cause: ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED})
+	cluster.acceptTicket()
+	expectCode(t, receive(t, results), CodeConnectionRefused)
 }
 
 func TestLateTicketHasTimeForItsAnswer(t *testing.T) {

@@ -159,8 +159,10 @@ func (client *Client) openStandby(ctx context.Context, ready *standby, state *di
 		return nil, &Error{Code: CodeIngressUnavailable, Step: StepGateway, Message: err.Error()}
 	}
 	reserved := max(resultTimeout-ready.openTimeout, 0)
-	state.attemptDeadline -= reserved
+	// Nothing reads an idle connection, so its gateway may have ended. With early data, that failure would be final.
+	peek := state.peek
+	state.attemptDeadline, state.peek = state.attemptDeadline-reserved, nil
 	failure := client.presentTicket(ctx, ready.conn, ready.tickets.Standby.Ticket, ready.tickets.Witnesses, state)
-	state.attemptDeadline += reserved
+	state.attemptDeadline, state.peek = state.attemptDeadline+reserved, peek
 	return ready.conn, failure
 }
