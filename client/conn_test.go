@@ -127,6 +127,19 @@ func TestSlowReaderLearnsOfResetBeforeBufferedData(t *testing.T) {
 	expectCode(t, err, CodeHostTimeout)
 }
 
+func TestLateReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
+	conn, leg := openSession(t)
+	leg.send(encodeFrame(frame.TypeData, []byte("last message")))
+	leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET})
+	receive(t, conn.Done())
+	time.Sleep(resetGracePeriod + time.Millisecond)
+	data, err := io.ReadAll(conn)
+	expectCode(t, err, CodeConnectionReset)
+	if string(data) != "last message" {
+		t.Fatalf("read %q, expected the last message", data)
+	}
+}
+
 func TestCompleteStreamSurvivesLaterReset(t *testing.T) {
 	conn, leg := openSession(t)
 	leg.send(append(encodeFrame(frame.TypeData, []byte("all")), encodeFrame(frame.TypeFin, nil)...))

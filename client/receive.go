@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// resetGracePeriod is the time after a reset for which Read still returns the bytes that came
-	// before it. A prompt reader gets a server's last message, and a slow one learns of the reset
-	// without first working through a whole window.
+	// resetGracePeriod is the time after a failure for which Read still returns the bytes that came
+	// before it, so that a slow reader learns of a lost gateway without working through a whole window.
+	// It does not apply to CodeConnectionReset, whose bytes may end with a server's last message.
 	resetGracePeriod = 250 * time.Millisecond
 	// deadlineGranularity limits how often a busy session moves its socket's read deadline.
 	deadlineGranularity = 50 * time.Millisecond
@@ -230,7 +230,7 @@ func (conn *Conn) waitForData() error {
 		switch {
 		case conn.isClosed:
 			return net.ErrClosed
-		case isTruncated && (conn.received.isEmpty() || readClock()-conn.endedAt > resetGracePeriod):
+		case isTruncated && (conn.received.isEmpty() || conn.hasGracePeriodEnded()):
 			conn.received.clear()
 			return conn.failure
 		case conn.readDeadline.hasPassed():
@@ -242,6 +242,19 @@ func (conn *Conn) waitForData() error {
 		}
 		conn.readable.Wait()
 	}
+}
+
+// hasGracePeriodEnded requires the mutex, and a failed session.
+func (conn *Conn) hasGracePeriodEnded() bool {
+	return conn.failure.Code != CodeConnectionReset && readClock()-conn.endedAt > resetGracePeriod
+}
+
+// HasReceivedFin reports whether the guest's whole stream has arrived. Read then returns all of it
+// and io.EOF, whatever happens to the session.
+func (conn *Conn) HasReceivedFin() bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.finReceived
 }
 
 // consumeAndUnlock returns the credit for size bytes that left the queue, and releases the mutex.

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -15,8 +17,8 @@ import (
 	"github.com/ovgate/ovgate/client"
 )
 
-// hangupTimeout is the time for which a session may still end in order after SIGHUP. OpenSSH sends
-// that signal to its ProxyCommand right after writing its last message.
+// hangupTimeout is the time for which a session may still end in order after SIGHUP, with --ssh-host.
+// OpenSSH sends that signal to its ProxyCommand right after writing its last message.
 const hangupTimeout = time.Second
 
 func (app *application) newConnectCommand() *cobra.Command {
@@ -30,7 +32,7 @@ func (app *application) newConnectCommand() *cobra.Command {
 Stdout carries only the guest's bytes, and is closed when the guest ends its stream. The end of
 stdin half-closes the session. The exit status is 0 only if the guest ended its stream in order
 and received every byte of stdin that was read.`,
-		Example: `  ssh -o ProxyCommand='ovgate connect %h %p' web-1
+		Example: `  ssh -o ProxyCommand='ovgate connect --ssh-host %h %p' web-1
   printf 'GET / HTTP/1.0\r\n\r\n' | ovgate connect service/web 80`,
 		Args:              expectArguments("TARGET", "PORT"),
 		ValidArgsFunction: completeFirstName(app, listVMs),
@@ -48,7 +50,7 @@ and received every byte of stdin that was read.`,
 			if isTerminal(app.In) && !command.Flags().Changed("half-close-timeout") {
 				halfCloseTimeout = idlePollInterval
 			}
-			return app.runWithQueuedMessages(func() error { return app.runConnect(command.Context(), target, halfCloseTimeout) })
+			return app.runWithQueuedMessages(func() error { return app.runConnect(command.Context(), target, halfCloseTimeout, isSSHHost) })
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
@@ -66,9 +68,11 @@ func isTerminal(stream io.Reader) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration) error {
+func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration, isSSHHost bool) error {
 	app.opensOneSession = true
-	local, err := newStandardEnd(app.Streams)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	local, err := newStandardEnd(app.Streams, func() { cancel(fmt.Errorf("read stdin: %w", syscall.ECONNRESET)) })
 	if err != nil {
 		return err
 	}
@@ -79,11 +83,15 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	}
 	conn, sent, err := dialer.DialEarly(ctx, target, func(buffer []byte) int { return peekInput(app.In, buffer) })
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	local.reader = &sentPrefixReader{Reader: local.reader, prefix: sent}
 	hangups := make(chan os.Signal, 1)
-	if !signal.Ignored(syscall.SIGHUP) {
+	// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest.
+	removeSignalHandlers(syscall.SIGINT, syscall.SIGTERM)
+	if !isSSHHost {
+		removeSignalHandlers(syscall.SIGHUP)
+	} else if !signal.Ignored(syscall.SIGHUP) {
 		signal.Notify(hangups, syscall.SIGHUP)
 		defer signal.Stop(hangups)
 	}
@@ -95,6 +103,9 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 			return exitStatus(128 + int(syscall.SIGPIPE)) // The reader of stdout has exited, as head does.
 		}
 		return err
+	case <-ctx.Done():
+		conn.Abort()
+		return context.Cause(ctx)
 	case <-hangups:
 	}
 	select {

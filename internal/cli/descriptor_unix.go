@@ -3,9 +3,13 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -90,12 +94,47 @@ func (shared sharedFile) Write(data []byte) (total int, _ error) {
 	}
 }
 
-func (shared sharedFile) shutDownOutput() error {
+func (shared sharedFile) SyscallConn() (syscall.RawConn, error) { return shared.raw, nil }
+
+func (shared sharedFile) CloseWrite() error {
 	return controlDescriptor(shared.raw, func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_WR) })
 }
 
-// newStandardEnd returns the local end of a session on the standard streams.
-func newStandardEnd(streams Streams) (localEnd, error) {
+// SetLinger is that of net.TCPConn.
+func (shared sharedFile) SetLinger(seconds int) error {
+	var linger unix.Linger
+	if seconds >= 0 {
+		linger = unix.Linger{Onoff: 1, Linger: int32(seconds)}
+	}
+	return controlDescriptor(shared.raw, func(descriptor int) error {
+		return unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger)
+	})
+}
+
+func (shared sharedFile) isTCP() bool {
+	return controlDescriptor(shared.raw, func(descriptor int) error {
+		_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY)
+		return err
+	}) == nil
+}
+
+// timedWriter records the start of each write.
+type timedWriter struct {
+	io.Writer
+	startTime atomic.Pointer[time.Time]
+}
+
+func (writer *timedWriter) Write(data []byte) (int, error) {
+	writer.startTime.Store(new(time.Now()))
+	return writer.Writer.Write(data)
+}
+
+func (writer *timedWriter) getStartTime() time.Time {
+	return *cmp.Or(writer.startTime.Load(), &time.Time{})
+}
+
+// newStandardEnd returns the local end of a session on the standard streams. handleReset is that of newLocalConn.
+func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 	local := localEnd{reader: streams.In, writer: streams.Out, closeWrite: streams.Out.Close}
 	inputFile, isInputFile := streams.In.(*os.File)
 	outputFile, isOutputFile := streams.Out.(*os.File)
@@ -104,12 +143,34 @@ func newStandardEnd(streams Streams) (localEnd, error) {
 	}
 	input, inputErr := newSharedFile(inputFile)
 	output, outputErr := newSharedFile(outputFile)
-	local.reader, local.writer = input, output
+	timed := &timedWriter{Writer: output}
+	local.reader, local.writer, local.getOutputProgress = input, timed, timed.getStartTime
+	if outputErr == nil && output.isTCP() {
+		// Until the end of the guest's stream, every exit of this process sends a reset.
+		outputErr = output.SetLinger(0)
+		local.flushOutput = func() { waitUntilAcknowledged(output.raw) }
+		local.getOutputProgress = func() time.Time { return getLastSendTime(output.raw) }
+		local.closeWrite = func() error {
+			err := output.SetLinger(-1)
+			waitUntilAcknowledged(output.raw)
+			return errors.Join(err, outputFile.Close())
+		}
+	}
 	if err := errors.Join(inputErr, outputErr); err != nil || input.info.Mode()&os.ModeSocket == 0 {
 		return local, err
 	}
-	if os.SameFile(input.info, output.info) {
-		local.closeWrite = output.shutDownOutput // Stdin keeps the socket open, so a close would send no EOF.
+	isOneSocket := os.SameFile(input.info, output.info)
+	if isOneSocket {
+		local.closeWrite = output.CloseWrite // Stdin keeps the socket open, so a close would send no EOF.
+	}
+	if input.isTCP() {
+		conn, err := newLocalConn(input, handleReset)
+		if err != nil {
+			return local, err
+		}
+		if local.reader = conn; isOneSocket {
+			local = conn.newEnd()
+		}
 	}
 	return local, inlineUrgentData(input.raw)
 }

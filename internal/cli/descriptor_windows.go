@@ -35,6 +35,6 @@ func takeSocketError(raw syscall.RawConn) (syscall.Errno, error) {
 func isConnected(syscall.RawConn) bool { return true }
 
 // newStandardEnd returns the local end of a session on the standard streams.
-func newStandardEnd(streams Streams) (localEnd, error) {
+func newStandardEnd(streams Streams, _ func()) (localEnd, error) {
 	return localEnd{reader: streams.In, writer: streams.Out, closeWrite: streams.Out.Close}, nil
 }

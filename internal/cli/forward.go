@@ -212,8 +212,9 @@ func forwardConnection(ctx context.Context, dialer *client.Client, target client
 		conn.Abort()
 		socket.Close()
 	})()
-	if err := relayStreams(conn, localEnd{reader: local, writer: socket, closeWrite: local.CloseWrite}); err != nil {
+	if err := relayStreams(conn, local.newEnd()); err != nil {
+		resetIfAcknowledged(local.raw)
 		return cmp.Or(ctx.Err(), err)
 	}
-	return socket.SetLinger(-1)
+	return nil
 }

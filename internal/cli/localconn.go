@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"io"
-	"net"
 	"sync"
 	"syscall"
 	"time"
@@ -12,16 +11,26 @@ import (
 // resetPollInterval separates the checks of a local connection that is not being read.
 const resetPollInterval = 250 * time.Millisecond
 
-// localConn is a connection that forward has accepted. It notices the peer's reset also while
+// localSocket is a connection that forward has accepted, or a standard stream of connect.
+type localSocket interface {
+	io.ReadWriter
+	syscall.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+}
+
+// localConn is the input from a local TCP connection. It notices the peer's reset also while
 // nothing reads, as when the session waits for a paused VM.
 //
 // A socket reports a reset only once, and then EOF. So the poll, Read and a concurrent write must
 // share what they learn, or the guest would see the orderly end of a truncated stream.
 type localConn struct {
-	socket      *net.TCPConn
+	socket      localSocket
 	raw         syscall.RawConn
 	handleReset func()
 
+	// readMutex is held during Read, and precedes mutex.
+	readMutex sync.Mutex
 	mutex     sync.Mutex
 	timer     *time.Timer
 	isPolling bool
@@ -33,7 +42,7 @@ type localConn struct {
 }
 
 // newLocalConn calls handleReset if it finds a reset between reads. It stops when socket is closed.
-func newLocalConn(socket *net.TCPConn, handleReset func()) (*localConn, error) {
+func newLocalConn(socket localSocket, handleReset func()) (*localConn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -73,15 +82,28 @@ func (local *localConn) startPolling() {
 // collectError records the socket's pending error. It fails if the socket is closed, and requires the mutex.
 func (local *localConn) collectError() error {
 	pending, err := takeSocketError(local.raw)
-	if pending == syscall.EPIPE {
+	// Without a connection or a pending error, a write has taken the error.
+	hasEnded := err == nil && (pending != 0 || (canFindFin && !isConnected(local.raw)))
+	if pending == syscall.EPIPE || (hasEnded && hasReceivedFin(local.raw)) {
 		local.isComplete = true // The reset followed the peer's FIN.
-	} else if pending != 0 {
+	} else if hasEnded {
 		local.isReset = true
 	}
 	return err
 }
 
+// checkComplete reports whether the peer's FIN preceded the failure of a write.
+func (local *localConn) checkComplete() bool {
+	local.readMutex.Lock() // The failure has ended any read.
+	defer local.readMutex.Unlock()
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	return local.collectError() == nil && local.isComplete
+}
+
 func (local *localConn) Read(buffer []byte) (int, error) {
+	local.readMutex.Lock()
+	defer local.readMutex.Unlock()
 	local.mutex.Lock()
 	local.isReading = true
 	local.mutex.Unlock()
@@ -110,9 +132,25 @@ func (local *localConn) checkOrderlyEnd() bool {
 	return local.collectError() == nil && local.isComplete
 }
 
+// CloseWrite returns once the peer has acknowledged the whole stream, because the kernel discards
+// the queue of a closed socket whose peer reads late.
 func (local *localConn) CloseWrite() error {
 	local.mutex.Lock()
 	local.isWriteClosed = true
 	local.mutex.Unlock()
-	return local.socket.CloseWrite()
+	// The stream is complete, so the end of this process must no longer reset it.
+	if err := errors.Join(local.socket.SetLinger(-1), local.socket.CloseWrite()); err != nil {
+		return err
+	}
+	waitUntilAcknowledged(local.raw)
+	return nil
+}
+
+// newEnd returns the local end of a session that has the socket in both directions.
+func (local *localConn) newEnd() localEnd {
+	return localEnd{
+		reader: local, writer: local.socket, closeWrite: local.CloseWrite, isInputComplete: local.checkComplete,
+		flushOutput:       func() { waitUntilAcknowledged(local.raw) },
+		getOutputProgress: func() time.Time { return getLastSendTime(local.raw) },
+	}
 }

@@ -15,14 +15,25 @@ const (
 	// resetFlushTimeout bounds the wait for a blocked local reader after a reset. It covers the
 	// time for which client.Conn still returns the bytes that preceded the reset.
 	resetFlushTimeout = 300 * time.Millisecond
-	idlePollInterval  = 50 * time.Millisecond
+	// stalledOutputTimeout is the time without progress after which a local reader counts as not reading.
+	stalledOutputTimeout = 10 * time.Second
+	// maxDiscardedSize is the input that a failed session takes while it delivers the guest's complete stream.
+	maxDiscardedSize = 16 << 10
+	idlePollInterval = 50 * time.Millisecond
 )
 
 // localEnd is the user's side of a session.
 type localEnd struct {
-	reader     io.Reader
-	writer     io.Writer
+	reader io.Reader
+	writer io.Writer
+	// closeWrite returns once the output no longer depends on this process.
 	closeWrite func() error
+	// flushOutput returns once a reset would discard no output. It may be nil.
+	flushOutput func()
+	// getOutputProgress returns the time at which writer last passed on bytes. It may be nil.
+	getOutputProgress func() time.Time
+	// isInputComplete reports whether the source of reader has ended its stream in order. It may be nil.
+	isInputComplete func() bool
 	// halfCloseTimeout, if not zero, ends the session once the guest's stream has ended and reader
 	// has delivered nothing for this long.
 	halfCloseTimeout time.Duration
@@ -46,7 +57,7 @@ func (reader *idleReader) Read(buffer []byte) (int, error) {
 
 // relayStreams copies both streams and ends conn. It returns nil only if the guest ended its stream in
 // order and acknowledged every byte read from local. A goroutine may remain blocked on local
-// until the caller closes that.
+// until the caller closes that. A failure in one direction does not discard a complete stream in the other.
 func relayStreams(conn *client.Conn, local localEnd) error {
 	defer conn.Abort()
 	input := &idleReader{Reader: local.reader}
@@ -58,12 +69,20 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		}
 		uploaded <- err
 	}()
+	var outputErr error // Valid after a receive from downloaded.
 	go func() {
-		_, err := conn.WriteTo(local.writer)
-		if err == nil {
-			err = local.closeWrite()
+		if _, outputErr = conn.WriteTo(local.writer); outputErr == nil {
+			outputErr = local.closeWrite()
+		} else if conn.Err() != nil && local.flushOutput != nil {
+			local.flushOutput()
 		}
-		downloaded <- err
+		if outputErr == nil || conn.Err() != nil || local.isInputComplete == nil || !local.isInputComplete() {
+			downloaded <- outputErr
+			return
+		}
+		downloaded <- nil
+		// The guest may read only as fast as it can write. The loop below reports the session's error.
+		_, _ = conn.WriteTo(io.Discard)
 	}()
 
 	// Each channel becomes nil once its event has been handled.
@@ -95,10 +114,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 			continue
 		}
 		if downloading != nil && conn.Err() != nil {
-			select {
-			case <-downloading: //nolint:errcheck // It repeats the session's error.
-			case <-time.After(resetFlushTimeout):
-			}
+			finishDownload(conn, local, uploading, downloading)
 		}
 		return err
 	}
@@ -109,7 +125,41 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		return newFailure(codeLocal, "connect again with --half-close-timeout 0",
 			"%d bytes of stdin arrived after the half-close timeout of %v, and may not have reached the guest", lateByteCount, local.halfCloseTimeout)
 	}
-	return nil
+	return outputErr
+}
+
+// finishDownload waits for the download of a failed session: without limit if that is complete, while
+// it progresses after a guest's reset, and otherwise only briefly. uploading is nil if the upload has ended.
+func finishDownload(conn *client.Conn, local localEnd, uploading, downloading <-chan error) {
+	isComplete := conn.HasReceivedFin()
+	if isComplete {
+		// A program that is blocked in a write may never read.
+		mayBeBlocked := make(chan struct{})
+		go func() {
+			if uploading != nil && <-uploading == nil {
+				return
+			}
+			if _, err := io.CopyN(io.Discard, local.reader, maxDiscardedSize); err == nil {
+				close(mayBeBlocked)
+			}
+		}()
+		select {
+		case <-downloading: //nolint:errcheck // The session's error takes precedence.
+			return
+		case <-mayBeBlocked:
+		}
+	}
+	awaitsProgress := local.getOutputProgress != nil && (isComplete || client.GetCode(conn.Err()) == client.CodeConnectionReset)
+	for {
+		select {
+		case <-downloading: //nolint:errcheck // It repeats the session's error.
+			return
+		case <-time.After(resetFlushTimeout):
+		}
+		if !awaitsProgress || time.Since(local.getOutputProgress()) >= stalledOutputTimeout {
+			return
+		}
+	}
 }
 
 // closeSession returns once the guest has acknowledged every byte, or the session has failed.

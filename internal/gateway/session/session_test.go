@@ -308,7 +308,7 @@ func TestScripts(t *testing.T) {
 			"connected data fin eof 24h => guest-data guest-fin Orphaned", "draining 1s => guest-rst release:client_timeout Closed",
 		},
 		"an orphan does not wait for a guest that only writes": {
-			"connected data fin eof guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
+			"connected data fin eof 1h guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
 		},
 		"a complete upload outlasts its client's timeout": {
 			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",

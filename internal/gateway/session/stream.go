@@ -24,7 +24,7 @@ type Direction struct {
 	window frame.Window
 	// ByteCount is the number of bytes that the receiving leg has taken.
 	ByteCount uint64
-	// LastProgress is the time at which ByteCount last grew.
+	// LastProgress is the time at which ByteCount last grew, or at which the first byte was discarded.
 	LastProgress time.Duration
 	// HasEnded is set once the sender's FIN has arrived.
 	HasEnded bool
@@ -137,7 +137,9 @@ func (s *stream) sendToClient(data []byte, now time.Duration) int {
 	case count == 0:
 		return 0
 	case s.isDiscarding:
-		s.hasDiscardedData = true
+		if !s.hasDiscardedData {
+			s.hasDiscardedData, s.ToClient.LastProgress = true, now
+		}
 	case s.clientCredit == 0:
 		return 0
 	default:

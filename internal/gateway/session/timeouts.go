@@ -147,6 +147,10 @@ func (s *Session) checkClient(now time.Duration) {
 func (s *Session) checkProgress(now time.Duration) {
 	limits := s.account.limits
 	s.deadline = s.ToGuest.LastProgress + limits.ClientTimeout
+	if now >= s.deadline && !limits.IsDraining() {
+		// A late guest may write a greeting before it reads.
+		s.deadline = s.ToClient.LastProgress + limits.ClientTimeout
+	}
 	switch {
 	case now < s.deadline:
 	case s.hasDiscardedData || limits.IsDraining():

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/rawsocket"
+)
+
+// canFindFin is true if hasReceivedFin is exact.
+const canFindFin = true
+
+func hasReceivedFin(raw syscall.RawConn) (hasFin bool) {
+	err := raw.Control(func(descriptor uintptr) { hasFin = rawsocket.HasReceivedFin(int(descriptor)) })
+	return err == nil && hasFin
+}
+
+func getTCPInfo(raw syscall.RawConn) (info *unix.TCPInfo, err error) {
+	err = controlDescriptor(raw, func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
+		return err
+	})
+	return info, err
+}
+
+// hasPendingOutput reports whether an open connection has output that its peer has not acknowledged.
+func hasPendingOutput(raw syscall.RawConn) bool {
+	info, err := getTCPInfo(raw)
+	return err == nil && info.State != unix.BPF_TCP_CLOSE && (info.Unacked > 0 || info.Notsent_bytes > 0)
+}
+
+// waitUntilAcknowledged polls, because no event reports an empty send queue.
+func waitUntilAcknowledged(raw syscall.RawConn) {
+	for interval := time.Millisecond; hasPendingOutput(raw); interval = min(2*interval, resetPollInterval) {
+		time.Sleep(interval)
+	}
+}
+
+// resetIfAcknowledged makes the close of a loopback socket send a RST, unless that would discard output.
+// The peer still reads what it has acknowledged, and its next write fails.
+func resetIfAcknowledged(raw syscall.RawConn) {
+	if !hasPendingOutput(raw) {
+		// An error means that the socket is closed.
+		_ = sharedFile{raw: raw}.SetLinger(0)
+	}
+}
+
+// getLastSendTime returns the zero time if the socket is closed.
+func getLastSendTime(raw syscall.RawConn) time.Time {
+	info, err := getTCPInfo(raw)
+	if err != nil {
+		return time.Time{}
+	}
+	return time.Now().Add(-time.Duration(info.Last_data_sent) * time.Millisecond)
+}

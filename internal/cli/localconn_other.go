@@ -1,0 +1,17 @@
+//go:build !linux
+
+package cli
+
+import (
+	"syscall"
+	"time"
+)
+
+// Only Linux's TCP state is read. Elsewhere a socket's errors tell a FIN from a reset, and the kernel
+// delivers the output of a closed socket for as long as its timers allow.
+const canFindFin = false
+
+func hasReceivedFin(syscall.RawConn) bool       { return false }
+func waitUntilAcknowledged(syscall.RawConn)     {}
+func resetIfAcknowledged(syscall.RawConn)       {}
+func getLastSendTime(syscall.RawConn) time.Time { return time.Time{} }

@@ -1,0 +1,122 @@
+package scenarios
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+func requireSocketReset(t *testing.T, socket io.Reader) {
+	t.Helper()
+	err := waitForResult(t, harness.IOTimeout, func() error {
+		_, err := io.Copy(io.Discard, socket)
+		return err
+	})
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("the truncated stream ended with error %v, expected ECONNRESET", err)
+	}
+}
+
+func abortAfterAcknowledgment(t *testing.T, server *net.TCPConn) {
+	harness.WaitUntil(t, harness.IOTimeout, func() (pendingErr error) {
+		controlSocket(t, server, func(descriptor int) error {
+			size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+			if size > 0 {
+				pendingErr = errors.New("the gateway has not acknowledged the download")
+			}
+			return err
+		})
+		return pendingErr
+	})
+	require(t, errors.Join(server.SetLinger(0), server.Close()))
+}
+
+func TestConnectOnASocketRelaysResets(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	// A blocked write and a read race for the error of the user's RST, so that case needs repeats.
+	for index := range 40 {
+		user, server := openWithConnectOnSocket(t, c, g.name), g.accept(t)
+		upload, download := newTransfers(user, server)
+		require(t, errors.Join(upload.send(1), upload.receive(1), server.SetWriteDeadline(time.Now().Add(100*time.Millisecond))))
+		_ = download.send(gibibyte) // It ends at the deadline.
+		aborter, observer := user.endpoint.(*net.TCPConn), server
+		if index == 0 {
+			aborter, observer = observer, aborter
+		}
+		require(t, errors.Join(aborter.SetLinger(0), aborter.Close()))
+		requireSocketReset(t, observer)
+	}
+}
+
+func TestSignalToAJobResetsItsUpload(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
+		for range 5 {
+			// The test may have inherited ignored signals.
+			user := startConnect(t, c.NewCommand("env", "--default-signal", harness.GetBinary(t, "ovgate"), "connect", g.name, strconv.Itoa(guestPort)))
+			server := g.accept(t)
+			_, download := newTransfers(user, server)
+			// The same signal ends the producer of stdin.
+			require(t, errors.Join(download.send(1), download.receive(1), syscall.Kill(user.pid, signal), user.CloseWrite()))
+			requireSocketReset(t, server)
+		}
+	}
+}
+
+func TestSlowReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const stepCount = 200 // The reads take 20 s.
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	readers := map[string]func() error{}
+	for name, entryPoint := range listStreamEntryPoints(t, c, g.name) {
+		user, server := entryPoint.open(), g.accept(t)
+		_, download := newTransfers(user, server)
+		readers[name] = runAsync(func() error { return download.receiveSlowly(entryPoint.downloadSize/stepCount, stepCount) })
+		require(t, download.send(entryPoint.downloadSize))
+		abortAfterAcknowledgment(t, server)
+	}
+	for name, wait := range readers {
+		if err := waitForResult(t, time.Minute, wait); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	waitUntilNoSessions(t, c)
+}
+
+func TestResetAfterFinReachesAClientThatOnlyWrites(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	writers := map[string]func() error{}
+	for name, entryPoint := range listStreamEntryPoints(t, c, g.name) {
+		user, server := entryPoint.open(), g.accept(t)
+		upload, download := newTransfers(user, server)
+		require(t, download.sendAndClose(entryPoint.downloadSize))
+		abortAfterAcknowledgment(t, server)
+		writers[name] = runAsync(func() error { return upload.send(gibibyte) })
+	}
+	for name, wait := range writers {
+		if err := waitForResult(t, 25*time.Second, wait); err == nil {
+			t.Errorf("%s: the write succeeded, expected a reset", name)
+		}
+	}
+	waitUntilNoSessions(t, c)
+}
