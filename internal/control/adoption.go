@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/mesh"
@@ -18,6 +20,8 @@ const (
 	// The first rounds of discovery follow each other quickly. Their first messages only introduce this node.
 	initialDiscoveryRoundCount = 6
 	initialDiscoveryInterval   = 250 * time.Millisecond
+
+	maxConcurrentAdoptionCount = 256
 )
 
 // runDiscovery asks other nodes for the gateways that they hear, until ctx ends.
@@ -59,22 +63,38 @@ func (n *node) adoptDecisions(ctx context.Context) error {
 	n.mirror.Read(func(state *directory.State) {
 		for name, issuedBefore := range n.credentials.ListRevocations() {
 			if !state.HasRevocation(name, issuedBefore) {
-				mutations = append(mutations, func(transaction *directory.Transaction) error {
-					transaction.SetRevocation(name, issuedBefore)
-					return nil
-				})
+				mutations = append(mutations, directory.NewRemovalAdoption(&ovgatev1.Revocation{Name: name, IssuedBeforeUnix: issuedBefore}, n.credentials.Sign))
 			}
 		}
+		for _, revocation := range state.ListIncompleteRemovals() {
+			mutations = append(mutations, directory.NewRemovalAdoption(revocation, n.credentials.Sign))
+		}
+		lastUses := map[uint32]*ovgatev1.ReleasedPort{}
 		for _, gateway := range n.fleet.ListGateways(state) {
 			if name := gateway.Record.Registration.Name; state.HasDivergentDrain(name, gateway.Report) {
 				mutations = append(mutations, func(transaction *directory.Transaction) error {
 					return transaction.ReconcileDrain(name, gateway.Report)
 				})
 			}
-			for _, port := range gateway.Report.GetLostPorts() {
-				mutations = append(mutations, directory.NewPortQuarantine(port))
+			for _, use := range gateway.Report.GetLostPorts() {
+				if use.LastUseUnixMs >= lastUses[use.Port].GetLastUseUnixMs() && state.HasLostPortUse(use) {
+					lastUses[use.Port] = use
+				}
 			}
 		}
+		for _, use := range lastUses {
+			mutations = append(mutations, directory.NewPortQuarantine(use))
+		}
 	})
-	return n.writeMutations(ctx, mutations)
+	return n.writeAdoptions(ctx, mutations)
+}
+
+// writeAdoptions commits each of mutations atomically, in any order. The writer groups concurrent ones.
+func (n *node) writeAdoptions(ctx context.Context, mutations []directory.Mutation) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentAdoptionCount)
+	for _, mutation := range mutations {
+		writes.Go(func() error { return n.mirror.Catalog.Write(ctx, mutation) })
+	}
+	return writes.Wait()
 }

@@ -102,6 +102,9 @@ func (n *node) publishChanges(changes []directory.Change) {
 	}
 	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribePublications(changes)...) })
 	n.hub.Publish(published...)
+	if slices.ContainsFunc(changes, func(change directory.Change) bool { return change.Current.Record.GetRevocation() != nil }) {
+		n.publishRevocationList()
+	}
 }
 
 // updateMesh gives the mesh the stored registrations and verdicts. It returns the stored hosts,

@@ -118,6 +118,10 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 	if err := validateRegistration(ctx, request.Registration, ovgatev1.Role_ROLE_GATEWAY); err != nil {
 		return nil, err
 	}
+	if err := service.waitForRemovalReports(ctx); err != nil {
+		return nil, err
+	}
+	request.Registration.CertificateIssuedUnix = pki.GetIssueTime(getPeerCertificate(ctx)).Unix()
 	if err := service.adoptRunningGateways(ctx); err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func (config *PublicationConfig) addPublicationFlags(flags *pflag.FlagSet) {
 }
 
 func (config *PublicationConfig) parsePublicationPolicy(validator *daemon.Validator) directory.PublicationPolicy {
-	policy := directory.PublicationPolicy{Zone: strings.ToLower(strings.TrimSuffix(config.DNSZone, ".")), TenantPortLimit: config.TenantPortLimit}
+	policy := directory.PublicationPolicy{Zone: strings.ToLower(strings.TrimSuffix(config.DNSZone, ".")), TenantPortLimit: config.TenantPortLimit, Quarantine: config.PublicQuarantine}
 	_, isDomainName := dns.IsDomainName(policy.Zone)
 	_, err := fmt.Sscanf(config.PublicPorts+"\n", "%d-%d\n", &policy.FirstPort, &policy.LastPort)
 	validator.Require(config.DNSZone == "" || isDomainName, "dns-zone", config.DNSZone, "a domain name")

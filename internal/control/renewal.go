@@ -17,6 +17,7 @@ func (n *node) renewRegistration() {
 		n.logger.Error("registration not renewed", "error", err)
 	}
 	n.isRenewalPending.Store(true)
+	n.publishRevocationList()
 }
 
 // renewSignatures keeps the stored documents verifiable after their signer's certificate has been

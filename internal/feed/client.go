@@ -20,6 +20,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type ClientConfig struct {
 	// TLS is the node's mutual TLS configuration for connections to control nodes.
 	TLS         *tls.Config
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Credentials, unless nil, keep the signed revocations that a Subscription receives.
+	Credentials *pki.Credentials
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

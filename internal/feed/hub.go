@@ -79,7 +79,8 @@ func (hub *Hub) Publish(changes ...Change) {
 	for _, change := range changes {
 		hub.gateways.applyChange(change)
 		node := change.Record.GetNode()
-		if change.Record == nil || change.Record.GetVerdict() != nil || change.Record.GetRevocation() != nil || (node != nil && node.Role != ovgatev1.Role_ROLE_HOST) {
+		if change.Record == nil || change.Record.GetVerdict() != nil || change.Record.GetRevocation() != nil || change.Record.GetRevocationList() != nil ||
+			(node != nil && node.Role != ovgatev1.Role_ROLE_HOST) {
 			hub.hosts.applyChange(change)
 		}
 	}

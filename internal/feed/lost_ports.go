@@ -1,39 +1,91 @@
 package feed
 
 import (
-	"sync"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
-// lostPortPeriod is the time for which a lost port is reported. It is below the shortest quarantine.
-const lostPortPeriod = 30 * time.Second
+// The store may have rolled back between two streams. So a gateway remembers the service that last
+// had each public port, published or in quarantine, until a record of the next stream accounts for that
+// use. Meanwhile it reports the port as lost, and serves no other service on it.
 
-// lostPorts holds the public ports whose publication a snapshot lacked. If the store has rolled back,
-// it has no record of them, although clients may still connect to them. The zero value is empty.
-type lostPorts struct {
-	mutex    sync.Mutex
-	ports    []*ovgatev1.ReleasedPort
-	expiryAt time.Duration
+// ViolatesQuarantine reports whether the named service got the port of publication without regard to another service's use.
+func ViolatesQuarantine(tenant, service string, publication *ovgatev1.Publication, use *ovgatev1.ReleasedPort) bool {
+	return (use.Tenant != tenant || use.Service != service) && use.LastUseUnixMs > publication.GetPreviousUseUnixMs()
 }
 
-func (lost *lostPorts) addPort(publication *ovgatev1.PublicationRecord, now time.Duration) {
-	lost.mutex.Lock()
-	defer lost.mutex.Unlock()
-	lost.ports = append(lost.ports, &ovgatev1.ReleasedPort{
-		Port: publication.Publication.GetPublicPort(), Tenant: publication.Tenant, Service: publication.Service, Lost: true,
-	})
-	lost.expiryAt = now + lostPortPeriod
+type portHolder struct {
+	use         *ovgatev1.ReleasedPort
+	isPublished bool
 }
 
-// ListLostPorts returns the public ports whose publication a recent snapshot lacked. The caller must not modify them.
-func (subscription *Subscription) ListLostPorts() []*ovgatev1.ReleasedPort {
-	lost := &subscription.lostPorts
-	lost.mutex.Lock()
-	defer lost.mutex.Unlock()
-	if subscription.readClock() >= lost.expiryAt {
-		lost.ports = nil
+// portTracker is owned by Subscription.Run, except for lost.
+type portTracker struct {
+	// holders has the records of the current stream, and unconfirmed those of earlier ones that it has not accounted for.
+	holders     map[uint32]portHolder
+	unconfirmed map[uint32]*ovgatev1.ReleasedPort
+	lost        atomic.Pointer[[]*ovgatev1.ReleasedPort]
+}
+
+// endStream takes the time, on the control plane's clock, at which the stream's records were last confirmed.
+func (tracker *portTracker) endStream(confirmedAt time.Time) {
+	for port, holder := range tracker.holders {
+		if holder.isPublished {
+			holder.use.LastUseUnixMs = confirmedAt.UnixMilli()
+		}
+		tracker.unconfirmed[port] = holder.use
 	}
-	return lost.ports
+	clear(tracker.holders)
 }
+
+// applyPublication reports whether the gateway may serve record.
+func (tracker *portTracker) applyPublication(record *ovgatev1.PublicationRecord) bool {
+	port := record.Publication.GetPublicPort()
+	if record.Deleted {
+		tracker.removeHolder(port, true)
+		return false
+	}
+	if use := tracker.unconfirmed[port]; use != nil && ViolatesQuarantine(record.Tenant, record.Service, record.Publication, use) {
+		return false
+	}
+	delete(tracker.unconfirmed, port)
+	tracker.holders[port] = portHolder{use: &ovgatev1.ReleasedPort{Port: port, Tenant: record.Tenant, Service: record.Service, Lost: true}, isPublished: true}
+	return true
+}
+
+// applyRelease reports whether an earlier stream may have had a publication on the port.
+func (tracker *portTracker) applyRelease(released *ovgatev1.ReleasedPort) bool {
+	use := tracker.unconfirmed[released.Port]
+	if released.LastUseUnixMs >= use.GetLastUseUnixMs() {
+		delete(tracker.unconfirmed, released.Port)
+		tracker.holders[released.Port] = portHolder{use: released}
+	}
+	return use.GetLost()
+}
+
+// removeHolder ignores a holder of the other kind, which the same store transaction has added.
+func (tracker *portTracker) removeHolder(port uint32, isPublished bool) {
+	if tracker.holders[port].isPublished == isPublished {
+		delete(tracker.holders, port)
+	}
+}
+
+// publishLostPorts needs a complete snapshot.
+func (tracker *portTracker) publishLostPorts() {
+	tracker.lost.Store(new(slices.Collect(maps.Values(tracker.unconfirmed))))
+}
+
+// ListLostPorts returns the uses of public ports that the store does not account for. The caller must not modify them.
+func (subscription *Subscription) ListLostPorts() []*ovgatev1.ReleasedPort {
+	if lost := subscription.ports.lost.Load(); lost != nil {
+		return (*lost)[:min(len(*lost), maxLostPortCount)]
+	}
+	return nil
+}
+
+// maxLostPortCount bounds one report. The other ports follow as the store accounts for these.
+const maxLostPortCount = 4096

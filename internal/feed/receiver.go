@@ -12,12 +12,8 @@ type streamReceiver struct {
 	gaps               *gapTracker
 	snapshotApplied    bool
 	maxOverlayRevision int64
-}
-
-// listedPublication is a publication with the last stream that had it.
-type listedPublication struct {
-	record       *ovgatev1.PublicationRecord
-	streamNumber uint64
+	// revocations holds Revocation.IssuedBeforeUnix by node name.
+	revocations map[string]int64
 }
 
 func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
@@ -55,6 +51,12 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.snapshotApplied = true
 		receiver.removeAbsentRecords()
 	}
+	if receiver.snapshotApplied {
+		receiver.ports.publishLostPorts()
+		if response.Heartbeat != nil {
+			receiver.checkRevocations()
+		}
+	}
 	// A snapshot is not in revision order, so its revisions count only once it is complete.
 	hasNewRevision := receiver.snapshotApplied && receiver.maxOverlayRevision != receiver.overlayRevision.Load()
 	if hasNewRevision {
@@ -84,6 +86,7 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 	case *ovgatev1.FeedRecord_Verdict:
 		callHandler(receiver.handler.Verdict, body.Verdict)
 	case *ovgatev1.FeedRecord_Revocation:
+		receiver.revocations[body.Revocation.Name] = body.Revocation.IssuedBeforeUnix
 		if !body.Revocation.HostOnly {
 			receiver.latestRevocation.Store(max(receiver.latestRevocation.Load(), body.Revocation.IssuedBeforeUnix))
 		}
@@ -101,13 +104,22 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		receiver.maxOverlayRevision = max(receiver.maxOverlayRevision, body.Overlay.Revision)
 		callHandler(receiver.handler.Overlay, body.Overlay)
 	case *ovgatev1.FeedRecord_Publication:
-		port := body.Publication.Publication.GetPublicPort()
-		receiver.publicPorts[port] = listedPublication{record: body.Publication, streamNumber: receiver.number}
-		if body.Publication.Deleted {
-			delete(receiver.publicPorts, port)
+		if !receiver.ports.applyPublication(body.Publication) {
+			record = NewPublicationDeletion(body.Publication.Publication.GetPublicPort())
 		}
-		callHandler(receiver.handler.Publication, body.Publication)
+		callHandler(receiver.handler.Publication, record.GetPublication())
+	case *ovgatev1.FeedRecord_ReleasedPort:
+		if receiver.ports.applyRelease(body.ReleasedPort) {
+			callHandler(receiver.handler.Publication, NewPublicationDeletion(body.ReleasedPort.Port).GetPublication())
+		}
+	case *ovgatev1.FeedRecord_QuarantineEnd:
+		receiver.ports.removeHolder(body.QuarantineEnd, false)
+	case *ovgatev1.FeedRecord_RevocationList:
+		if credentials := receiver.client.config.Credentials; credentials != nil {
+			credentials.KeepRevocationList(body.RevocationList)
+		}
 	case *ovgatev1.FeedRecord_Drain:
+		receiver.drains[body.Drain.Gateway] = receiver.number
 		callHandler(receiver.handler.Drain, body.Drain)
 	}
 }
@@ -120,10 +132,13 @@ func (receiver *streamReceiver) removeAbsentRecords() {
 			receiver.applyRecord(NewHostRemoval(name))
 		}
 	}
-	for port, listed := range receiver.publicPorts {
-		if listed.streamNumber != receiver.number {
-			receiver.lostPorts.addPort(listed.record, receiver.readClock())
-			receiver.applyRecord(NewPublicationDeletion(port))
+	for port := range receiver.ports.unconfirmed {
+		callHandler(receiver.handler.Publication, NewPublicationDeletion(port).GetPublication())
+	}
+	for name, number := range receiver.drains {
+		if number != receiver.number {
+			delete(receiver.drains, name)
+			callHandler(receiver.handler.DrainAbsence, name)
 		}
 	}
 	for vni, number := range receiver.overlays {

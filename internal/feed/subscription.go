@@ -56,8 +56,10 @@ type Handler struct {
 	// OverlayRevisionChanged follows each change of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
 	// Drain receives the state of every gateway node.
-	Drain       func(*ovgatev1.Drain)
-	Publication func(*ovgatev1.PublicationRecord)
+	Drain func(*ovgatev1.Drain)
+	// DrainAbsence names a gateway node whose state a snapshot lacks, before that snapshot counts as contact.
+	DrainAbsence func(name string)
+	Publication  func(*ovgatev1.PublicationRecord)
 }
 
 // Subscription follows the feed of one control node at a time.
@@ -76,11 +78,13 @@ type Subscription struct {
 	controlOrigin atomic.Int64
 
 	// Owned by Run: what the handler holds, so that a snapshot can remove what it lacks.
-	hosts       map[string]uint64 // value: the last stream that had the record
-	overlays    map[uint32]uint64
-	publicPorts map[uint32]listedPublication
+	hosts    map[string]uint64 // value: the last stream that had the record
+	overlays map[uint32]uint64
+	drains   map[string]uint64
 
-	lostPorts        lostPorts
+	ports portTracker
+	// revocationsLost is notified while the store lacks a revocation that this node has saved.
+	revocationsLost  wait.Signal
 	access           accessSet
 	latestRevocation atomic.Int64
 
@@ -96,7 +100,8 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 	}
 	subscription := &Subscription{
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
-		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, publicPorts: map[uint32]listedPublication{},
+		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, drains: map[string]uint64{},
+		ports: portTracker{holders: map[uint32]portHolder{}, unconfirmed: map[uint32]*ovgatev1.ReleasedPort{}}, revocationsLost: wait.NewSignal(),
 	}
 	if handler.Location != nil {
 		subscription.timing = gatewayTiming
@@ -154,11 +159,15 @@ func (subscription *Subscription) Run(ctx context.Context) {
 		defer subscription.mutex.Unlock()
 		subscription.handler = Handler{}
 	}()
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { subscription.reportLostRevocations(ctx) })
 	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		conn := connections[(firstIndex+number)%uint64(len(connections))]
-		receiver := &streamReceiver{Subscription: subscription, number: number, gaps: newGapTracker()}
+		receiver := &streamReceiver{Subscription: subscription, number: number, gaps: newGapTracker(), revocations: map[string]int64{}}
 		err := receiver.followStream(ctx, conn)
+		subscription.ports.endStream(time.Unix(0, subscription.controlOrigin.Load()+subscription.confirmedAt.Load()))
 		if receiver.snapshotApplied {
 			retryDelay = initialRetryDelay
 		}

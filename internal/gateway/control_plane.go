@@ -42,6 +42,11 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 				inc.reporter.Trigger()
 			}
 		},
+		DrainAbsence: func(name string) {
+			if name == inc.registration.Name {
+				inc.gate.suspendDeadline()
+			}
+		},
 		SnapshotApplied: func() {
 			inc.mesh.SetKnowsAllHosts()
 			inc.gate.setReady()

@@ -28,6 +28,8 @@ type gateStatus struct {
 	// isTerminating is the drain of this process alone. drain is the operator's, for the whole node.
 	isTerminating bool
 	drain         *ovgatev1.Drain
+	// isDrainStored is false while the store lacks drain, after a rollback that may have undone it.
+	isDrainStored bool
 	sessionCount  int
 	loadControl
 }
@@ -87,9 +89,24 @@ func (g *gate) markTerminating() {
 func (g *gate) applyDrain(drain *ovgatev1.Drain) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !feed.IsOlderDrain(drain, g.status.drain) {
+	if g.status.isDrainStored = !feed.IsOlderDrain(drain, g.status.drain); g.status.isDrainStored {
 		g.status.drain = drain
 	}
+}
+
+// suspendDeadline follows a snapshot without a drain record, until the next applyDrain.
+func (g *gate) suspendDeadline() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status.isDrainStored = false
+}
+
+// getDeadlineUnixMs returns the deadline to enforce, or zero.
+func (g *gate) getDeadlineUnixMs() int64 {
+	if status := g.getStatus(); status.isDrainStored && status.drain.Draining {
+		return status.drain.DeadlineUnixMs
+	}
+	return 0
 }
 
 func (g *gate) applyOverlay(overlay *ovgatev1.OverlayRecord) {

@@ -77,6 +77,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	defer monitoring.Close()
 	p.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
+		Credentials: credentials,
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
 		DialContext: options.DialContext,
 	})

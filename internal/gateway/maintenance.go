@@ -33,9 +33,9 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 			inc.gate.expireTickets(inc.getTime())
 			inc.countStalledSessions()
 			inc.updateCongestionRate()
-			drain := inc.gate.getStatus().drain
-			if drain.GetDraining() && drain.DeadlineUnixMs != 0 && inc.subscription.GetContactAge() <= maxDeadlineContactAge {
-				inc.resetFraction(deadline.getResetFraction(drain.DeadlineUnixMs, time.UnixMilli(drain.DeadlineUnixMs).Sub(inc.subscription.GetControlTime())))
+			// The contact is read first, because it confirms only the records that preceded it.
+			if inc.subscription.GetContactAge() <= maxDeadlineContactAge {
+				inc.enforceDeadline(&deadline)
 			}
 		}
 		inc.refreshHeardHosts()
@@ -75,11 +75,17 @@ func (deadline *drainDeadline) getResetFraction(unixMs int64, remaining time.Dur
 	return float64(maintenanceInterval) / float64(remaining)
 }
 
-func (inc *incarnation) resetFraction(fraction float64) {
+func (inc *incarnation) enforceDeadline(deadline *drainDeadline) {
+	unixMs := inc.gate.getDeadlineUnixMs()
+	if unixMs == 0 {
+		return
+	}
+	fraction := deadline.getResetFraction(unixMs, time.UnixMilli(unixMs).Sub(inc.subscription.GetControlTime()))
 	if fraction == 0 {
 		return
 	}
 	for _, eventLoop := range inc.loops {
-		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction }, "the gateway's drain has reached its deadline", true)
+		// An undrain can be confirmed while this waits for the loop.
+		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction && inc.gate.getDeadlineUnixMs() == unixMs }, "the gateway's drain has reached its deadline", true)
 	}
 }

@@ -164,6 +164,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	}
 	agent.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
+		Credentials: credentials,
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
 		DialContext: options.DialContext,
 		Logger:      agent.logger,

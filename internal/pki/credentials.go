@@ -26,7 +26,8 @@ const reloadInterval = 5 * time.Second
 type Credentials struct {
 	Identity
 	*Verifier
-	current atomic.Pointer[keyMaterial]
+	current           atomic.Pointer[keyMaterial]
+	signedRevocations atomic.Pointer[SignedRevocationList]
 }
 
 type keyMaterial struct {
@@ -75,7 +76,7 @@ func LoadCredentials(directory string, role ovgatev1.Role) (*Credentials, error)
 		return nil, fmt.Errorf("load credentials from %s: the certificate's role is %s, expected %s",
 			directory, wire.FormatRole(credentials.Role), wire.FormatRole(role))
 	}
-	if err := credentials.LoadRevocations(filepath.Join(directory, RevocationFile)); err != nil {
+	if err := cmp.Or(credentials.LoadRevocations(filepath.Join(directory, RevocationFile)), credentials.loadRevocationList(directory)); err != nil {
 		return nil, err
 	}
 	if credentials.CheckRevocation(credentials.current.Load().keyPair.Leaf) != nil {
@@ -101,7 +102,7 @@ func (credentials *Credentials) Watch(ctx context.Context, directory string, onR
 		case <-ctx.Done():
 			return
 		case <-credentials.revocations.changed:
-			if err := credentials.SaveRevocations(filepath.Join(directory, RevocationFile)); err != nil {
+			if err := cmp.Or(credentials.saveRevocationList(directory), credentials.SaveRevocations(filepath.Join(directory, RevocationFile))); err != nil {
 				slog.Error("after a restart, this node will accept removed nodes until it reaches the control plane", "error", err)
 			}
 		case <-ticks:

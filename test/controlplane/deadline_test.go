@@ -20,7 +20,7 @@ func TestCutOffGatewayPostponesItsDeadline(t *testing.T) {
 			test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String())
 			test.RunSim("fault", "partition", "gateway-0", "controls")
 			if isCanceled {
-				test.RunOvgate("gateway", "undrain", "gateway-0")
+				test.requireRefusal("is stored, but the gateway has not confirmed it", "gateway", "undrain", "gateway-0")
 			}
 			time.Sleep(deadline + time.Second)
 			harness.RequireEcho(t, session)
@@ -33,4 +33,24 @@ func TestCutOffGatewayPostponesItsDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreEnforcesNoDeadlineThatItUndoes(t *testing.T) {
+	test := startWebTest(t)
+	session, rollBack := test.OpenEchoSession("web", "gateway-0"), test.takeBackup()
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=14s")
+	test.RunSim("node", "kill", "controls")
+	time.Sleep(14 * time.Second)
+	// A store without the drain is in contact with the gateway for up to 1 s before it cancels the drain.
+	rollBack()
+	test.waitForState("gateway-0", "ready")
+	harness.RequireEcho(t, session)
+}
+
+func TestRepeatedDrainKeepsItsDeadline(t *testing.T) {
+	test := startWebTest(t)
+	test.OpenEchoSession("web", "gateway-0")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=5s")
+	test.RunOvgate("gateway", "drain", "gateway-0")
+	test.waitForState("gateway-0", "drained")
 }

@@ -581,8 +581,10 @@ type Registration struct {
 	SendsReceipts bool `protobuf:"varint,20,opt,name=sends_receipts,json=sendsReceipts,proto3" json:"sends_receipts,omitempty"`
 	// The node knows generations and grants. A host signs a Grant for each VM that leaves it.
 	SupportsGrants bool `protobuf:"varint,21,opt,name=supports_grants,json=supportsGrants,proto3" json:"supports_grants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Gateways: the issue time of the certificate with which the incarnation registered. The control node sets it.
+	CertificateIssuedUnix int64 `protobuf:"varint,30,opt,name=certificate_issued_unix,json=certificateIssuedUnix,proto3" json:"certificate_issued_unix,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -704,6 +706,13 @@ func (x *Registration) GetSupportsGrants() bool {
 		return x.SupportsGrants
 	}
 	return false
+}
+
+func (x *Registration) GetCertificateIssuedUnix() int64 {
+	if x != nil {
+		return x.CertificateIssuedUnix
+	}
+	return 0
 }
 
 // Verdict states that a gateway incarnation is dead. It is final. A gateway or control node signs it.
@@ -839,6 +848,51 @@ func (x *Revocation) GetHostOnly() bool {
 	return false
 }
 
+// RevocationList holds every revocation of the store. A control node signs it.
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_ovgate_v1_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RevocationList) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 // Failure is the payload of a reset frame and the error detail of a BrokerService refusal.
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +907,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ovgate_v1_common_proto_msgTypes[6]
+	mi := &file_ovgate_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +919,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_common_proto_msgTypes[6]
+	mi := &file_ovgate_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +932,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetCode() ErrorCode {
@@ -941,7 +995,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xc9\x03\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x81\x04\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -958,7 +1012,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	" \x01(\tR\rpublicAddress\x12!\n" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
-	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\"\x88\x01\n" +
+	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +
+	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\"\x88\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
@@ -968,7 +1023,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\x12\x1b\n" +
-	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xa2\x01\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"I\n" +
+	"\x0eRevocationList\x127\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xa2\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1017,31 +1074,33 @@ func file_ovgate_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ovgate_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ovgate_v1_common_proto_goTypes = []any{
-	(State)(0),           // 0: ovgate.v1.State
-	(Role)(0),            // 1: ovgate.v1.Role
-	(ErrorCode)(0),       // 2: ovgate.v1.ErrorCode
-	(FailureCause)(0),    // 3: ovgate.v1.FailureCause
-	(*Location)(nil),     // 4: ovgate.v1.Location
-	(*Grant)(nil),        // 5: ovgate.v1.Grant
-	(*Signed)(nil),       // 6: ovgate.v1.Signed
-	(*Registration)(nil), // 7: ovgate.v1.Registration
-	(*Verdict)(nil),      // 8: ovgate.v1.Verdict
-	(*Revocation)(nil),   // 9: ovgate.v1.Revocation
-	(*Failure)(nil),      // 10: ovgate.v1.Failure
+	(State)(0),             // 0: ovgate.v1.State
+	(Role)(0),              // 1: ovgate.v1.Role
+	(ErrorCode)(0),         // 2: ovgate.v1.ErrorCode
+	(FailureCause)(0),      // 3: ovgate.v1.FailureCause
+	(*Location)(nil),       // 4: ovgate.v1.Location
+	(*Grant)(nil),          // 5: ovgate.v1.Grant
+	(*Signed)(nil),         // 6: ovgate.v1.Signed
+	(*Registration)(nil),   // 7: ovgate.v1.Registration
+	(*Verdict)(nil),        // 8: ovgate.v1.Verdict
+	(*Revocation)(nil),     // 9: ovgate.v1.Revocation
+	(*RevocationList)(nil), // 10: ovgate.v1.RevocationList
+	(*Failure)(nil),        // 11: ovgate.v1.Failure
 }
 var file_ovgate_v1_common_proto_depIdxs = []int32{
 	0, // 0: ovgate.v1.Location.state:type_name -> ovgate.v1.State
 	6, // 1: ovgate.v1.Location.grants:type_name -> ovgate.v1.Signed
 	1, // 2: ovgate.v1.Registration.role:type_name -> ovgate.v1.Role
-	2, // 3: ovgate.v1.Failure.code:type_name -> ovgate.v1.ErrorCode
-	3, // 4: ovgate.v1.Failure.cause:type_name -> ovgate.v1.FailureCause
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 3: ovgate.v1.RevocationList.revocations:type_name -> ovgate.v1.Revocation
+	2, // 4: ovgate.v1.Failure.code:type_name -> ovgate.v1.ErrorCode
+	3, // 5: ovgate.v1.Failure.cause:type_name -> ovgate.v1.FailureCause
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_common_proto_init() }
@@ -1055,7 +1114,7 @@ func file_ovgate_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_common_proto_rawDesc), len(file_ovgate_v1_common_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

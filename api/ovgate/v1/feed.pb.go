@@ -275,6 +275,9 @@ type FeedRecord struct {
 	//	*FeedRecord_Revocation
 	//	*FeedRecord_Publication
 	//	*FeedRecord_Access
+	//	*FeedRecord_RevocationList
+	//	*FeedRecord_ReleasedPort
+	//	*FeedRecord_QuarantineEnd
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -398,6 +401,33 @@ func (x *FeedRecord) GetAccess() *AccessRecord {
 	return nil
 }
 
+func (x *FeedRecord) GetRevocationList() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_RevocationList); ok {
+			return x.RevocationList
+		}
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetReleasedPort() *ReleasedPort {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_ReleasedPort); ok {
+			return x.ReleasedPort
+		}
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetQuarantineEnd() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_QuarantineEnd); ok {
+			return x.QuarantineEnd
+		}
+	}
+	return 0
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -440,6 +470,20 @@ type FeedRecord_Access struct {
 	Access *AccessRecord `protobuf:"bytes,20,opt,name=access,proto3,oneof"`
 }
 
+type FeedRecord_RevocationList struct {
+	// A signed RevocationList with every revocation of the store.
+	RevocationList *Signed `protobuf:"bytes,21,opt,name=revocation_list,json=revocationList,proto3,oneof"`
+}
+
+type FeedRecord_ReleasedPort struct {
+	ReleasedPort *ReleasedPort `protobuf:"bytes,22,opt,name=released_port,json=releasedPort,proto3,oneof"`
+}
+
+type FeedRecord_QuarantineEnd struct {
+	// A public port that is no longer in quarantine.
+	QuarantineEnd uint32 `protobuf:"varint,23,opt,name=quarantine_end,json=quarantineEnd,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -457,6 +501,12 @@ func (*FeedRecord_Revocation) isFeedRecord_Body() {}
 func (*FeedRecord_Publication) isFeedRecord_Body() {}
 
 func (*FeedRecord_Access) isFeedRecord_Body() {}
+
+func (*FeedRecord_RevocationList) isFeedRecord_Body() {}
+
+func (*FeedRecord_ReleasedPort) isFeedRecord_Body() {}
+
+func (*FeedRecord_QuarantineEnd) isFeedRecord_Body() {}
 
 // AccessRecord states that a token, a VM's name and address, or a service with its backends exists.
 type AccessRecord struct {
@@ -681,7 +731,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xd6\x03\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xfd\x04\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -694,7 +744,10 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
 	"revocation\x12@\n" +
 	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublication\x121\n" +
-	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06accessB\x06\n" +
+	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12<\n" +
+	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
+	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
+	"\x0equarantine_end\x18\x17 \x01(\rH\x00R\rquarantineEndB\x06\n" +
 	"\x04body\"@\n" +
 	"\fAccessRecord\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
@@ -741,7 +794,8 @@ var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*Drain)(nil),             // 10: ovgate.v1.Drain
 	(*Revocation)(nil),        // 11: ovgate.v1.Revocation
 	(*PublicationRecord)(nil), // 12: ovgate.v1.PublicationRecord
-	(Role)(0),                 // 13: ovgate.v1.Role
+	(*ReleasedPort)(nil),      // 13: ovgate.v1.ReleasedPort
+	(Role)(0),                 // 14: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
@@ -755,15 +809,17 @@ var file_ovgate_v1_feed_proto_depIdxs = []int32{
 	11, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
 	12, // 9: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
 	5,  // 10: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
-	13, // 11: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	8,  // 12: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 13: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 14: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 11: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
+	13, // 12: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
+	14, // 13: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	8,  // 14: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 15: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	1,  // 16: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -784,6 +840,9 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Revocation)(nil),
 		(*FeedRecord_Publication)(nil),
 		(*FeedRecord_Access)(nil),
+		(*FeedRecord_RevocationList)(nil),
+		(*FeedRecord_ReleasedPort)(nil),
+		(*FeedRecord_QuarantineEnd)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

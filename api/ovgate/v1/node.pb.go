@@ -304,7 +304,7 @@ type ReportGatewayRequest struct {
 	RefusedTenants []string `protobuf:"bytes,40,rep,name=refused_tenants,json=refusedTenants,proto3" json:"refused_tenants,omitempty"`
 	// The operator's newest decision that the gateway knows.
 	Drain *Drain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
-	// The public ports whose publication a recent snapshot lacked.
+	// The uses of public ports that the gateway remembers and the store does not account for.
 	LostPorts []*ReleasedPort `protobuf:"bytes,31,rep,name=lost_ports,json=lostPorts,proto3" json:"lost_ports,omitempty"`
 	// The gateway checks Ticket.conditions.
 	AcceptsConditionalTickets bool `protobuf:"varint,50,opt,name=accepts_conditional_tickets,json=acceptsConditionalTickets,proto3" json:"accepts_conditional_tickets,omitempty"`
@@ -492,7 +492,9 @@ type ReleasedPort struct {
 	Tenant  string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Service string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	// Set if a rollback of the store has lost the publication. That service may take the port again.
-	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The end of the service's use of the port, on the control nodes' clock. Zero from a node that predates it.
+	LastUseUnixMs int64 `protobuf:"varint,5,opt,name=last_use_unix_ms,json=lastUseUnixMs,proto3" json:"last_use_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *ReleasedPort) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *ReleasedPort) GetLastUseUnixMs() int64 {
+	if x != nil {
+		return x.LastUseUnixMs
+	}
+	return 0
 }
 
 // HeardHosts lists the hosts that answer a gateway's heartbeats.
@@ -1135,6 +1144,86 @@ func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
 	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
+type ReportRevocationsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RevocationList *Signed                `protobuf:"bytes,1,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReportRevocationsRequest) Reset() {
+	*x = ReportRevocationsRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRevocationsRequest) ProtoMessage() {}
+
+func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
+	if x != nil {
+		return x.RevocationList
+	}
+	return nil
+}
+
+type ReportRevocationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRevocationsResponse) Reset() {
+	*x = ReportRevocationsResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRevocationsResponse) ProtoMessage() {}
+
+func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+}
+
 type CountHostRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1144,7 +1233,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1245,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1258,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1188,7 +1277,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1289,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1302,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1266,12 +1355,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +
 	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\x12'\n" +
-	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\"h\n" +
+	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\"\x91\x01\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"\"\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x12'\n" +
+	"\x10last_use_unix_ms\x18\x05 \x01(\x03R\rlastUseUnixMs\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
@@ -1302,11 +1392,14 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"C\n" +
 	"\x14ReportVerdictRequest\x12+\n" +
 	"\averdict\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\averdict\"\x17\n" +
-	"\x15ReportVerdictResponse\",\n" +
+	"\x15ReportVerdictResponse\"V\n" +
+	"\x18ReportRevocationsRequest\x12:\n" +
+	"\x0frevocation_list\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x0erevocationList\"\x1b\n" +
+	"\x19ReportRevocationsResponse\",\n" +
 	"\x16CountHostRoutesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
 	"\x17CountHostRoutesResponse\x12\x19\n" +
-	"\bvm_count\x18\x01 \x01(\rR\avmCount2\xb0\x05\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x90\x06\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
@@ -1316,7 +1409,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
-	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse2\x8f\x02\n" +
+	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
+	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\x8f\x02\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
@@ -1334,81 +1428,86 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ovgate_v1_node_proto_goTypes = []any{
-	(*RegisterGatewayRequest)(nil),  // 0: ovgate.v1.RegisterGatewayRequest
-	(*RegisterGatewayResponse)(nil), // 1: ovgate.v1.RegisterGatewayResponse
-	(*RegisterHostRequest)(nil),     // 2: ovgate.v1.RegisterHostRequest
-	(*RegisterHostResponse)(nil),    // 3: ovgate.v1.RegisterHostResponse
-	(*Drain)(nil),                   // 4: ovgate.v1.Drain
-	(*ReportGatewayRequest)(nil),    // 5: ovgate.v1.ReportGatewayRequest
-	(*ReleasedPort)(nil),            // 6: ovgate.v1.ReleasedPort
-	(*HeardHosts)(nil),              // 7: ovgate.v1.HeardHosts
-	(*ReportGatewayResponse)(nil),   // 8: ovgate.v1.ReportGatewayResponse
-	(*ReportLocationsRequest)(nil),  // 9: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil), // 10: ovgate.v1.ReportLocationsResponse
-	(*ReportDomainRequest)(nil),     // 11: ovgate.v1.ReportDomainRequest
-	(*ReportDomainResponse)(nil),    // 12: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),       // 13: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),      // 14: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),  // 15: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil), // 16: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),    // 17: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),   // 18: ovgate.v1.ReportVerdictResponse
-	(*CountHostRoutesRequest)(nil),  // 19: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil), // 20: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),            // 21: ovgate.v1.Registration
-	(*Signed)(nil),                  // 22: ovgate.v1.Signed
-	(*Location)(nil),                // 23: ovgate.v1.Location
-	(*VMIdentity)(nil),              // 24: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),     // 25: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),    // 26: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),    // 27: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),   // 28: ovgate.v1.DeleteSessionResponse
+	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
+	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
+	(*RegisterHostRequest)(nil),       // 2: ovgate.v1.RegisterHostRequest
+	(*RegisterHostResponse)(nil),      // 3: ovgate.v1.RegisterHostResponse
+	(*Drain)(nil),                     // 4: ovgate.v1.Drain
+	(*ReportGatewayRequest)(nil),      // 5: ovgate.v1.ReportGatewayRequest
+	(*ReleasedPort)(nil),              // 6: ovgate.v1.ReleasedPort
+	(*HeardHosts)(nil),                // 7: ovgate.v1.HeardHosts
+	(*ReportGatewayResponse)(nil),     // 8: ovgate.v1.ReportGatewayResponse
+	(*ReportLocationsRequest)(nil),    // 9: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil),   // 10: ovgate.v1.ReportLocationsResponse
+	(*ReportDomainRequest)(nil),       // 11: ovgate.v1.ReportDomainRequest
+	(*ReportDomainResponse)(nil),      // 12: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 13: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 14: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),    // 15: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 16: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 17: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 18: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 19: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 20: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 21: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 22: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 23: ovgate.v1.Registration
+	(*Signed)(nil),                    // 24: ovgate.v1.Signed
+	(*Location)(nil),                  // 25: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 26: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 27: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 28: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 29: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 30: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	21, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	22, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	22, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	23, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	24, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	24, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	7,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	23, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	23, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	22, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	23, // 9: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	24, // 10: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	23, // 11: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	25, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	25, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	24, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	25, // 9: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	26, // 10: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	25, // 11: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
 	10, // 12: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	23, // 13: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	22, // 14: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	0,  // 15: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 16: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 17: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 18: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 19: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	13, // 20: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	15, // 21: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	17, // 22: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	25, // 23: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	26, // 24: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	19, // 25: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 26: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 27: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 28: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 29: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 30: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	14, // 31: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	16, // 32: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	18, // 33: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	27, // 34: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	28, // 35: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	20, // 36: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 13: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	24, // 14: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	24, // 15: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 16: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 17: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 18: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	9,  // 19: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	11, // 20: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	13, // 21: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	15, // 22: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	17, // 23: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	19, // 24: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	27, // 25: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	28, // 26: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	21, // 27: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 28: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 29: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	8,  // 30: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	10, // 31: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	12, // 32: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	14, // 33: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	16, // 34: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	18, // 35: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	20, // 36: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	29, // 37: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	30, // 38: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	22, // 39: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	28, // [28:40] is the sub-list for method output_type
+	16, // [16:28] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1425,7 +1524,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -33,9 +33,11 @@ type Publication struct {
 	// The period of each gateway's health checks. Zero disables them.
 	HealthIntervalMs uint32 `protobuf:"varint,4,opt,name=health_interval_ms,json=healthIntervalMs,proto3" json:"health_interval_ms,omitempty"`
 	// The name for which the brokers answer DNS queries. Ignored in a request.
-	DnsName       string `protobuf:"bytes,5,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DnsName string `protobuf:"bytes,5,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	// No other service has used public_port after this time, on the control nodes' clock. Ignored in a request.
+	PreviousUseUnixMs int64 `protobuf:"varint,6,opt,name=previous_use_unix_ms,json=previousUseUnixMs,proto3" json:"previous_use_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -101,6 +103,13 @@ func (x *Publication) GetDnsName() string {
 		return x.DnsName
 	}
 	return ""
+}
+
+func (x *Publication) GetPreviousUseUnixMs() int64 {
+	if x != nil {
+		return x.PreviousUseUnixMs
+	}
+	return 0
 }
 
 // PublicationRecord replaces any earlier record with the same public port.
@@ -318,14 +327,15 @@ var File_ovgate_v1_publication_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\n" +
-	"\x1bovgate/v1/publication.proto\x12\tovgate.v1\x1a\x17ovgate/v1/session.proto\"\xc7\x01\n" +
+	"\x1bovgate/v1/publication.proto\x12\tovgate.v1\x1a\x17ovgate/v1/session.proto\"\xf8\x01\n" +
 	"\vPublication\x12\x1f\n" +
 	"\vpublic_port\x18\x01 \x01(\rR\n" +
 	"publicPort\x12'\n" +
 	"\x0fallowed_sources\x18\x02 \x03(\tR\x0eallowedSources\x12%\n" +
 	"\x0eproxy_protocol\x18\x03 \x01(\bR\rproxyProtocol\x12,\n" +
 	"\x12health_interval_ms\x18\x04 \x01(\rR\x10healthIntervalMs\x12\x19\n" +
-	"\bdns_name\x18\x05 \x01(\tR\adnsName\"\xeb\x01\n" +
+	"\bdns_name\x18\x05 \x01(\tR\adnsName\x12/\n" +
+	"\x14previous_use_unix_ms\x18\x06 \x01(\x03R\x11previousUseUnixMs\"\xeb\x01\n" +
 	"\x11PublicationRecord\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.ovgate.v1.PublicationR\vpublication\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x16\n" +

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/broker"
@@ -19,7 +21,9 @@ const (
 	// may answer from older records for MaxQuorumAge. The last second covers differences in clock rates.
 	lastTicketExpiry = mirror.MaxQuorumAge + broker.TicketLifetime + time.Second
 	// undrainWait bounds a wait that only makes the result visible at once.
-	undrainWait       = 2 * time.Second
+	undrainWait = 2 * time.Second
+	// cancellationWait bounds the wait of an undrain that may cancel a deadline. It covers the gateway's change to another control node.
+	cancellationWait  = 8 * time.Second
 	drainPollInterval = 10 * time.Millisecond
 )
 
@@ -44,12 +48,20 @@ func (server *Server) UndrainGateway(ctx context.Context, request *ovgatev1.Undr
 
 // setDrain commits drain, and waits up to maxWait for the node's confirmation.
 func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWait time.Duration) error {
+	var needsConfirmation bool
 	if err := server.writeTenant(ctx, "", drain.Gateway, func(transaction *directory.Transaction, _ string) error {
-		drain.DecidedUnixUs = time.Now().UnixMicro()
-		for _, gateway := range server.listIncarnations(transaction.State, drain.Gateway) {
-			drain.DecidedUnixUs = max(drain.DecidedUnixUs, gateway.Report.GetDrain().GetDecidedUnixUs()+1)
+		previous, gateways := transaction.Drains[drain.Gateway], server.listIncarnations(transaction.State, drain.Gateway)
+		// A process enforces the last deadline that it has received until it receives the undrain.
+		needsConfirmation = !drain.Draining && (previous.GetDeadlineUnixMs() != 0 || !isDrainConfirmed(previous, gateways))
+		decision := proto.CloneOf(drain)
+		if decision.Draining {
+			decision.DeadlineUnixMs = cmp.Or(drain.DeadlineUnixMs, previous.GetDeadlineUnixMs())
 		}
-		return transaction.SetDrain(drain)
+		decision.DecidedUnixUs = time.Now().UnixMicro()
+		for _, gateway := range gateways {
+			decision.DecidedUnixUs = max(decision.DecidedUnixUs, gateway.Report.GetDrain().GetDecidedUnixUs()+1)
+		}
+		return transaction.SetDrain(decision)
 	}); err != nil {
 		return err
 	}
@@ -63,10 +75,10 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 		if current.GetDraining() != drain.Draining {
 			return directory.NewError(connect.CodeAborted, "another request has changed the drain state of gateway %q", drain.Gateway)
 		}
-		if (knowsAllGateways && isDrainConfirmed(current, gateways)) || time.Since(commitTime) >= maxWait {
+		if (knowsAllGateways && isDrainConfirmed(current, gateways)) || (!needsConfirmation && time.Since(commitTime) >= maxWait) {
 			return nil
 		}
-		if !wait.Sleep(ctx, drainPollInterval) {
+		if !wait.Sleep(ctx, drainPollInterval) || (needsConfirmation && time.Since(commitTime) >= cancellationWait) {
 			return directory.NewError(connect.CodeDeadlineExceeded, "the drain state of gateway %q is stored, but the gateway has not confirmed it", drain.Gateway)
 		}
 	}

@@ -15,6 +15,8 @@ func (change Change) DescribeForFeed() (feed.Change, bool) {
 	switch body := change.Previous.Record.GetBody().(type) {
 	case *ovgatev1.Record_Overlay:
 		deletion.Record = feed.NewOverlayDeletion(body.Overlay.Vni)
+	case *ovgatev1.Record_ReleasedPort:
+		deletion.Record = &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_QuarantineEnd{QuarantineEnd: body.ReleasedPort.Port}}
 	case *ovgatev1.Record_Node:
 		if registration := body.Node.Registration; registration.Role == ovgatev1.Role_ROLE_HOST {
 			deletion.Record = feed.NewHostRemoval(registration.Name)
@@ -43,6 +45,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 		return newNodeRecord(body.Gateway.Registration, body.Gateway.Signed)
 	case *ovgatev1.Record_Revocation:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Revocation{Revocation: body.Revocation}}
+	case *ovgatev1.Record_ReleasedPort:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_ReleasedPort{ReleasedPort: body.ReleasedPort}}
 	case *ovgatev1.Record_Drain:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Drain{Drain: entry.getDrain()}}
 	}

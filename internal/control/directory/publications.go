@@ -35,6 +35,7 @@ type PublicationPolicy struct {
 	FirstPort, LastPort uint32
 	// TenantPortLimit counts the ports in quarantine too.
 	TenantPortLimit int
+	Quarantine      time.Duration
 }
 
 type publicationIndex struct {
@@ -105,12 +106,15 @@ func (transaction *Transaction) PublishService(tenant, name string, request *ovg
 	if err := transaction.checkDNSName(service, publication.DnsName); err != nil {
 		return nil, err
 	}
+	publication.PreviousUseUnixMs = service.Publication.GetPreviousUseUnixMs()
 	currentPort := service.Publication.GetPublicPort()
 	if publication.PublicPort = cmp.Or(request.GetPublicPort(), currentPort); currentPort == 0 || publication.PublicPort != currentPort {
 		if publication.PublicPort, err = transaction.selectPublicPort(service, publication.PublicPort, policy); err != nil {
 			return nil, err
 		}
-		if transaction.publications.released[publication.PublicPort] != nil {
+		publication.PreviousUseUnixMs = time.Now().Add(-policy.Quarantine).UnixMilli()
+		if released := transaction.publications.released[publication.PublicPort]; released != nil {
+			publication.PreviousUseUnixMs = released.LastUseUnixMs
 			transaction.setRecord(formatPortKey(releasedPortKey, publication.PublicPort), nil)
 		}
 		transaction.releasePublicPort(service)
@@ -223,7 +227,7 @@ func (transaction *Transaction) setPublication(service *ovgatev1.Service, public
 
 func (transaction *Transaction) releasePublicPort(service *ovgatev1.Service) {
 	if port := service.Publication.GetPublicPort(); port != 0 {
-		transaction.setReleasedPort(&ovgatev1.ReleasedPort{Port: port, Tenant: service.Tenant, Service: service.Name})
+		transaction.setReleasedPort(&ovgatev1.ReleasedPort{Port: port, Tenant: service.Tenant, Service: service.Name, LastUseUnixMs: time.Now().UnixMilli()})
 	}
 }
 
@@ -231,12 +235,29 @@ func (transaction *Transaction) setReleasedPort(released *ovgatev1.ReleasedPort)
 	transaction.setRecord(formatPortKey(releasedPortKey, released.Port), &ovgatev1.Record{Body: &ovgatev1.Record_ReleasedPort{ReleasedPort: released}})
 }
 
-// NewPortQuarantine returns a mutation that starts the quarantine of a port that a gateway reports as lost, if it is free.
-func NewPortQuarantine(lost *ovgatev1.ReleasedPort) Mutation {
+// HasLostPortUse reports whether state lacks a use of a public port that a gateway remembers.
+func (state *State) HasLostPortUse(use *ovgatev1.ReleasedPort) bool {
+	if service := state.publications.byPort[use.Port]; service != nil {
+		return feed.ViolatesQuarantine(service.Tenant, service.Name, service.Publication, use)
+	}
+	released := state.publications.released[use.Port]
+	return released == nil || released.LastUseUnixMs < use.LastUseUnixMs
+}
+
+// NewPortQuarantine returns a mutation that starts the quarantine of a port whose use the store has
+// lost, and unpublishes any other service on it. It makes at most two writes.
+func NewPortQuarantine(use *ovgatev1.ReleasedPort) Mutation {
 	return func(transaction *Transaction) error {
-		if transaction.publications.isFree(lost.Port) {
-			transaction.setReleasedPort(lost)
+		if !transaction.HasLostPortUse(use) {
+			return nil
 		}
+		if service := proto.CloneOf(transaction.publications.byPort[use.Port]); service != nil {
+			service.Publication = nil
+			transaction.setRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
+		}
+		released := proto.CloneOf(use)
+		released.LastUseUnixMs = max(use.LastUseUnixMs, time.Now().UnixMilli())
+		transaction.setReleasedPort(released)
 		return nil
 	}
 }

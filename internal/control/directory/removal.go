@@ -46,7 +46,7 @@ func (state *State) isServer(name string) bool {
 // RemoveNode deletes the records of the named node, and revokes its certificates from before the Unix
 // time issuedBefore. Its VMs stay. A gateway also needs RemoveIncarnations.
 func (transaction *Transaction) RemoveNode(name string, issuedBefore int64) {
-	transaction.SetRevocation(name, issuedBefore)
+	transaction.SetRevocation(name, issuedBefore, false)
 	for _, key := range []string{hostKey + name, controlKey + name, drainKey + name} {
 		if transaction.GetEntry(key).Record != nil {
 			transaction.setRecord(key, nil)
@@ -104,11 +104,11 @@ func (state *State) HasRevocation(name string, issuedBefore int64) bool {
 }
 
 // SetRevocation makes HasRevocation true.
-func (transaction *Transaction) SetRevocation(name string, issuedBefore int64) {
+func (transaction *Transaction) SetRevocation(name string, issuedBefore int64, wasHost bool) {
 	if transaction.HasRevocation(name, issuedBefore) {
 		return
 	}
-	isHost := transaction.Hosts[name] != nil || transaction.GetEntry(revocationKey+name).Record.GetRevocation().GetHostOnly()
+	isHost := wasHost || transaction.Hosts[name] != nil || transaction.GetEntry(revocationKey+name).Record.GetRevocation().GetHostOnly()
 	revocation := &ovgatev1.Revocation{Name: name, IssuedBeforeUnix: issuedBefore, HostOnly: isHost && !transaction.isServer(name)}
 	transaction.setRecord(revocationKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Revocation{Revocation: revocation}})
 }

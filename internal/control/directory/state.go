@@ -77,6 +77,7 @@ type State struct {
 	publications    publicationIndex
 	vmSpellings     spellingIndex
 
+	revocations       map[string]*ovgatev1.Revocation // by node name
 	serverRevocations map[string]*ovgatev1.Revocation // by node name
 	rotations         map[string]*ovgatev1.Signed     // by signature
 }
@@ -106,6 +107,7 @@ func NewState() *State {
 		publications:    newPublicationIndex(),
 		vmSpellings:     spellingIndex{},
 
+		revocations:       map[string]*ovgatev1.Revocation{},
 		serverRevocations: map[string]*ovgatev1.Revocation{},
 		rotations:         map[string]*ovgatev1.Signed{},
 	}
@@ -172,6 +174,7 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 	case *ovgatev1.Record_Gateway:
 		updateIndex(state.Gateways, model.IncarnationID(body.Gateway.Registration.GetIncarnation()), body.Gateway, add)
 	case *ovgatev1.Record_Revocation:
+		updateIndex(state.revocations, body.Revocation.Name, body.Revocation, add)
 		if !body.Revocation.HostOnly {
 			updateIndex(state.serverRevocations, body.Revocation.Name, body.Revocation, add)
 		}

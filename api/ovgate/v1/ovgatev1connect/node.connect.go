@@ -58,6 +58,9 @@ const (
 	// NodeServiceReportVerdictProcedure is the fully-qualified name of the NodeService's ReportVerdict
 	// RPC.
 	NodeServiceReportVerdictProcedure = "/ovgate.v1.NodeService/ReportVerdict"
+	// NodeServiceReportRevocationsProcedure is the fully-qualified name of the NodeService's
+	// ReportRevocations RPC.
+	NodeServiceReportRevocationsProcedure = "/ovgate.v1.NodeService/ReportRevocations"
 	// GatewayServiceListSessionsProcedure is the fully-qualified name of the GatewayService's
 	// ListSessions RPC.
 	GatewayServiceListSessionsProcedure = "/ovgate.v1.GatewayService/ListSessions"
@@ -87,6 +90,8 @@ type NodeServiceClient interface {
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
 	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
+	// ReportRevocations repeats the removals that the store has lost in a rollback.
+	ReportRevocations(context.Context, *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the ovgate.v1.NodeService service. By default, it
@@ -148,19 +153,26 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ReportVerdict")),
 			connect.WithClientOptions(opts...),
 		),
+		reportRevocations: connect.NewClient[v1.ReportRevocationsRequest, v1.ReportRevocationsResponse](
+			httpClient,
+			baseURL+NodeServiceReportRevocationsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	registerGateway *connect.Client[v1.RegisterGatewayRequest, v1.RegisterGatewayResponse]
-	registerHost    *connect.Client[v1.RegisterHostRequest, v1.RegisterHostResponse]
-	reportGateway   *connect.Client[v1.ReportGatewayRequest, v1.ReportGatewayResponse]
-	reportLocations *connect.Client[v1.ReportLocationsRequest, v1.ReportLocationsResponse]
-	reportDomain    *connect.Client[v1.ReportDomainRequest, v1.ReportDomainResponse]
-	reportStop      *connect.Client[v1.ReportStopRequest, v1.ReportStopResponse]
-	lookupLocations *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
-	reportVerdict   *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
+	registerGateway   *connect.Client[v1.RegisterGatewayRequest, v1.RegisterGatewayResponse]
+	registerHost      *connect.Client[v1.RegisterHostRequest, v1.RegisterHostResponse]
+	reportGateway     *connect.Client[v1.ReportGatewayRequest, v1.ReportGatewayResponse]
+	reportLocations   *connect.Client[v1.ReportLocationsRequest, v1.ReportLocationsResponse]
+	reportDomain      *connect.Client[v1.ReportDomainRequest, v1.ReportDomainResponse]
+	reportStop        *connect.Client[v1.ReportStopRequest, v1.ReportStopResponse]
+	lookupLocations   *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
+	reportVerdict     *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
+	reportRevocations *connect.Client[v1.ReportRevocationsRequest, v1.ReportRevocationsResponse]
 }
 
 // RegisterGateway calls ovgate.v1.NodeService.RegisterGateway.
@@ -235,6 +247,15 @@ func (c *nodeServiceClient) ReportVerdict(ctx context.Context, req *v1.ReportVer
 	return nil, err
 }
 
+// ReportRevocations calls ovgate.v1.NodeService.ReportRevocations.
+func (c *nodeServiceClient) ReportRevocations(ctx context.Context, req *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error) {
+	response, err := c.reportRevocations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the ovgate.v1.NodeService service.
 type NodeServiceHandler interface {
 	// RegisterGateway leases an ingress address to a new incarnation. It is idempotent.
@@ -253,6 +274,8 @@ type NodeServiceHandler interface {
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
 	ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error)
+	// ReportRevocations repeats the removals that the store has lost in a rollback.
+	ReportRevocations(context.Context, *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -310,6 +333,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ReportVerdict")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReportRevocationsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReportRevocationsProcedure,
+		svc.ReportRevocations,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceRegisterGatewayProcedure:
@@ -328,6 +357,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceLookupLocationsHandler.ServeHTTP(w, r)
 		case NodeServiceReportVerdictProcedure:
 			nodeServiceReportVerdictHandler.ServeHTTP(w, r)
+		case NodeServiceReportRevocationsProcedure:
+			nodeServiceReportRevocationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -367,6 +398,10 @@ func (UnimplementedNodeServiceHandler) LookupLocations(context.Context, *v1.Look
 
 func (UnimplementedNodeServiceHandler) ReportVerdict(context.Context, *v1.ReportVerdictRequest) (*v1.ReportVerdictResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportVerdict is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportRevocations(context.Context, *v1.ReportRevocationsRequest) (*v1.ReportRevocationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportRevocations is not implemented"))
 }
 
 // GatewayServiceClient is a client for the ovgate.v1.GatewayService service.

@@ -1,0 +1,58 @@
+package directory
+
+import (
+	"cmp"
+	"crypto/x509"
+	"maps"
+	"slices"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/pki"
+)
+
+// IsRestored reports whether the store descends from a backup.
+func (state *State) IsRestored() bool { return state.GetEntry(restoreKey).Record != nil }
+
+// ListRevocations returns every revocation, sorted by node name.
+func (state *State) ListRevocations() []*ovgatev1.Revocation {
+	return slices.SortedFunc(maps.Values(state.revocations), func(a, b *ovgatev1.Revocation) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// hasRevokedCertificate reports whether gateway is known to have registered with a certificate that is revoked.
+func (state *State) hasRevokedCertificate(gateway *ovgatev1.StoredGateway) bool {
+	issuedAt := gateway.Registration.CertificateIssuedUnix
+	return issuedAt != 0 && state.HasRevocation(gateway.Registration.Name, issuedAt+1)
+}
+
+// ListIncompleteRemovals returns the revocations of the gateways that still have a live incarnation with a revoked certificate.
+func (state *State) ListIncompleteRemovals() (revocations []*ovgatev1.Revocation) {
+	for _, gateway := range state.Gateways {
+		if revocation := state.revocations[gateway.Registration.Name]; gateway.Verdict == nil && state.hasRevokedCertificate(gateway) && !slices.Contains(revocations, revocation) {
+			revocations = append(revocations, revocation)
+		}
+	}
+	return revocations
+}
+
+// NewRemovalAdoption returns a mutation that repeats an earlier removal. Unlike RemoveNode, it keeps
+// the records of a node that has been enrolled again since.
+func NewRemovalAdoption(revocation *ovgatev1.Revocation, sign SignFunc) Mutation {
+	return func(transaction *Transaction) error {
+		name := revocation.Name
+		transaction.SetRevocation(name, revocation.IssuedBeforeUnix, revocation.HostOnly)
+		for _, key := range []string{hostKey + name, controlKey + name} {
+			certificate, err := x509.ParseCertificate(transaction.GetEntry(key).Record.GetNode().GetSigned().GetCertificate())
+			if err == nil && pki.GetIssueTime(certificate).Unix() < revocation.IssuedBeforeUnix {
+				transaction.setRecord(key, nil)
+			}
+		}
+		gateways := slices.DeleteFunc(transaction.ListUnremovedIncarnations(name), func(gateway *ovgatev1.StoredGateway) bool {
+			return !transaction.hasRevokedCertificate(gateway)
+		})
+		_, err := transaction.RemoveIncarnations(gateways, nil, sign)
+		if transaction.Drains[name] != nil && transaction.GetLastGeneration(name) == 0 {
+			transaction.setRecord(drainKey+name, nil)
+		}
+		return err
+	}
+}

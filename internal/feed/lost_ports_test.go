@@ -1,0 +1,21 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+func TestPortChangesTenantsBetweenStreamsOnlyAfterItsQuarantine(t *testing.T) {
+	const lastContactUnixMs = 5000
+	for previousUseUnixMs, isServed := range map[int64]bool{0: false, lastContactUnixMs - 1: false, lastContactUnixMs: true} {
+		tracker := portTracker{holders: map[uint32]portHolder{}, unconfirmed: map[uint32]*ovgatev1.ReleasedPort{}}
+		tracker.applyPublication(&ovgatev1.PublicationRecord{Tenant: "red", Service: "web", Publication: &ovgatev1.Publication{PublicPort: 80}})
+		tracker.endStream(time.UnixMilli(lastContactUnixMs))
+		record := &ovgatev1.PublicationRecord{Tenant: "blue", Service: "web", Publication: &ovgatev1.Publication{PublicPort: 80, PreviousUseUnixMs: previousUseUnixMs}}
+		if actual := tracker.applyPublication(record); actual != isServed || (len(tracker.unconfirmed) == 0) != isServed {
+			t.Errorf("with a previous use at %d ms, the port is served: %t, and the lost ports are %v", previousUseUnixMs, actual, tracker.unconfirmed)
+		}
+	}
+}
