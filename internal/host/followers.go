@@ -13,6 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host/libvirt"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/qemu"
+	"github.com/ovgate/ovgate/internal/host/redirect"
 	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
@@ -38,6 +39,9 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	agent.closers = append(agent.closers, agent.followers.Close)
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
+		if err := redirect.ProtectBridges(); err != nil {
+			agent.logger.Warn("a bridge may flood the session packets of a domain that arrives while the agent is down", "error", err)
+		}
 		agent.goroutines.Go(func() { agent.domains.Run(exited) })
 	}
 	return err

@@ -3,6 +3,7 @@ package qemu
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ func TestLibvirtRuns(t *testing.T) {
 	s.current.runVirsh(t, "start", domainName)
 	s.requireNewRun(t)
 	runSteps(t, []step{
+		{"arrival without an agent", s.testArrivalWithoutAgent},
 		{"backup before the first run", func(t *testing.T) { s.testRestoredStore(t, "never-ran.backup") }},
 		{"backup before a start and a migration", func(t *testing.T) {
 			s.waitForOffer(t)
@@ -41,6 +43,24 @@ func TestLibvirtRuns(t *testing.T) {
 		{"reboot without libvirt", s.testRebootWithoutLibvirt},
 		{"guest restored paused", s.testGuestRestoredPaused},
 	})
+}
+
+// testArrivalWithoutAgent checks promise P2 on a bridge whose guest has no filters.
+func (s *libvirtScenario) testArrivalWithoutAgent(t *testing.T) {
+	s.waitForOffer(t)
+	killProcess(t, s.other.agentPID)
+	s.migrateDomain(t, "--live")
+	for mac, expectsFlood := range map[string]bool{"02:6f:76:67:00:01": false, "02:6f:76:67:00:02": true} {
+		s.runScript(t, s.current.namespace, `nft flush ruleset
+			nft "table netdev flood { chain to_peer { type filter hook egress device vxlan0 priority 0; ether daddr $1 counter; }; }"`, mac)
+		requireSuccess(t, s.newNeighborSSHCommand("arp -s 10.1.0.77 "+mac+" && ! ping -c 1 -W 1 10.1.0.77"))
+		if rules := s.runScript(t, s.current.namespace, `nft list ruleset`); strings.Contains(rules, "packets 0 ") == expectsFlood {
+			t.Errorf("expected the bridge to flood the frame for %s: %t; found:\n%s", mac, expectsFlood, rules)
+		}
+	}
+	s.migrateDomain(t, "--live")
+	s.other.startAgent(t)
+	s.waitForOffer(t)
 }
 
 func (s *libvirtScenario) testRestoredStore(t *testing.T, backupName string) {

@@ -137,6 +137,7 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 		return err
 	}
 	f.devices.Store(held)
+	f.protectBridges()
 	if f.stopWatching != nil {
 		if err := f.watchFramesLocked(); err != nil {
 			return err
@@ -145,6 +146,15 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 	f.isLinkIncomplete = false
 	f.set.Logger.Info("the guest's interfaces have changed", "vm", f.ID, "tap_device_count", len(held.devices))
 	return nil
+}
+
+// protectBridges only logs a failure, since a guest without filters would expose more than one with them.
+func (f *Follower) protectBridges() {
+	for _, device := range f.devices.Load().devices {
+		if err := device.ProtectBridge(); err != nil {
+			f.set.Logger.Warn("a bridge may flood session packets while a TAP device has no filters", "vm", f.ID, "error", err)
+		}
+	}
 }
 
 // requireDevice fails unless the device of a repeated command is connected, with its filters. The caller holds commandMutex.

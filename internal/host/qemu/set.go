@@ -177,6 +177,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	}
 	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, deviceSignal: wait.NewSignal()}
 	f.devices.Store(held)
+	f.protectBridges()
 	f.ctx, f.stop = context.WithCancel(set.ctx)
 	return f, nil
 }
