@@ -15,7 +15,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 )
 
@@ -75,14 +74,7 @@ func (app *application) parsePortMapping(targetName, text string) (portMapping, 
 type forwarder struct {
 	app     *application
 	running sync.WaitGroup
-
-	mutex  sync.Mutex
-	dialer *client.Client
-	token  string
-	// owner describes the first token that a broker has accepted, and is nil until then.
-	owner            *ovgatev1.Token
-	ownerToken       string
-	isAskingForOwner bool
+	scope   *scopedDialer
 }
 
 // runForward serves until ctx ends, and then resets the open sessions. It prints nothing unless
@@ -92,8 +84,13 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	if err != nil {
 		return err
 	}
-	shared := &forwarder{app: app, dialer: dialer}
-	defer func() { shared.dialer.Close() }()
+	config, err := app.loadConfig()
+	if err != nil {
+		return err
+	}
+	dialer = dialer.WithToken(config.Token)
+	shared := &forwarder{app: app, scope: &scopedDialer{app: app, dialer: dialer, token: config.Token, tenant: app.tenant}}
+	defer func() { shared.scope.dialer.Close() }()
 	targets := map[*net.TCPListener]client.Target{}
 	defer func() {
 		for listener := range targets {
@@ -117,7 +114,8 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	for _, mapping := range mappings {
 		dialer.PrepareSessions(mapping.target)
 	}
-	shared.refreshClient(ctx)
+	// After a failure, a change of the token repeats the request.
+	shared.running.Go(func() { _ = shared.scope.identifyToken(ctx, dialer, config.Token) })
 	for listener, target := range targets {
 		shared.running.Go(func() { shared.acceptConnections(ctx, listener, target) })
 	}
@@ -138,60 +136,17 @@ func (shared *forwarder) acceptConnections(ctx context.Context, listener *net.TC
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		dialer, tenant := shared.refreshClient(ctx)
-		target := target
-		target.Tenant = tenant
 		shared.running.Go(func() {
 			// A local program that resets its own connection needs no message.
-			if err := forwardConnection(ctx, dialer, target, socket); client.GetCode(err) != "" {
+			if err := forwardConnection(ctx, shared.scope, target, socket); client.GetCode(err) != "" {
 				shared.app.printError(err)
 			}
 		})
 	}
 }
 
-// refreshClient returns a client with the token and the CA of the configuration file, and the tenant
-// of its targets. After a login to another tenant, a port must not lead to that one's VM of the same name.
-func (shared *forwarder) refreshClient(ctx context.Context) (dialer *client.Client, tenant string) {
-	shared.mutex.Lock()
-	defer shared.mutex.Unlock()
-	// While the file is being replaced or is invalid, the last valid token stays in use.
-	if config, err := shared.app.loadConfig(); err == nil {
-		shared.applyConfig(config)
-	}
-	dialer, token := shared.dialer, shared.token
-	if shared.owner == nil && !shared.isAskingForOwner {
-		shared.isAskingForOwner = true
-		shared.running.Go(func() { shared.fetchOwner(ctx, dialer, token) })
-	}
-	if token == shared.ownerToken {
-		return dialer, shared.app.tenant
-	}
-	return dialer, cmp.Or(shared.app.tenant, shared.owner.GetTenant())
-}
-
-func (shared *forwarder) fetchOwner(ctx context.Context, dialer *client.Client, token string) {
-	identity, _ := dialer.Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{}) // The next connection asks again.
-	shared.mutex.Lock()
-	defer shared.mutex.Unlock()
-	shared.owner, shared.ownerToken = identity.GetToken(), token
-	shared.isAskingForOwner = false
-}
-
-// applyConfig requires the mutex.
-func (shared *forwarder) applyConfig(config client.Config) {
-	if config.CA != shared.dialer.CA() {
-		if replacement, err := client.New(config, shared.app.getClientOptions()); err == nil {
-			shared.dialer.Close()
-			shared.dialer = replacement
-		}
-	}
-	shared.dialer = shared.dialer.WithToken(config.Token)
-	shared.token = config.Token
-}
-
 // forwardConnection returns context.Canceled if ctx or a reset of socket ended the session.
-func forwardConnection(ctx context.Context, dialer *client.Client, target client.Target, socket *net.TCPConn) error {
+func forwardConnection(ctx context.Context, scope *scopedDialer, target client.Target, socket *net.TCPConn) error {
 	defer socket.Close()
 	// Until the orderly end, every way of closing the socket sends a reset, even this process's death.
 	if err := socket.SetLinger(0); err != nil {
@@ -203,11 +158,10 @@ func forwardConnection(ctx context.Context, dialer *client.Client, target client
 	if err != nil {
 		return err
 	}
-	conn, err := dialer.Dial(ctx, target)
+	conn, err := scope.openSession(ctx, target)
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
-	dialer.PrepareSessions(target)
 	defer context.AfterFunc(ctx, func() {
 		conn.Abort()
 		socket.Close()

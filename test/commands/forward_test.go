@@ -116,6 +116,13 @@ func TestForwardStaysInItsTenantAfterALogin(t *testing.T) {
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
 
 	logIn("production")
+	expectForwardReset(t, address)
+	logIn("demo")
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+}
+
+func expectForwardReset(t *testing.T, address string) {
+	t.Helper()
 	var greeting string
 	conn, err := net.Dial("tcp", address)
 	if err == nil {
@@ -125,6 +132,33 @@ func TestForwardStaysInItsTenantAfterALogin(t *testing.T) {
 	if !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("read %q with error %v, expected a reset", greeting, err)
 	}
-	logIn("demo")
+}
+
+func TestOperatorsForwardStaysInItsFirstTenant(t *testing.T) {
+	cluster := startCluster(t)
+	address := cluster.StartForward("web", 79)
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+	cluster.RunSim("vm", "delete", "web")
+	cluster.RunOvgate("tenant", "create", "production")
+	cluster.RunOvgate("overlay", "create", "default", "--tenant", "production", "--cidr", "10.0.0.0/24")
+	cluster.RunSim("vm", "create", "web", "--tenant", "production")
+	expectForwardReset(t, address)
+}
+
+func TestForwardStaysInItsClusterAfterALogin(t *testing.T) {
+	cluster := startCluster(t)
+	// The other cluster has no VM, so only the first can answer.
+	other := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "1")
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	logIn := func(cluster *harness.Cluster) {
+		token := cluster.RunOvgate("token", "create", "--tenant", "demo")
+		_, err := runWithInput(cluster, token, "login", "--config", path, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
+		check(t, err)
+	}
+	logIn(cluster)
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", "0:79", "--config", path)))[2]
+	logIn(other)
+	for range 2 {
+		expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+	}
 }

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
+)
+
+// scopeCheckTimeout bounds the delay of a connection while a changed configuration file is examined.
+const scopeCheckTimeout = 5 * time.Second
+
+// scopedDialer opens the sessions of one forward command. It follows the configuration file's token and CA,
+// but a name identifies a VM only within a cluster and a tenant, so it stays in the first of each.
+type scopedDialer struct {
+	app *application
+
+	mutex  sync.Mutex
+	dialer *client.Client
+	token  string
+	// tenant is that of the first token or session, and empty until one of them has shown it.
+	tenant string
+	// identifiedToken is a token whose identity a broker has stated, and identifiedTenant is its tenant.
+	identifiedToken, identifiedTenant string
+	// foreignCA belongs to another cluster.
+	foreignCA string
+}
+
+// openSession also prepares the next session to target.
+func (scope *scopedDialer) openSession(ctx context.Context, target client.Target) (*client.Conn, error) {
+	// While the file is being replaced or is invalid, the last valid token stays in use.
+	if config, err := scope.app.loadConfig(); err == nil {
+		scope.applyConfig(ctx, config)
+	}
+	dialer := scope.selectTenant(&target)
+	conn, err := dialer.Dial(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	// Concurrent first sessions resolve the name independently.
+	if tenant := scope.pinTenant(conn.Info().Tenant); tenant != conn.Info().Tenant {
+		conn.Abort()
+		return nil, &client.Error{Code: client.CodeNotFound, Message: fmt.Sprintf("%q does not exist in tenant %q", target.Name, tenant)}
+	}
+	dialer = scope.selectTenant(&target)
+	dialer.PrepareSessions(target)
+	return conn, nil
+}
+
+// selectTenant sets target.Tenant for the client that it returns.
+func (scope *scopedDialer) selectTenant(target *client.Target) *client.Client {
+	scope.mutex.Lock()
+	defer scope.mutex.Unlock()
+	target.Tenant = scope.tenant
+	if scope.token == scope.identifiedToken && scope.tenant == scope.identifiedTenant {
+		// The token implies the tenant, and the standby connections of the start remain usable.
+		target.Tenant = scope.app.tenant
+	}
+	return scope.dialer
+}
+
+// pinTenant returns the first tenant.
+func (scope *scopedDialer) pinTenant(tenant string) string {
+	scope.mutex.Lock()
+	defer scope.mutex.Unlock()
+	scope.tenant = cmp.Or(scope.tenant, tenant)
+	return scope.tenant
+}
+
+// identifyToken pins the present token's tenant. It fails unless a broker has accepted or refused the token.
+func (scope *scopedDialer) identifyToken(ctx context.Context, dialer *client.Client, token string) error {
+	identity, err := dialer.WithToken(token).Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	scope.pinTenant(identity.GetToken().GetTenant())
+	scope.mutex.Lock()
+	defer scope.mutex.Unlock()
+	scope.identifiedToken, scope.identifiedTenant = token, identity.GetToken().GetTenant()
+	return nil
+}
+
+// applyConfig changes nothing unless config is known to stay in the scope. The next connection tries again.
+func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config) {
+	scope.mutex.Lock()
+	previous, token, isPinned, isForeign := scope.dialer, scope.token, scope.tenant != "", config.CA == scope.foreignCA
+	scope.mutex.Unlock()
+	hasNewCA := config.CA != previous.CA()
+	if isForeign || !hasNewCA && config.Token == token {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, scopeCheckTimeout)
+	defer cancel()
+	next := previous.WithToken(config.Token)
+	if hasNewCA {
+		var err error
+		if next, err = client.New(config, scope.app.getClientOptions()); err != nil {
+			return
+		}
+		// After the exchange below, this is the previous client.
+		defer func() { next.Close() }()
+		if !scope.checkCluster(ctx, next, previous.CA()) {
+			return
+		}
+	}
+	if !isPinned && config.Token != token && scope.identifyToken(ctx, next, token) != nil {
+		return
+	}
+	scope.mutex.Lock()
+	defer scope.mutex.Unlock()
+	if scope.dialer == previous {
+		scope.dialer, scope.token, next = next, config.Token, previous
+	}
+}
+
+// checkCluster reports whether next is known to be a client of the cluster with previousCA.
+func (scope *scopedDialer) checkCluster(ctx context.Context, next *client.Client, previousCA string) bool {
+	isSame, err := next.IsSameCluster(ctx, previousCA)
+	if err == nil && !isSame {
+		scope.app.printError(newFailure(codeInvalidConfig, "start forward again to reach the other cluster", "the configuration file names another cluster, and this forward stays with the first"))
+		scope.mutex.Lock()
+		defer scope.mutex.Unlock()
+		scope.foreignCA = next.CA()
+	}
+	return isSame
+}
