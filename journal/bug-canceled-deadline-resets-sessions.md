@@ -12,4 +12,4 @@
 
 **Cost.** Such an undrain of a cut-off gateway must be repeated to get exit status 0. Sessions can still be reset while the command runs.
 
-**Tests.** `TestCutOffGatewayPostponesItsDeadline`, which expected exit status 0 and now expects the error, `TestRestoreEnforcesNoDeadlineThatItUndoes` and `TestDeadlineCountsOnlyWhileTheStoreHasIt`.
+**Tests.** `TestCutOffGatewayPostponesItsDeadline`, which expected exit status 0 and now expects the error, `TestRestoreEnforcesNoDeadlineThatItUndoes` and `TestDeadlineCountsOnlyWhileTheStoreHasIt`. The restore case is a race, so its end-to-end test can pass without the fix, and did in one run.
