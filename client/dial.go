@@ -32,8 +32,8 @@ const resultTimeout = 7 * time.Second
 // attempt's whole cost has been paid, and the guest may have its connection.
 const minOpenTimeout = 1500 * time.Millisecond
 
-// minEarlyDataTimeout is the 5 s for which a gateway repeats its SYN, and the time for its answer to arrive.
-const minEarlyDataTimeout = 5500 * time.Millisecond
+// gatewayAnswerTimeout is the 5 s for which a gateway repeats its SYN, and the time for its answer to arrive.
+const gatewayAnswerTimeout = 5500 * time.Millisecond
 
 const (
 	// maxRestartCount limits the restarts of one Dial's connect timeout.
@@ -193,6 +193,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, cmp.Or(unanswered, failure)
 		}
+		previous := failure
 		if failure = client.presentTicket(ctx, conn, offers[index].Ticket, tickets.Witnesses, state); failure == nil {
 			return conn, nil
 		}
@@ -200,6 +201,8 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 			unanswered = cmp.Or(unanswered, failure)
 		} else if !failure.isTransient() {
 			return nil, failure
+		} else if hasFailure && readClock() >= state.attemptDeadline {
+			failure = previous // An offer that the attempt's end interrupted says less.
 		}
 		if ctx.Err() != nil || state.getRemainingTime() <= 0 {
 			break
@@ -213,8 +216,9 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 // presentTicket opens the session of conn, and accounts for the result in state. The failure has
 // CodeGatewayLost only if the guest may have received early data.
 func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovgatev1.Signed, witnesses []string, state *dialState) *Error {
+	hasFullWait := state.attemptDeadline-readClock() >= gatewayAnswerTimeout
 	// Early data makes an unanswered ticket final, so the wait must outlast the gateway's wait for the guest.
-	if state.peek != nil && state.attemptDeadline-readClock() >= minEarlyDataTimeout {
+	if state.peek != nil && hasFullWait {
 		buffer := make([]byte, frame.MaxEarlyDataSize)
 		conn.earlyData = buffer[:state.peek(buffer)]
 	}
@@ -231,6 +235,9 @@ func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovg
 	if failure.Code == CodeGatewayLost && len(conn.takeEarlyData()) == 0 {
 		// The caller has no session yet, so another gateway serves as well.
 		failure.Code = CodeIngressUnavailable
+		if !hasFullWait && pausedFor == 0 && readClock() >= deadline {
+			return failure // The gateway may be waiting for the guest, so it does not count as lost.
+		}
 		state.restartCount++
 		if state.restartCount <= maxRestartCount {
 			state.deadline = max(state.deadline, readClock()+client.options.ConnectTimeout)

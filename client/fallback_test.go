@@ -70,6 +70,17 @@ func TestEarlyDataDoesNotHideAnUnansweredSYN(t *testing.T) {
 	expectCode(t, receive(t, results), CodeConnectionRefused)
 }
 
+func TestShortWaitForAnAnswerDoesNotRestartTheTimeout(t *testing.T) {
+	cluster := newFakeCluster(t)
+	client, state := cluster.newClient(Options{}), &dialState{}
+	conn, err := client.connectGateway(t.Context(), cluster.offer, gatewayPlan{tickets: cluster.broker.tickets}, nil)
+	check(t, err)
+	expectCode(t, client.presentTicket(t.Context(), conn, cluster.offer.Ticket, nil, state), CodeIngressUnavailable)
+	if state.deadline != 0 {
+		t.Errorf("the dial's deadline has moved to %v", state.deadline)
+	}
+}
+
 func TestLateTicketHasTimeForItsAnswer(t *testing.T) {
 	cluster := newFakeCluster(t)
 	client, results := cluster.newClient(Options{}), make(chan *Error, 1)

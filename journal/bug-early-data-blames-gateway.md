@@ -6,8 +6,10 @@
 
 **Fix.** The client sends early data only on a new connection, and only if 5.5 s of the attempt remain. A refusal on a standby or fallback ticket is no longer final either: such a ticket lists the backends of its time, and a refusal has delivered nothing.
 
+That was not enough for a VM that its host lacks. The second offer's timeout still counted as a lost gateway and restarted the connect timeout three times, so the dial took 34 s. A wait that was too short for an answer no longer restarts it.
+
 **Not chosen.** Preferring the first offer's failure would report a refusal after the bytes may have arrived.
 
 **Cost.** `DialEarly` needs one more round trip on a standby connection, and after a setup of over 1.5 s. A refused connection of `forward` costs a request to a broker and a second SYN.
 
-**Test.** `TestEarlyDataDoesNotHideAnUnansweredSYN` in `client`.
+**Tests.** `TestEarlyDataDoesNotHideAnUnansweredSYN` and `TestShortWaitForAnAnswerDoesNotRestartTheTimeout` in `client`.
