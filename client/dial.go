@@ -62,6 +62,8 @@ type dialState struct {
 	offerTimeoutFactor time.Duration
 	// attemptDeadline, a value of readClock, ends the current attempt.
 	attemptDeadline time.Duration
+	// hasRefusal is set once a gateway has answered a ticket of the current attempt with a failure.
+	hasRefusal bool
 	// peek is nil, or the argument of DialEarly.
 	peek func(buffer []byte) int
 }
@@ -193,7 +195,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, cmp.Or(unanswered, failure)
 		}
-		previous := failure
+		previous, hadRefusal := failure, state.hasRefusal
 		if failure = client.presentTicket(ctx, conn, offers[index].Ticket, tickets.Witnesses, state); failure == nil {
 			return conn, nil
 		}
@@ -201,7 +203,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 			unanswered = cmp.Or(unanswered, failure)
 		} else if !failure.isTransient() {
 			return nil, failure
-		} else if hasFailure && readClock() >= state.attemptDeadline {
+		} else if hasFailure && hadRefusal && readClock() >= state.attemptDeadline {
 			failure = previous // An offer that the attempt's end interrupted says less.
 		}
 		if ctx.Err() != nil || state.getRemainingTime() <= 0 {
@@ -232,11 +234,12 @@ func (client *Client) presentTicket(ctx context.Context, conn *Conn, ticket *ovg
 	pausedFor := deadline - initialDeadline
 	state.attemptDeadline += pausedFor
 	state.deadline += pausedFor
+	state.hasRefusal = state.hasRefusal || failure.Code != CodeGatewayLost
 	if failure.Code == CodeGatewayLost && len(conn.takeEarlyData()) == 0 {
 		// The caller has no session yet, so another gateway serves as well.
 		failure.Code = CodeIngressUnavailable
-		if !hasFullWait && pausedFor == 0 && readClock() >= deadline {
-			return failure // The gateway may be waiting for the guest, so it does not count as lost.
+		if state.hasRefusal && !hasFullWait && pausedFor == 0 && readClock() >= deadline {
+			return failure // Like the previous gateway, this one may be waiting for the guest.
 		}
 		state.restartCount++
 		if state.restartCount <= maxRestartCount {

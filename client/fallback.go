@@ -197,7 +197,7 @@ func (client *Client) attemptSession(ctx context.Context, target Target, state *
 	client.dials.attemptCount.Add(1)
 	defer client.dials.attemptCount.Add(-1)
 	client.dials.waitForTurn(ctx, state)
-	state.attemptDeadline = readClock() + resultTimeout
+	state.attemptDeadline, state.hasRefusal = readClock()+resultTimeout, false
 	key := client.computeTicketKey(target)
 	if ready := client.standbys.takeStandby(key); ready != nil {
 		conn, failure := client.openStandby(ctx, ready, state)

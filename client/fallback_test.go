@@ -72,7 +72,7 @@ func TestEarlyDataDoesNotHideAnUnansweredSYN(t *testing.T) {
 
 func TestShortWaitForAnAnswerDoesNotRestartTheTimeout(t *testing.T) {
 	cluster := newFakeCluster(t)
-	client, state := cluster.newClient(Options{}), &dialState{}
+	client, state := cluster.newClient(Options{}), &dialState{hasRefusal: true}
 	conn, err := client.connectGateway(t.Context(), cluster.offer, gatewayPlan{tickets: cluster.broker.tickets}, nil)
 	check(t, err)
 	expectCode(t, client.presentTicket(t.Context(), conn, cluster.offer.Ticket, nil, state), CodeIngressUnavailable)

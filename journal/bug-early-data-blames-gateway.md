@@ -6,7 +6,7 @@
 
 **Fix.** The client sends early data only on a new connection, and only if 5.5 s of the attempt remain. A refusal on a standby or fallback ticket is no longer final either: such a ticket lists the backends of its time, and a refusal has delivered nothing.
 
-That was not enough for a VM that its host lacks. The second offer's timeout still counted as a lost gateway and restarted the connect timeout three times, so the dial took 34 s. A wait that was too short for an answer no longer restarts it.
+That was not enough for a VM that its host lacks. The second offer's timeout still counted as a lost gateway and restarted the connect timeout three times, so the dial took 34 s. A wait that another gateway's refusal has left too short no longer restarts it. Exempting every short wait failed `TestDialOutlastsGatewayFailuresInTurn`, where a frozen offer takes the time.
 
 **Not chosen.** Preferring the first offer's failure would report a refusal after the bytes may have arrived.
 
