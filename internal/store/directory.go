@@ -23,7 +23,7 @@ import (
 // A data directory holds:
 //
 //	lock          locked by the process that uses the directory
-//	replica-v1-N  an etcd data directory; the highest N is current, and the one before it is retained
+//	replica-v1-N  an etcd data directory and its checksum file; the highest N is current, and the one before it is retained
 //	staging       a replica under construction, renamed when it is complete and durable
 const (
 	lockFileName         = "lock"
@@ -45,6 +45,7 @@ type storedReplica struct {
 	log          raftLog
 	databasePath string
 	memberNames  []string
+	appliedIndex uint64
 }
 
 func openDataDirectory(config Config) (*dataDirectory, error) {
@@ -109,6 +110,9 @@ func (d *dataDirectory) readReplica() (*storedReplica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if log.Checksums, err = readChecksums(path); err != nil {
+		return nil, err
+	}
 	databasePath := datadir.ToBackendFileName(path)
 	// A snapshot from the leader keeps this name until etcd has installed it.
 	if pendingPath, err := snap.New(zap.NewNop(), datadir.ToSnapDir(path)).DBFilePath(log.Snapshot.Index); err == nil {
@@ -120,12 +124,12 @@ func (d *dataDirectory) readReplica() (*storedReplica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &storedReplica{log: log, databasePath: databasePath, memberNames: summary.memberNames}, nil
+	return &storedReplica{log: log, databasePath: databasePath, memberNames: summary.memberNames, appliedIndex: summary.appliedIndex}, nil
 }
 
 // inspectReplicaDatabase checks that log continues the database at path without a gap.
 func inspectReplicaDatabase(path string, log raftLog) (databaseSummary, error) {
-	summary, err := inspectDatabase(path)
+	summary, err := inspectDatabase(path, log.Checksums)
 	if err == nil && summary.appliedIndex < log.Snapshot.Index {
 		err = fmt.Errorf("database %s has applied index %d, less than the log's snapshot index %d", path, summary.appliedIndex, log.Snapshot.Index)
 	}
@@ -155,11 +159,7 @@ func (d *dataDirectory) installCopy(log raftLog, database io.Reader) error {
 			return err
 		}
 		_, err = io.Copy(file, database)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-		_, err = inspectReplicaDatabase(databasePath, log)
-		return err
+		return errors.Join(err, file.Close())
 	})
 }
 
@@ -192,22 +192,30 @@ func (d *dataDirectory) buildReplica(path string, log raftLog, writeDatabase fun
 	if err := writeDatabase(databasePath); err != nil {
 		return err
 	}
+	summary, err := inspectReplicaDatabase(databasePath, log)
+	if err != nil {
+		return err
+	}
+	checksumPath := filepath.Join(path, checksumFileName)
+	if err := os.WriteFile(checksumPath, encodeChecksums([]revisionChecksum{summary.getChecksum()}), 0o600); err != nil {
+		return err
+	}
 	if err := writeMembers(databasePath, d.config.Members); err != nil {
 		return err
 	}
 	if err := writeRaftLog(path, d.config, log); err != nil {
 		return err
 	}
-	return syncPaths(databasePath, datadir.ToSnapDir(path), datadir.ToWALDir(path), datadir.ToMemberDir(path), path)
+	return syncPaths(databasePath, checksumPath, datadir.ToSnapDir(path), datadir.ToWALDir(path), datadir.ToMemberDir(path), path)
 }
 
-// removeOldReplicas deletes all replicas but the current and the previous one.
-func (d *dataDirectory) removeOldReplicas() error {
-	for len(d.generations) > 2 {
-		if err := os.RemoveAll(d.replicaPath(d.generations[0])); err != nil {
+// removeOldReplicas deletes all replicas but the current one, the previous one and the retainedCount oldest.
+func (d *dataDirectory) removeOldReplicas(retainedCount int) error {
+	for len(d.generations) > retainedCount+2 {
+		if err := os.RemoveAll(d.replicaPath(d.generations[retainedCount])); err != nil {
 			return err
 		}
-		d.generations = d.generations[1:]
+		d.generations = slices.Delete(d.generations, retainedCount, retainedCount+1)
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ const (
 	// deleted. A start also copies and replays up to this many.
 	snapshotEntryCount = 1000
 
+	alarmPollInterval         = time.Second
 	leadershipTransferTimeout = 500 * time.Millisecond
 	clientPipeBytes           = 256 << 10
 )
@@ -57,6 +58,10 @@ type etcdMember struct {
 	grpcServer  *grpc.Server
 	clientPipe  *bufconn.Listener
 	goroutines  sync.WaitGroup
+
+	recorder *checksumRecorder
+	// stopRecorder returns when recorder no longer uses server.
+	stopRecorder func()
 }
 
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
@@ -82,8 +87,20 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		MaxConcurrentStreams:        math.MaxUint32,
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
+		// etcd's quota applies to the file's size, which never shrinks, and refuses every write.
+		// Writers limit themselves by GetUsedBytes instead.
+		QuotaBackendBytes: -1,
 	})
 	if err != nil {
+		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
+	}
+	recorder, err := newChecksumRecorder(server, replicaPath)
+	if err == nil {
+		err = restartRaftTransport(server, config)
+	}
+	if err != nil {
+		getRaftTransport(server).Stop()
+		server.Cleanup()
 		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
 	}
 	server.Start()
@@ -93,7 +110,10 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		peerHandler: etcdhttp.NewPeerHandler(logger, server),
 		grpcServer:  v3rpc.Server(server, nil, nil, grpc.WaitForHandlers(true)),
 		clientPipe:  bufconn.Listen(clientPipeBytes),
+		recorder:    recorder,
 	}
+	member.startRecorder(onStop)
+	member.goroutines.Go(func() { member.clearSpaceAlarms(config.Logger) })
 	member.goroutines.Go(func() { _ = member.grpcServer.Serve(member.clientPipe) }) // Only stop closes the pipe.
 	// Several early candidates would split the vote.
 	if config.Name == config.memberNames()[0] {
@@ -107,6 +127,38 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		onStop(fmt.Errorf("etcd member %s stopped", config.Name))
 	})
 	return member, nil
+}
+
+func (m *etcdMember) startRecorder(onFailure func(error)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var recording sync.WaitGroup
+	recording.Go(func() {
+		if err := m.recorder.run(ctx); err != nil {
+			onFailure(err)
+		}
+	})
+	m.stopRecorder = func() {
+		cancel()
+		recording.Wait()
+	}
+}
+
+// clearSpaceAlarms deactivates the alarms of members that run, or ran, with etcd's quota, until etcd
+// stops. An alarm decides whether a member applies a write, so only a Raft entry may remove it.
+func (m *etcdMember) clearSpaceAlarms(logger *slog.Logger) {
+	for m.sleep(alarmPollInterval) {
+		for _, alarm := range m.server.Alarms() {
+			if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+			_, err := m.server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			cancel()
+			if err != nil {
+				logger.Warn("store space alarm not cleared; retrying", "error", err)
+			}
+		}
+	}
 }
 
 // compactHistory discards the revisions older than retention, until etcd stops. Every member does
@@ -201,6 +253,7 @@ func (m *etcdMember) transferLeadership() {
 
 func (m *etcdMember) stop() {
 	m.grpcServer.Stop()
+	m.stopRecorder()
 	m.server.HardStop()
 	m.goroutines.Wait()
 }

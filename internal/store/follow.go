@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -71,8 +73,32 @@ func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) e
 	}
 }
 
-// listPrefix reads all keys with prefix at a single, current revision.
+// listPrefix is readPrefix, but ends the Store if the embedded member returns damaged data.
 func (s *Store) listPrefix(ctx context.Context, prefix string) (Update, error) {
+	if s.node == nil {
+		return s.readPrefix(ctx, prefix)
+	}
+	// etcd panics if it reads a record that does not decode.
+	etcd := s.node.etcd.Load()
+	if err := s.node.verifyOpenDatabase(etcd); err != nil {
+		return Update{}, err
+	}
+	listing, err := s.readPrefix(ctx, "") // A checksum covers all keys.
+	if err == nil {
+		err = etcd.recorder.verifyListing(ctx, listing)
+	}
+	if errors.Is(err, errDamaged) {
+		s.terminate(err)
+	}
+	if err != nil {
+		return Update{}, err
+	}
+	listing.Changes = slices.DeleteFunc(listing.Changes, func(change Change) bool { return !strings.HasPrefix(change.Key, prefix) })
+	return listing, nil
+}
+
+// readPrefix reads all keys with prefix at a single, current revision.
+func (s *Store) readPrefix(ctx context.Context, prefix string) (Update, error) {
 	listing := Update{Reset: true}
 	// etcd rejects an empty start key; "\x00" is the lowest valid key.
 	startKey, endKey := max(prefix, "\x00"), clientv3.GetPrefixRangeEnd(prefix)

@@ -31,7 +31,8 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 			return nil, err
 		}
 	}
-	if err := n.directory.removeOldReplicas(); err != nil {
+	// The two replicas of the last successful start stay until another start succeeds.
+	if err := n.directory.removeOldReplicas(2); err != nil {
 		return nil, err
 	}
 	etcd, err := startEtcd(n.config, n.directory.currentPath(), n.terminate)

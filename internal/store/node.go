@@ -1,19 +1,21 @@
 package store
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/ovgate/ovgate/internal/admission"
 )
@@ -74,7 +76,10 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 		return nil, err
 	}
 	address := config.getLocalMember().Address
-	listener, err := transport.NewListenerWithOpts(address, "http", transport.WithTimeout(0, peerIdleTimeout))
+	// Connections inherit the timeout, which also ends a write to a peer that does not read.
+	listenConfig := net.ListenConfig{KeepAliveConfig: peerKeepAlive, Control: setAcknowledgmentTimeout}
+	listenConfig.SetMultipathTCP(false) // MPTCP sockets lack that option.
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for store peers on %s: %w", address, err)
 	}
@@ -108,6 +113,7 @@ func (n *node) loadStoredReplica() error {
 			n.config.DataDirectory, stored.memberNames, n.config.memberNames())
 	default:
 		n.stored, n.storedStatus = stored, n.newStatus(stateHasLog, stored.log)
+		n.storedStatus.AppliedIndex = stored.appliedIndex
 	}
 	return nil
 }
@@ -155,9 +161,13 @@ func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	var err error
 	switch etcd := n.etcd.Load(); {
-	case request.URL.Path == statusPath || request.URL.Path == plainReplicaPath || request.URL.Path == barrierReplicaPath:
+	case slices.Contains([]string{statusPath, plainReplicaPath, barrierReplicaPath, verificationPath}, request.URL.Path):
 		err = n.serveRecovery(writer, request, etcd)
 	case etcd != nil:
+		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+			request = request.Clone(request.Context())
+			request.Body = verifiedSnapshotBody{request.Body, func() error { return n.verifySender(request) }}
+		}
 		etcd.peerHandler.ServeHTTP(revocableWriter{writer, &n.config, certificate}, request)
 	default:
 		err = errNotRunning
@@ -182,22 +192,28 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 			return err
 		}
 		return json.NewEncoder(writer).Encode(status)
-	case etcd == nil && request.URL.Path == barrierReplicaPath:
+	case etcd == nil && request.URL.Path != plainReplicaPath:
 		return errNotRunning
 	case etcd == nil:
 		return n.sendStoredReplica(writer)
+	case request.URL.Path == verificationPath:
+		return n.verifyDatabase(etcd)
 	case request.URL.Path == barrierReplicaPath:
 		if err := etcd.commitBarrier(request.Context()); err != nil {
 			return err
 		}
 	}
+	if err := n.verifyDatabase(etcd); err != nil {
+		return err
+	}
 	// The log is read first, so that the database is not older than its snapshot record.
-	log, err := readRaftLog(etcd.replicaPath)
+	log, err := n.readVerifiedLog(etcd)
 	if err != nil {
 		return err
 	}
 	database := etcd.server.Backend().Snapshot()
 	defer database.Close()
+	log.Checksums = etcd.recorder.getChecksums()
 	sendReplica(writer, log, database)
 	return nil
 }
@@ -211,7 +227,7 @@ func (n *node) readStatus(etcd *etcdMember) (memberStatus, error) {
 	if etcd.isLeader() {
 		return n.newStatus(stateLeading, raftLog{ClusterID: uint64(etcd.server.Cluster().ID())}), nil
 	}
-	log, err := readRaftLog(etcd.replicaPath)
+	log, err := n.readVerifiedLog(etcd)
 	return n.newStatus(stateHasLog, log), err
 }
 

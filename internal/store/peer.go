@@ -24,6 +24,8 @@ const (
 	plainReplicaPath = "/ovgate/store/v1/replica"
 	// barrierReplicaPath is like plainReplicaPath, but first commits a write.
 	barrierReplicaPath = "/ovgate/store/v1/barrier-replica"
+	// verificationPath verifies a running member's database, and returns no body.
+	verificationPath = "/ovgate/store/v1/verification"
 
 	// senderURLHeader carries the sender's own URL, as in etcd's peer protocol.
 	senderURLHeader = "X-PeerURLs"
@@ -35,9 +37,11 @@ const (
 	peerIdleTimeout = 10 * time.Second
 
 	maximumMessageBytes = 64 << 10
-	// maximumReplicaBytes is twice etcd's storage quota.
+	// maximumReplicaBytes is twice the size at which tenants' writes are refused.
 	maximumReplicaBytes = 4 << 30
 )
+
+var errUnknownPath = errors.New("the member does not serve this path")
 
 // peerClient sends requests of the recovery protocol.
 type peerClient struct {
@@ -49,6 +53,9 @@ func newPeerClient(config Config) (*peerClient, error) {
 	roundTripper, err := transport.NewTransport(newPeerTLSInfo(config), statusTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files %+v: %w", config.TLS, err)
+	}
+	if err := configurePeerTransport(roundTripper, config); err != nil {
+		return nil, err
 	}
 	roundTripper.DisableKeepAlives = true
 	return &peerClient{config: config, client: &http.Client{Transport: roundTripper}}, nil
@@ -70,6 +77,9 @@ func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) 
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
+		if response.StatusCode == http.StatusNotFound {
+			return nil, fmt.Errorf("%w: %s", errUnknownPath, path)
+		}
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maximumMessageBytes)) // A partial message suffices.
 		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(message))
 	}

@@ -43,6 +43,8 @@ type memberStatus struct {
 	// CurrentTerm and LastEntry are set in stateHasLog only.
 	CurrentTerm uint64      `json:"current_term"`
 	LastEntry   logPosition `json:"last_entry"`
+	// AppliedIndex is that of the database, in stateHasLog while etcd is stopped.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// Objection is the result of Config.CheckCreation on a member without a replica. Its State is
 	// then stateDamaged, which also stops the members that do not know this field.
 	Objection string `json:"objection,omitempty"`
@@ -86,6 +88,13 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	var withData []memberStatus
 	var damagedNames []string
 	var objection string
+	isComplete := !slices.ContainsFunc(config.memberNames(), func(name string) bool {
+		return statuses[name].State == "" && !slices.Contains(config.AssumeLost, name)
+	})
+	var highestIndex uint64
+	for _, status := range statuses {
+		highestIndex = max(highestIndex, status.LastEntry.Index)
+	}
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
 		switch status := statuses[name]; status.State {
 		case stateLeading:
@@ -94,7 +103,13 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 			}
 			return startPlan{action: actionCopyLeader, source: status}
 		case stateHasLog:
-			withData = append(withData, status)
+			// A copy of a busy leader's database is ahead of its own log, but not of every log. etcd
+			// would skip new entries up to the applied index.
+			if status.AppliedIndex > highestIndex && isComplete {
+				damagedNames = append(damagedNames, name)
+			} else {
+				withData = append(withData, status)
+			}
 		case stateDamaged:
 			if status.Objection == "" {
 				damagedNames = append(damagedNames, name)

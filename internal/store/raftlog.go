@@ -29,6 +29,8 @@ type raftLog struct {
 	Snapshot    logPosition `json:"snapshot"`
 	// Entries have consecutive indexes from Snapshot.Index+1.
 	Entries []*raftpb.Entry `json:"entries"`
+	// Checksums describe the accompanying database. They are not part of the WAL.
+	Checksums []revisionChecksum `json:"checksums,omitempty"`
 }
 
 func (l raftLog) lastEntry() logPosition {

@@ -9,6 +9,9 @@
 //  3. Copy the source's replica into a new directory (join.go).
 //  4. Run etcd on that directory (etcd.go).
 //
+// A replica has a checksum for each revision (recorder.go). It is verified (inspection.go) in steps
+// 1 and 3, and while etcd runs (verification.go).
+//
 // Keys with the prefix "store/" belong to this package.
 package store
 
@@ -72,7 +75,11 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{logger: config.Logger}
 	s.lifetime, s.terminate = context.WithCancelCause(context.Background())
-	if err := s.open(ctx, config); err != nil {
+	err := s.open(ctx, config)
+	if err == nil && s.node != nil {
+		err = s.node.directory.removeOldReplicas(0)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
 	return s, nil
@@ -89,6 +96,7 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 		s.node.serving.Go(func() { s.node.watchAuthorities(s.lifetime) })
 		if s.client, err = s.node.joinCluster(ctx, waiter); err == nil {
 			s.node.serving.Go(func() { s.node.excludeRevokedPeers(s.lifetime) })
+			s.node.serving.Go(func() { s.node.scrubDatabase(s.lifetime) })
 		}
 	}
 	if err != nil {

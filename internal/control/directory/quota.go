@@ -35,6 +35,19 @@ func getQuotaSize(record *ovgatev1.Record) int {
 	return recordOverhead + proto.Size(record)
 }
 
+// GetQuotaCharge returns the tenant against whose quota the written record counts, or "", and the record's size.
+func (change Change) GetQuotaCharge() (tenant string, byteCount int) {
+	if tenant = getQuotaOwner(change.Current.Record); tenant == "" {
+		return "", 0
+	}
+	return tenant, getQuotaSize(change.Current.Record)
+}
+
+// ListWritesFrom returns the writes after the first writeCount. The result is valid until the next write or undo.
+func (transaction *Transaction) ListWritesFrom(writeCount int) []Change {
+	return transaction.log[writeCount:]
+}
+
 func (state *State) updateQuotaUsage(record *ovgatev1.Record, add bool) {
 	tenant := getQuotaOwner(record)
 	if tenant == "" {

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"reflect"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"golang.org/x/sys/unix"
+)
+
+// peerAcknowledgmentTimeout ends a connection between members on which TCP gets no acknowledgment.
+// A new connection works as soon as an outage ends, whereas the delay of a retransmission doubles.
+const peerAcknowledgmentTimeout = 3 * time.Second
+
+// peerKeepAlive applies peerAcknowledgmentTimeout to the reader of a Raft stream, which sends no data.
+var peerKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
+
+func setAcknowledgmentTimeout(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerAcknowledgmentTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// configurePeerTransport makes roundTripper dial without a proxy, and with peerAcknowledgmentTimeout.
+func configurePeerTransport(roundTripper *http.Transport, config Config) error {
+	source, err := net.ResolveTCPAddr("tcp", config.sourceHost()+":0")
+	if err != nil {
+		return err
+	}
+	dialer := net.Dialer{LocalAddr: source, Timeout: 2 * time.Second, KeepAliveConfig: peerKeepAlive, Control: setAcknowledgmentTimeout}
+	roundTripper.Proxy, roundTripper.DialContext = nil, dialer.DialContext
+	return nil
+}
+
+// restartRaftTransport applies configurePeerTransport to server, which must not have started.
+// etcd has no setting for its dialer, and NewServer has already begun to dial.
+func restartRaftTransport(server *etcdserver.EtcdServer, config Config) error {
+	transport := getRaftTransport(server)
+	transport.Stop()
+	if err := transport.Start(); err != nil {
+		return err
+	}
+	for _, name := range []string{"streamRt", "pipelineRt"} {
+		roundTripper := readUnexportedPointer[http.Transport](reflect.ValueOf(transport).Elem().FieldByName(name))
+		if err := configurePeerTransport(roundTripper, config); err != nil {
+			return err
+		}
+	}
+	for _, peer := range config.listPeers() {
+		transport.AddPeer(peer.computeID(), []string{peer.formatURL()})
+	}
+	return nil
+}
+
+func getRaftTransport(server *etcdserver.EtcdServer) *rafthttp.Transport {
+	return readUnexportedPointer[rafthttp.Transport](reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("transport"))
+}
+
+// readUnexportedPointer panics, in every test, if another version of etcd lacks field or has changed its type.
+func readUnexportedPointer[Target rafthttp.Transport | http.Transport](field reflect.Value) *Target {
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*Target)
+}
