@@ -76,7 +76,11 @@ func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) e
 // listPrefix is readPrefix, but ends the Store if the embedded member returns damaged data.
 func (s *Store) listPrefix(ctx context.Context, prefix string) (Update, error) {
 	if s.node == nil {
-		return s.readPrefix(ctx, prefix)
+		listing, err := s.readPrefix(ctx, prefix)
+		if err == nil {
+			_, err = s.ConfirmQuorum(ctx) // A lost store must not read as the deletion of every record.
+		}
+		return listing, err
 	}
 	// etcd panics if it reads a record that does not decode.
 	etcd := s.node.etcd.Load()

@@ -176,12 +176,16 @@ func (s *Store) Err() error { return context.Cause(s.lifetime) }
 
 // ConfirmQuorum performs a linearizable read and returns its revision, which
 // includes every write that was confirmed before the call. A revision below an
-// earlier one ends the Store: an external cluster has then been rolled back.
+// earlier one, or a missing schema version, ends the Store: an external cluster has then been rolled back.
 func (s *Store) ConfirmQuorum(ctx context.Context) (revision int64, err error) {
 	earlierRevision := s.confirmedRevision.Load()
 	response, err := s.client.Get(ctx, schemaVersionKey, clientv3.WithCountOnly())
 	if err != nil {
 		return 0, fmt.Errorf("confirm store quorum: %w", err)
+	}
+	if response.Count == 0 {
+		s.terminate(fmt.Errorf("the store has lost its records: key %s is missing", schemaVersionKey))
+		return 0, s.Err()
 	}
 	revision = response.Header.Revision
 	if revision < earlierRevision {

@@ -37,6 +37,7 @@ type Writer struct {
 	mirror    *Mirror
 	isCatalog bool
 	queue     chan *writeRequest // never closed; a sender waits while it is full
+	budget    writeBudget        // used only by run
 }
 
 type writeRequest struct {
@@ -56,7 +57,7 @@ type group struct {
 }
 
 func newWriter(mirror *Mirror, isCatalog bool) *Writer {
-	return &Writer{mirror: mirror, isCatalog: isCatalog, queue: make(chan *writeRequest, queueLength)}
+	return &Writer{mirror: mirror, isCatalog: isCatalog, queue: make(chan *writeRequest, queueLength), budget: writeBudget{}}
 }
 
 // MaxWriteCount returns the number of writes that one mutation may make.
@@ -138,11 +139,12 @@ func (writer *Writer) run(ctx context.Context, source *store.Store) {
 // processRequests commits one group, and returns the requests that have no result yet.
 func (writer *Writer) processRequests(ctx context.Context, source *store.Store, pending []*writeRequest) []*writeRequest {
 	startTime, contention := time.Now(), writer.getContentionRevision()
-	prepared := writer.prepareGroup(pending)
+	prepared := writer.prepareGroup(pending, source.GetUsedBytes)
 	committed, err := writer.commitGroup(ctx, source, prepared)
 	if err == nil && !committed {
 		return pending
 	}
+	writer.budget.chargeChanges(prepared.changes, source.GetUsedBytes, time.Now())
 	for index, result := range prepared.results {
 		if err != nil {
 			// Even a refusal may have depended on an earlier write of the group.
@@ -162,7 +164,7 @@ func (writer *Writer) getContentionRevision() (revision int64) {
 	return revision
 }
 
-func (writer *Writer) prepareGroup(pending []*writeRequest) group {
+func (writer *Writer) prepareGroup(pending []*writeRequest, getUsedBytes func() int64) group {
 	writer.mirror.stateMutex.Lock()
 	defer writer.mirror.stateMutex.Unlock()
 	transaction := writer.mirror.state.Begin()
@@ -172,7 +174,11 @@ func (writer *Writer) prepareGroup(pending []*writeRequest) group {
 			if err := request.ctx.Err(); err != nil {
 				return err
 			}
+			earlierCount, _ := transaction.Size()
 			if err := request.mutation(transaction); err != nil {
+				return err
+			}
+			if err := writer.budget.checkChanges(transaction.ListWritesFrom(earlierCount), getUsedBytes, time.Now()); err != nil {
 				return err
 			}
 			if writeCount, byteCount := transaction.Size(); index > 0 && (writeCount+len(transaction.ListDependencies()) > writer.MaxWriteCount() || byteCount > maxGroupBytes) {

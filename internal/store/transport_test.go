@@ -1,0 +1,37 @@
+package store_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/store/storetest"
+)
+
+// net/http reads the proxy variables once in a process, so the cluster runs in a child.
+func TestMembersIgnoreTheProxy(t *testing.T) {
+	const childVariable = "OVGATE_TEST_STORE_PROXY"
+	t.Parallel()
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "HTTPS_PROXY=http://"+storetest.ReserveAddress(t), "NO_PROXY=", "no_proxy=")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	configs := storetest.NewConfigs(t, 3)
+	// net/http exempts loopback addresses and the name "localhost" from the proxy, but not its upper-case spelling.
+	member := &configs[0].Members[0]
+	listener, err := net.Listen("tcp", "localhost:0")
+	requireSuccess(t, err)
+	requireSuccess(t, listener.Close())
+	member.Address = fmt.Sprint("LOCALHOST:", listener.Addr().(*net.TCPAddr).Port)
+	c := newStoppedCluster(t, configs)
+	c.startAndWait(0, 1, 2)
+	c.stop(2)
+	c.writeRecords(1, 5)
+	c.verifyRecords(0)
+}
