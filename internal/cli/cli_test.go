@@ -37,7 +37,7 @@ func TestMistakesAreOneLineWithACode(t *testing.T) {
 		"conect": 2, "tenant creat": 2, "connect a": 2, "connect a 0": 2, "connect a 7 extra": 2, "forward a 70000:7": 2, "forward a :7": 2,
 		"vm list -o yaml": 2, "vm list --connect-timeout 0": 2, "overlay create a": 2, "token create --role root": 2, "token create --vm=": 2,
 		"ssh a;b": 2, "ssh -- -oProxyCommand=x": 2, "ssh @a": 2, "login --token-stdin": 2,
-		"service publish a --allow=": 2, "service publish a --allow 10.0.0.0/8 --allow=": 2,
+		"backup -": 2, "service publish a --allow=": 2, "service publish a --allow 10.0.0.0/8 --allow=": 2,
 		"connect a 7": 1, "vm list": 1, "ssh a": 1,
 	} {
 		status, stdout, stderr := runCommand(t, strings.Fields(line)...)

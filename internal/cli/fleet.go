@@ -136,7 +136,12 @@ func (app *application) newBackupCommand() *cobra.Command {
 		Long: `Save a consistent copy of the control plane's store, for 'ovgated restore'. FILE is replaced only
 once the copy is complete. The copy holds token hashes, so only the user can read the file.`,
 		Example: "  ovgate backup ovgate-$(date +%F).backup",
-		Args:    expectArguments("FILE"),
+		Args: cobra.MatchAll(expectArguments("FILE"), func(_ *cobra.Command, arguments []string) error {
+			if arguments[0] == "-" {
+				return newUsageError(`FILE is "-", expected a path: a backup cannot be written to stdout`)
+			}
+			return nil
+		}),
 		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
 			stream, err := callAdmin(ctx, app, adminClient.Backup, &ovgatev1.BackupRequest{})
 			if err != nil {
