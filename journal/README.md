@@ -90,3 +90,63 @@ Each entry has one design decision, with the options that were tried and their f
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
 | [vm-ownership.md](vm-ownership.md) | Who may state a VM's location |
+
+## Bugs
+
+| Entry | Subject |
+| --- | --- |
+| [bug-backup-to-dash.md](bug-backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
+| [bug-bridge-floods-session-bytes.md](bug-bridge-floods-session-bytes.md) | A bridge flooded session bytes while a TAP device had no filters |
+| [bug-bytes-before-reset-dropped.md](bug-bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
+| [bug-canceled-deadline-resets-sessions.md](bug-canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
+| [bug-coalescing-hides-corruption.md](bug-coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
+| [bug-complete-stream-lost-at-reset.md](bug-complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
+| [bug-connect-socket-false-eof.md](bug-connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
+| [bug-damaged-replica-spreads.md](bug-damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
+| [bug-deleted-token-still-writes.md](bug-deleted-token-still-writes.md) | A deleted token still wrote |
+| [bug-domain-restored-paused.md](bug-domain-restored-paused.md) | A domain that was restored paused was never attached |
+| [bug-download-lost-after-guest-close.md](bug-download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
+| [bug-duplicate-syn-after-handoff.md](bug-duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
+| [bug-early-data-blames-gateway.md](bug-early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
+| [bug-early-host-timeout.md](bug-early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
+| [bug-empty-and-octal-flags.md](bug-empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
+| [bug-forward-changes-scope.md](bug-forward-changes-scope.md) | `forward` followed a name into another tenant or cluster |
+| [bug-forward-dropped-complete-upload.md](bug-forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
+| [bug-forward-lost-late-reply.md](bug-forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
+| [bug-frozen-agent-and-reused-tap-device.md](bug-frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
+| [bug-full-store-refuses-writes.md](bug-full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
+| [bug-guest-fragmentation-needed.md](bug-guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
+| [bug-held-datagrams-after-wrap.md](bug-held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
+| [bug-invalid-certificate-escapes-removal.md](bug-invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
+| [bug-keepalive-after-half-close.md](bug-keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
+| [bug-listener-closed-in-handshake.md](bug-listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
+| [bug-lost-external-store.md](bug-lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
+| [bug-member-blocks-token-deletion.md](bug-member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
+| [bug-partial-tenant-deletion-unavailable.md](bug-partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
+| [bug-probe-after-snapshot-revert.md](bug-probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
+| [bug-probe-shifts-cookie-stream.md](bug-probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
+| [bug-proxy-truncated-download.md](bug-proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
+| [bug-published-upload-lost-after-close.md](bug-published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
+| [bug-reboot-safe-without-libvirt.md](bug-reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
+| [bug-reboot-waits-for-suspended-vm.md](bug-reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
+| [bug-recorder-stalls.md](bug-recorder-stalls.md) | The independent check counted its own delays as stalls |
+| [bug-removal-exceeds-one-transaction.md](bug-removal-exceeds-one-transaction.md) | A gateway that had restarted often could not be revoked |
+| [bug-removal-of-a-migration-source.md](bug-removal-of-a-migration-source.md) | A plain removal revoked the owner of a paused VM |
+| [bug-removed-node-still-writes.md](bug-removed-node-still-writes.md) | A removed gateway registered again |
+| [bug-repeated-credit-release.md](bug-repeated-credit-release.md) | A short outage reset idle sessions for releasing too much credit |
+| [bug-repeated-drain-drops-deadline.md](bug-repeated-drain-drops-deadline.md) | A repeated drain dropped its deadline |
+| [bug-reset-from-a-middlebox.md](bug-reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [bug-restore-readmits-removed-nodes.md](bug-restore-readmits-removed-nodes.md) | A restore on new machines readmitted removed nodes |
+| [bug-restore-reassigns-public-port.md](bug-restore-reassigns-public-port.md) | A restore gave a public port to its former tenant |
+| [bug-restore-resets-libvirt-sessions.md](bug-restore-resets-libvirt-sessions.md) | A restore reset the sessions of running libvirt domains |
+| [bug-reused-tap-device.md](bug-reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
+| [bug-second-descriptor-on-api-connection.md](bug-second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
+| [bug-short-log-drops-writes.md](bug-short-log-drops-writes.md) | A single member with a damaged log dropped every write |
+| [bug-signal-false-eof.md](bug-signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
+| [bug-ssh-alias-shared-connection.md](bug-ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
+| [bug-ssh-alias-with-suffix.md](bug-ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
+| [bug-ssh-block-changes-other-hosts.md](bug-ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
+| [bug-store-connections.md](bug-store-connections.md) | The store stayed down after an outage between its members |
+| [bug-store-uses-proxy.md](bug-store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
+| [bug-unrepaired-tap-filters.md](bug-unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
+| [bug-write-without-audit-record.md](bug-write-without-audit-record.md) | A write committed without an audit record |
