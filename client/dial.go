@@ -199,11 +199,12 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		if failure = client.presentTicket(ctx, conn, offers[index].Ticket, tickets.Witnesses, state); failure == nil {
 			return conn, nil
 		}
-		if failure.Cause == CauseSYNUnanswered {
+		switch {
+		case failure.Cause == CauseSYNUnanswered:
 			unanswered = cmp.Or(unanswered, failure)
-		} else if !failure.isTransient() {
+		case !failure.isTransient():
 			return nil, failure
-		} else if hasFailure && hadRefusal && readClock() >= state.attemptDeadline {
+		case hasFailure && hadRefusal && readClock() >= state.attemptDeadline:
 			failure = previous // An offer that the attempt's end interrupted says less.
 		}
 		if ctx.Err() != nil || state.getRemainingTime() <= 0 {
