@@ -42,6 +42,12 @@ var guestMiddleboxes = map[string]func(*testing.T, *duplex.Fleet){
 		runGuestScript(fleet, `nft 'table inet filter { chain input { type filter hook input priority 0;
 			ct state established,related,new accept; meta l4proto tcp reject with tcp reset; }; }'`)
 	},
+	"synproxy": func(_ *testing.T, fleet *duplex.Fleet) {
+		runGuestScript(fleet, `nft 'table inet filter { chain raw { type filter hook prerouting priority raw; iif eth0 tcp flags syn notrack; }
+			chain input { type filter hook input priority 0; iif lo accept
+			meta l4proto tcp ct state invalid,untracked synproxy mss 1460 wscale 10 timestamp sack-perm; ct state invalid drop; }; }'
+			echo 0 >/proc/sys/net/netfilter/nf_conntrack_tcp_loose`)
+	},
 }
 
 func TestGatewayLossResetsGuestBehindMiddlebox(t *testing.T) {
@@ -49,7 +55,9 @@ func TestGatewayLossResetsGuestBehindMiddlebox(t *testing.T) {
 	for name, configureGuest := range guestMiddleboxes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkGuestResets(t, configureGuest)
+			// Behind Linux's SYN proxy, the accept of each silent session takes a second.
+			const idleSessionCount = 10
+			checkGuestResets(t, idleSessionCount, configureGuest)
 		})
 	}
 }

@@ -15,14 +15,14 @@ const guestFirewall = "table inet filter { chain input { type filter hook input 
 
 func TestGatewayLossResetsGuestBehindStatefulFirewall(t *testing.T) {
 	t.Parallel()
-	checkGuestResets(t, func(_ *testing.T, fleet *duplex.Fleet) { fleet.RunSim("vm", "exec", "web", "--", "nft", guestFirewall) })
+	// The firewall passes some tickle ACKs by chance, so a few connections would prove nothing.
+	const idleSessionCount = 100
+	checkGuestResets(t, idleSessionCount, func(_ *testing.T, fleet *duplex.Fleet) { fleet.RunSim("vm", "exec", "web", "--", "nft", guestFirewall) })
 }
 
 // checkGuestResets loses the gateway of a guest in each state that the agent's connection table can have.
-func checkGuestResets(t *testing.T, configureGuest func(*testing.T, *duplex.Fleet)) {
+func checkGuestResets(t *testing.T, idleSessionCount int, configureGuest func(*testing.T, *duplex.Fleet)) {
 	testenv.RequireProgram(t, "nft")
-	// The firewall passes some tickle ACKs by chance, so a few connections would prove nothing.
-	const idleSessionCount = 100
 	for _, situation := range []string{"running", "after_migration", "after_agent_restart", "during_agent_restart"} {
 		t.Run(situation, func(t *testing.T) {
 			t.Parallel()

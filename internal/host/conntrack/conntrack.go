@@ -88,6 +88,8 @@ func (value entry) isDisowned() bool { return value.flags&flagDisowned != 0 }
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
 	entries map[Key]entry
+	// abortedSweepCounts holds the remaining sweeps of each connection that TrackAbort has recorded on this host.
+	abortedSweepCounts map[Key]uint8
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -238,6 +240,7 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 // Sweep removes closed and unresponsive connections, and returns the tickles for the idle ones
 // and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
+	table.sweepAborted()
 	for key, value := range table.entries {
 		isClosed := value.hasEnded() || value.isDisowned()
 		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {

@@ -104,6 +104,10 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 			continue
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
+			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags()) {
+				attached.repeatGuestReset(inbound)
+				continue
+			}
 			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
 				isSYN, sequence := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.SequenceNumber())
 				if isSYN && attached.connections.GetIncarnation(key) == inbound.gateway && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {

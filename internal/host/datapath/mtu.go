@@ -94,8 +94,7 @@ func (batch *outboundBatch) getInnerMTU(gatewayPort uint16) int {
 // by the guest or the agent. The guest's own timer may be seconds away, and the gateway has none for them.
 func (plane *Plane) requestMTUCheck(gateway *mesh.Peer, gatewayPort uint16) {
 	endpoint := gateway.GetDataEndpoint(gatewayPort)
-	now := plane.getUptime()
-	if plane.congested.isCongested(gateway.Incarnation, now) || !plane.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, now) {
+	if !plane.mtus.allowCheck(pathKey{gateway.Incarnation, endpoint.Port()}, plane.getUptime()) {
 		return
 	}
 	request := tunnel.Probe{IsReceipt: true, Purpose: tunnel.PurposeMTUCheck, Incarnation: gateway.Incarnation, Size: tunnel.ProbeSize}

@@ -56,3 +56,19 @@ func newLargeSegment(vm VM) []byte {
 	segment.SetTotalLength(uint16(len(segment)))
 	return segment
 }
+
+// A longer route looks like congestion, and may have a smaller MTU.
+func TestCongestedGatewayGetsMTUChecks(t *testing.T) {
+	path, sent := newRecordedPath(t)
+	path.receiveDatagram(path.encodeDatagram(newSegment(ingressAddress, testVM.Address, 1)))
+	probe, datagram := tunnel.Probe{Incarnation: path.gateway.Incarnation, Size: tunnel.ProbeSize, IsCongested: true}, make([]byte, tunnel.ProbeSize)
+	probe.Encode(datagram)
+	path.receiveDatagram(datagram)
+	receiveValue(t, sent.probes)
+	for range 2 {
+		path.attached.SendPackets([][]byte{newLargeSegment(testVM)})
+	}
+	if request := receiveValue(t, sent.probes); request.Purpose != tunnel.PurposeMTUCheck {
+		t.Fatalf("after the guest's retransmission the agent sent %+v, expected a request for an MTU check", request)
+	}
+}

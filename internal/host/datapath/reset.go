@@ -54,14 +54,28 @@ func (attached *Attachment) answerWithReset(outbound *packet.Packet) {
 	if tcp.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
 		return
 	}
-	segment := packet.EmptySegment{
-		Source: outbound.Destination, Destination: outbound.Source, SourcePort: tcp.DestinationPort(), DestinationPort: tcp.SourcePort(),
-		Sequence: tcp.AckNumber(), Flags: header.TCPFlagRst,
-	}
 	select {
-	case attached.plane.resets <- pendingReset{attached, segment}:
+	case attached.plane.resets <- pendingReset{attached, newResetFor(outbound)}:
 	default:
 		attached.plane.CountDrops("reset_queue_full", 1)
+	}
+}
+
+func newResetFor(received *packet.Packet) packet.EmptySegment {
+	tcp := received.TCP
+	return packet.EmptySegment{
+		Source: received.Destination, Destination: received.Source, SourcePort: tcp.DestinationPort(), DestinationPort: tcp.SourcePort(),
+		Sequence: tcp.AckNumber(), Flags: header.TCPFlagRst,
+	}
+}
+
+// repeatGuestReset answers a gateway's segment on a connection that the guest has aborted.
+func (attached *Attachment) repeatGuestReset(inbound *inboundPacket) {
+	batch := outboundBatch{attached: attached, gateway: attached.plane.Mesh.GetPeer(inbound.gateway)}
+	if batch.gateway != nil {
+		reset := newResetFor(&inbound.Packet).Encode()
+		copy(batch.reservePacket(inbound.TCP.SourcePort(), len(reset)), reset[:])
+		batch.EndBatch()
 	}
 }
 
