@@ -128,13 +128,16 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 		return nil
 	}
 	f.isLinkIncomplete = true
+	f.recordPersistentDevices(held)
 	f.devices.Store(&deviceList{})
 	if err := f.link.Connect(held.listInterfaces()); err != nil {
 		return err
 	}
 	// They may come from the next guest of a device that was just disconnected.
-	if err := tap.DiscardFrames(f.link.File); err != nil {
-		return err
+	if !f.hasOnlyOwnFrames() {
+		if err := tap.DiscardFrames(f.link.File); err != nil {
+			return err
+		}
 	}
 	f.devices.Store(held)
 	f.protectBridges()

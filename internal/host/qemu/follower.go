@@ -50,6 +50,8 @@ type Follower struct {
 	// devices holds the interfaces of link, or none while those change.
 	devices      atomic.Pointer[deviceList]
 	deviceSignal wait.Signal
+	// hadPersistentDevice is set before link gets a device that another guest can open later.
+	hadPersistentDevice atomic.Bool
 
 	mutex sync.Mutex
 	link  *redirect.Link
@@ -180,7 +182,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return nil
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
-	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices}
+	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, IsExclusive: f.hasOnlyOwnFrames}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {

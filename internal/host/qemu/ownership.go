@@ -59,6 +59,17 @@ func (f *Follower) holdsDevices() bool {
 	return isHeld
 }
 
+func (f *Follower) recordPersistentDevices(held *deviceList) {
+	for _, device := range held.devices {
+		if !device.IsTransient() {
+			f.hadPersistentDevice.Store(true)
+		}
+	}
+}
+
+// hasOnlyOwnFrames reports whether every queued frame is this guest's, even after its process has exited.
+func (f *Follower) hasOnlyOwnFrames() bool { return !f.hadPersistentDevice.Load() }
+
 // findHeldDevices returns the interfaces of record whose device running holds. A device of connected may have been renamed.
 func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, connected []redirect.Interface) (*deviceList, error) {
 	list := &deviceList{checkedAt: time.Now()}

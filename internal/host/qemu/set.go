@@ -176,6 +176,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		}
 	}
 	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, deviceSignal: wait.NewSignal()}
+	f.recordPersistentDevices(held)
 	f.devices.Store(held)
 	f.protectBridges()
 	f.ctx, f.stop = context.WithCancel(set.ctx)

@@ -60,6 +60,13 @@ func (guest Interface) IsMissing() bool {
 	return IsNotFound(err)
 }
 
+// IsTransient reports whether the device is known to end with its last descriptor.
+func (guest Interface) IsTransient() bool {
+	device, _ := netlink.LinkByIndex(guest.DeviceIndex)
+	tunnel, isTAP := device.(*netlink.Tuntap)
+	return isTAP && tunnel.NonPersist
+}
+
 // IsNotFound reports whether err says that a device does not exist.
 func IsNotFound(err error) bool {
 	_, isNotFound := errors.AsType[netlink.LinkNotFoundError](err)

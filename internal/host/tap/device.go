@@ -36,6 +36,8 @@ type Config struct {
 	// ReachesGuest, unless it is nil, is asked for each batch in either direction. The batch is dropped
 	// if it returns false, since the device may then lead to another guest.
 	ReachesGuest func() bool
+	// IsExclusive, unless it is nil, reports that no other guest can have sent a queued frame. Reads then ignore ReachesGuest.
+	IsExclusive func() bool
 }
 
 // Device is an open TAP device.
@@ -46,6 +48,7 @@ type Device struct {
 	router       netip.Addr
 	isRedirected bool
 	reachesGuest func() bool
+	isExclusive  func() bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -60,7 +63,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest, isExclusive: config.IsExclusive}
 	guestMAC, err := configureDescriptor(descriptor)
 	if err != nil {
 		unix.Close(descriptor)
@@ -77,6 +80,10 @@ func Open(config Config) (*Device, error) {
 }
 
 func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }
+
+func (device *Device) mayHaveForeignFrames() bool {
+	return (device.isExclusive == nil || !device.isExclusive()) && device.isDetached()
+}
 
 func openDescriptor(config Config) (descriptor int, err error) {
 	if config.File != nil {

@@ -120,7 +120,7 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 			return err
 		}
 		// The check follows the read, so that it covers the time at which the frame was sent.
-		if isDetached = isDetached || (index == 0 && device.isDetached()); isDetached {
+		if isDetached = isDetached || (index == 0 && device.mayHaveForeignFrames()); isDetached {
 			handler.HandleForeignFrame()
 			continue
 		}

@@ -86,6 +86,14 @@ func TestDetachedDevicePassesNoFrame(t *testing.T) {
 			t.Errorf("a packet was read: %t, and written: %t; expected %t", isRead, isWritten, reachesGuest)
 		}
 	}
+	device.reachesGuest, device.isExclusive = func() bool { return false }, func() bool { return true }
+	if _, err := unix.Write(pair[1], newFrame(RouterMAC, guestMAC, []byte{8, 0}, ip)); err != nil {
+		t.Fatal(err)
+	}
+	handler := &countingHandler{}
+	if device.Drain(handler); handler.packetCount != 1 {
+		t.Errorf("%d packets were read from an exclusive device after its guest's exit, expected 1", handler.packetCount)
+	}
 }
 
 func TestMACIsLearnedOnlyFromTheGuestsAddress(t *testing.T) {
