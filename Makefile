@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/.tools
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo dev)
 LDFLAGS := -X github.com/ovgate/ovgate/internal/version.override=$(VERSION)
 
-.PHONY: build dist demo bench test fuzz lint generate
+.PHONY: build dist demo bench test fuzz lint lint-scripts generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -23,10 +23,12 @@ bench: $(if $(BENCH_BIN),,build)
 	$(TOOLS)/bench --bin "$${BENCH_BIN:-bin}" --report "$${BENCH_REPORT:-}" $(BENCH_FLAGS)
 
 # The packages in test/ start clusters and check real deadlines, so each one gets about 16 cores.
+# test/knownbugs divides all cores among its scripts, so it runs alone.
 CORE_COUNT = $(shell nproc)
 test: lint
 	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 4 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
-	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) ./test/...
+	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -v /knownbugs)
+	go test -timeout 60m ./test/knownbugs
 
 # Runs each fuzz target for FUZZ_TIME. By default, Go minimizes every new input for up to a minute and executes nothing else meanwhile.
 FUZZ_TIME ?= 15s
@@ -39,6 +41,11 @@ lint: $(TOOLS)/golangci-lint
 	go build ./...
 	go vet ./...
 	$(TOOLS)/golangci-lint run ./...
+
+# The scripts of the open bugs share their helpers through `import *`.
+lint-scripts:
+	flake8 --select=E9,F --extend-ignore=F403,F405 test/knownbugs/testdata
+	shellcheck --shell=bash --severity=warning --external-sources --source-path=SCRIPTDIR test/knownbugs/testdata/*/*-*.sh
 
 generate: $(TOOLS)/buf
 	cd api && PATH="$(TOOLS):$$PATH" buf generate
