@@ -115,6 +115,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-forward-dropped-complete-upload.md](bug-forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
 | [bug-forward-lost-late-reply.md](bug-forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
 | [bug-frozen-agent-and-reused-tap-device.md](bug-frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
+| [bug-frozen-backup-resets-successor.md](bug-frozen-backup-resets-successor.md) | Open: a frozen backup resets a healthy gateway's published sessions |
 | [bug-full-store-refuses-writes.md](bug-full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
 | [bug-guest-fragmentation-needed.md](bug-guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
 | [bug-held-datagrams-after-wrap.md](bug-held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
@@ -151,4 +152,5 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-store-connections.md](bug-store-connections.md) | The store stayed down after an outage between its members |
 | [bug-store-uses-proxy.md](bug-store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
 | [bug-unrepaired-tap-filters.md](bug-unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
+| [bug-window-probes-end-sessions.md](bug-window-probes-end-sessions.md) | Open: a client's outage ends its session after 28 s |
 | [bug-write-without-audit-record.md](bug-write-without-audit-record.md) | A write committed without an audit record |
