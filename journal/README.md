@@ -129,6 +129,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-probe-after-snapshot-revert.md](bug-probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
 | [bug-probe-shifts-cookie-stream.md](bug-probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
 | [bug-proxy-truncated-download.md](bug-proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
+| [bug-published-small-writes-stall.md](bug-published-small-writes-stall.md) | Open: a published client's small writes stall after a migration |
 | [bug-published-upload-lost-after-close.md](bug-published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
 | [bug-reboot-safe-without-libvirt.md](bug-reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [bug-reboot-waits-for-suspended-vm.md](bug-reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
