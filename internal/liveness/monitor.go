@@ -81,7 +81,7 @@ type Node struct {
 	// DataPortCount is the number of a gateway's event loops.
 	DataPortCount int
 	// AnswersDataPorts is false for a host whose agent accepts heartbeats only from a control port, and
-	// returns no check index.
+	// returns no check index. Such an agent does not object to a verdict either.
 	AnswersDataPorts bool
 }
 
@@ -93,6 +93,7 @@ type peer struct {
 	suspicion     *suspicion
 	lacksMajority bool
 	coverage      coverage
+	changes       membershipChanges
 	// contact is the state at the last change of Monitor.contactVersion.
 	contact contact
 }
@@ -148,6 +149,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 	if monitor.peers[node.ID] != nil {
 		return
 	}
+	monitor.updateMembership(&node, true)
 	running := monitor.clock.Read(now)
 	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: monitor.newCoverage(node, running)}
 	monitor.peers[node.ID] = added
@@ -163,12 +165,18 @@ func (monitor *Monitor) Remove(id model.IncarnationID) {
 		monitor.contactVersion++
 		list := monitor.getList(removed.Role)
 		*list = slices.DeleteFunc(*list, func(other *peer) bool { return other == removed })
+		monitor.updateMembership(&removed.Node, false)
 	}
 }
 
 // SetKnowsAllHosts records that every registered host has been added. Before that, a majority is
 // undefined and the Monitor reaches no verdict.
-func (monitor *Monitor) SetKnowsAllHosts() { monitor.knowsAllHosts = true }
+func (monitor *Monitor) SetKnowsAllHosts() {
+	if !monitor.knowsAllHosts {
+		monitor.recordOwnJoin()
+	}
+	monitor.knowsAllHosts = true
+}
 
 // Hear records an authenticated message from a peer, and reports whether it was not heard before.
 func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
@@ -181,7 +189,7 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 	if !wasHeard {
 		monitor.contactVersion++
 	}
-	sender.hasSpoken, sender.silentSince, sender.suspicion = true, running, nil
+	sender.hasSpoken, sender.silentSince, sender.suspicion, sender.changes = true, running, nil, nil
 	monitor.lastContact = running
 	return !wasHeard
 }

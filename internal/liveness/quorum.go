@@ -34,6 +34,8 @@ func (votes tally) hasObserverMajorities() bool {
 	return votes.controls.isMajority() && votes.gateways.isMajority()
 }
 
+func (votes tally) hasQuorum() bool { return votes.hasHostQuorum() || votes.hasObserverMajorities() }
+
 // vote is the position of one incarnation.
 type vote uint8
 
@@ -46,9 +48,17 @@ const (
 
 // countVotes tallies the local incarnation's ownVote, and getVote of each peer.
 func (monitor *Monitor) countVotes(ownVote vote, getVote func(*peer) vote) tally {
+	return monitor.countVotesExcept(nil, ownVote, getVote)
+}
+
+// countVotesExcept is countVotes without the nodes that have joined according to changes.
+func (monitor *Monitor) countVotesExcept(changes membershipChanges, ownVote vote, getVote func(*peer) vote) tally {
 	var votes tally
 	memberCount, gatewayVotes := 0, map[string]vote{}
 	addVote := func(node *Node, cast vote) {
+		if changes[node.getMemberKey()] {
+			return
+		}
 		group := &votes.hosts
 		switch node.Role {
 		case ovgatev1.Role_ROLE_GATEWAY:
@@ -100,7 +110,11 @@ func (monitor *Monitor) reviewContacts(running time.Duration) {
 	}
 	silent := monitor.countVotes(disagrees, voteBySilence(repeatThreshold))
 	monitor.lacksMajority = silent.hosts.isAtLeastHalf()
-	monitor.mayBeSuspected = silent.hasHostQuorum() || silent.hasObserverMajorities()
+	monitor.mayBeSuspected = silent.hasQuorum() || slices.ContainsFunc(monitor.observers, func(other *peer) bool {
+		// A gateway that does not know the local node issues no verdict on it.
+		return !other.isHeardWithin(repeatThreshold, running) && !other.changes[monitor.self.getMemberKey()] &&
+			monitor.countEarlierVotes(other, silent, disagrees, voteBySilence(repeatThreshold)).hasQuorum()
+	})
 	// The first condition saves a pass over all hosts. Both kinds of quorum imply the second.
 	hasMissedHeartbeat := func(observer *peer) bool { return !observer.isHeardWithin(missedHeartbeatThreshold, running) }
 	monitor.mayBecomeSuspected = slices.ContainsFunc(monitor.observers, hasMissedHeartbeat) &&

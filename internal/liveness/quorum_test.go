@@ -45,6 +45,7 @@ func measureVerdictTime(script string, memberCount int) time.Duration {
 	}
 	monitor := NewMonitor(nodes[0], rand.New(rand.NewPCG(1, 1)), 0)
 	monitor.Add(Node{ID: suspect, Role: ovgatev1.Role_ROLE_GATEWAY, Name: "g0"}, 0)
+	monitor.Hear(suspect, 0)
 	for _, node := range nodes[1:] {
 		monitor.Add(node, 0)
 	}

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -59,6 +60,8 @@ type Answer struct {
 	AskedAt time.Duration
 	// IsConfirmation is set if the witness has not heard Subject for SilenceThreshold.
 	IsConfirmation bool
+	// IsNewNode is set if the witness's node has joined after Subject fell silent.
+	IsNewNode bool
 	// IsObjection is set if a host heard Subject only Silence ago. Observers pass that on, since the
 	// one that asks may reach no host.
 	IsObjection bool
@@ -72,6 +75,7 @@ func (monitor *Monitor) AnswerQuery(subject model.IncarnationID, askedAt, now ti
 	found := monitor.peers[subject]
 	if found != nil {
 		answer.Silence -= found.silentSince
+		answer.IsNewNode = found.changes[monitor.self.getMemberKey()]
 	}
 	answer.IsConfirmation = answer.Silence >= SilenceThreshold
 	if monitor.self.Role == ovgatev1.Role_ROLE_HOST {
@@ -96,6 +100,9 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 	}
 	if !answer.IsConfirmation {
 		return nil
+	}
+	if answer.IsNewNode {
+		suspect.recordMembershipChange(&witness.Node, true)
 	}
 	state.confirmations[from] = max(state.confirmations[from], answer.AskedAt)
 	if witness.Role == ovgatev1.Role_ROLE_HOST {
@@ -171,7 +178,7 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 	if isOpposed && !hasHostConfirmation {
 		return actions
 	}
-	votes := monitor.countVotes(agrees, func(witness *peer) vote {
+	getVote := func(witness *peer) vote {
 		if askedAt, hasConfirmed := state.confirmations[witness.ID]; hasConfirmed && now-askedAt <= ConfirmationLifetime {
 			return agrees
 		}
@@ -179,9 +186,11 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 			return disagrees
 		}
 		return abstains
-	})
-	isUnopposed := state.unopposedSince != 0 && running-state.unopposedSince >= ObjectionTimeout
-	if votes.hasHostQuorum() || (votes.hasObserverMajorities() && isUnopposed) {
+	}
+	votes := monitor.countVotes(agrees, getVote)
+	isUnopposed := state.unopposedSince != 0 && running-state.unopposedSince >= ObjectionTimeout && !monitor.mayMissObjection(getVote)
+	hasHostQuorum, hasObserverMajorities := monitor.findQuorums(suspect, votes, agrees, getVote)
+	if hasHostQuorum || (hasObserverMajorities && isUnopposed) {
 		return appendVerdict(actions, suspect, running)
 	}
 	dueTime := state.startTime
@@ -196,6 +205,18 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 		return actions
 	}
 	return monitor.appendPoll(actions, suspect, dueTime, now)
+}
+
+// mayMissObjection reports whether a host whose agent sends no objections runs, and has not confirmed.
+// A control node does not know which hosts run, and leaves such a verdict to the gateways.
+func (monitor *Monitor) mayMissObjection(getVote func(*peer) vote) bool {
+	return slices.ContainsFunc(monitor.hosts, func(host *peer) bool {
+		if host.AnswersDataPorts {
+			return false
+		}
+		cast := getVote(host)
+		return cast == disagrees || (cast == abstains && monitor.self.Role == ovgatev1.Role_ROLE_CONTROL)
+	})
 }
 
 // appendVerdict appends the last requests to a suspect that has a quorum against it, and then the verdict.

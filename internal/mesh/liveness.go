@@ -47,7 +47,10 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 		mesh.answerSilenceQuery(sender, body.SilenceQuery)
 	case *ovgatev1.MeshMessage_SilenceConfirmation:
 		confirmation := body.SilenceConfirmation
-		mesh.recordAnswer(sender, liveness.Answer{Subject: model.IncarnationID(confirmation.Incarnation), AskedAt: time.Duration(confirmation.AskedAtNs), IsConfirmation: true})
+		mesh.recordAnswer(sender, liveness.Answer{
+			Subject: model.IncarnationID(confirmation.Incarnation), AskedAt: time.Duration(confirmation.AskedAtNs),
+			IsConfirmation: true, IsNewNode: confirmation.NewNode,
+		})
 	case *ovgatev1.MeshMessage_SilenceObjection:
 		objection := body.SilenceObjection
 		mesh.recordAnswer(sender, liveness.Answer{
@@ -79,7 +82,7 @@ func (mesh *Mesh) answerSilenceQuery(sender *Peer, query *ovgatev1.SilenceQuery)
 		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceObjection{SilenceObjection: objection}})
 	}
 	if answer.IsConfirmation {
-		confirmation := &ovgatev1.SilenceConfirmation{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs}
+		confirmation := &ovgatev1.SilenceConfirmation{Incarnation: query.Incarnation, AskedAtNs: query.AskedAtNs, NewNode: answer.IsNewNode}
 		mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_SilenceConfirmation{SilenceConfirmation: confirmation}})
 	}
 }

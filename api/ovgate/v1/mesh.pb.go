@@ -1353,9 +1353,11 @@ func (x *SilenceQuery) GetAskedAtNs() int64 {
 
 // SilenceConfirmation confirms a SilenceQuery.
 type SilenceConfirmation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	AskedAtNs     int64                  `protobuf:"varint,2,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AskedAtNs   int64                  `protobuf:"varint,2,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
+	// The sender's gateway node has joined after the incarnation fell silent.
+	NewNode       bool `protobuf:"varint,3,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1404,13 @@ func (x *SilenceConfirmation) GetAskedAtNs() int64 {
 		return x.AskedAtNs
 	}
 	return 0
+}
+
+func (x *SilenceConfirmation) GetNewNode() bool {
+	if x != nil {
+		return x.NewNode
+	}
+	return false
 }
 
 // SilenceObjection answers a SilenceQuery, from a host that still hears the incarnation.
@@ -1707,10 +1716,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
-	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"W\n" +
+	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"r\n" +
 	"\x13SilenceConfirmation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
-	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"s\n" +
+	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\x12\x19\n" +
+	"\bnew_node\x18\x03 \x01(\bR\anewNode\"s\n" +
 	"\x10SilenceObjection\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\x12\x1d\n" +

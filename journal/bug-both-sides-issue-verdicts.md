@@ -1,0 +1,21 @@
+# Both sides of a partition issued verdicts
+
+**Found by** the independent check of clients' histories. The case of old agents was in [verdict-quorums.md](verdict-quorums.md).
+
+**Symptom.** One of three gateways was stopped. Another, with most hosts, won a partition as half of the gateway nodes. The stopped one then started on the losing side, which so had a majority too, and the sessions of both sides were reset.
+
+**Cause.** The quorums overlap only within one set of nodes, and each observer counted the set that it knew at that moment. Hosts that joined had the same effect. Separately, the quorum without hosts took an agent of 0.1.0, which sends no objections, for one that has none.
+
+**Fix.** An observer notes which hosts and gateway nodes have joined since it last heard each gateway. A verdict needs a quorum both with and without them. A new gateway node says so in its confirmations, for observers that have restarted too. `MayBeSuspected` counts both ways as well. An agent of 0.1.0 that is heard and has not confirmed counts as an objection; a control node, which does not hear hosts, leaves such verdicts to the gateways.
+
+**Rejected.**
+
+- Counting stopped gateway nodes: with several of them, no verdict would be possible without the control plane.
+- Letting no gateway agree that has never heard the suspect: after all gateways restart with most hosts down, their predecessors would get no verdict.
+- Counting only the earlier nodes: a few of them could outvote many later ones that do hear the suspect.
+
+**Cost.** Starting a new gateway node no longer completes a quorum against one that is already silent. That case looks exactly like the partition.
+
+**Not covered.** A host that joins while every observer of its side restarts, a new gateway node that also crashes and restarts while every other observer does, and `node remove --force` of nodes on the other side.
+
+**Tests.** `TestJoiningNodesMakeNoQuorum`, `TestJoiningNodesEndNoSuspicion` and `TestHostWithoutObjectionsPreventsAVerdict`. In `TestQuorums`, the observer now hears the suspect once, since it would otherwise be a new node.
