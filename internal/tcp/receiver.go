@@ -32,8 +32,11 @@ type receiver struct {
 	isGuestBacklogged bool
 	// acknowledged and advertisedEdge are the values in the last packet sent.
 	acknowledged, advertisedEdge seqnum.Value
-	windowScale                  uint8
-	hasFin                       bool
+	// earlierAcks holds the last earlierAckCount distinct values that acknowledged had before, newest first.
+	earlierAcks     [8]seqnum.Value
+	earlierAckCount uint8
+	windowScale     uint8
+	hasFin          bool
 
 	isAckDue, isSACKDue bool
 	// isRepeatDue asks for an ACK that is useful only if an earlier one was lost.
@@ -114,6 +117,11 @@ func (r *receiver) getWindow() seqnum.Size {
 // advertiseWindow returns the acknowledgment and window fields of a packet that is being sent.
 func (r *receiver) advertiseWindow() (seqnum.Value, uint16) {
 	window := r.getWindow()
+	if r.acknowledged != r.next {
+		copy(r.earlierAcks[1:], r.earlierAcks[:])
+		r.earlierAcks[0] = r.acknowledged
+		r.earlierAckCount = min(r.earlierAckCount+1, uint8(len(r.earlierAcks)))
+	}
 	r.acknowledged, r.advertisedEdge = r.next, r.next.Add(window)
 	r.isAckDue, r.isRepeatDue = false, false
 	r.unackedSegmentCount, r.timerAt = 0, 0

@@ -24,6 +24,9 @@ const (
 	minGuestTimeout = 200 * time.Millisecond
 	// MaxReachableAge is the longest silence before a pause in which no timer of the guest can have backed off.
 	MaxReachableAge = minGuestTimeout
+	// maxUnprobedPause is the longest pause after which an idle connection needs no probe. A guest can run unheard
+	// in a pause, and its next retransmission is then up to the pause's length and one timeout away.
+	maxUnprobedPause = 1500 * time.Millisecond
 	// maxHeldAckDistance bounds the distance from the held ACK to the window's edge. Netfilter passes a
 	// packet with an older ACK without tracking its data, and may then take all later packets for invalid.
 	maxHeldAckDistance = 66000
@@ -212,7 +215,7 @@ func (c *Conn) pauseRestart(now time.Duration) {
 }
 
 // ConfirmReachable follows a Pause if other connections have heard the guest within MaxReachableAge before it.
-// That spares an idle connection its probe.
+// That spares an idle connection its probe after a short pause.
 func (c *Conn) ConfirmReachable() {
 	// A restart from an earlier outage still needs its answer.
 	if r := c.restart; r != nil && r.lastData+r.idleTime == c.pausedAt {
@@ -231,6 +234,8 @@ func (c *Conn) resumeRestart(now time.Duration) {
 	if now == c.pausedAt {
 		r.idleTime = 0
 	}
+	// The result outlasts a second move that precedes the answer.
+	r.wasReachable = r.wasReachable && now-c.pausedAt <= maxUnprobedPause
 	switch {
 	case r.hasRetransmission || r.window != 0 || (mayBeUnacknowledged && c.isRateSampled() && !isShortPause):
 		receive.isAckDue = true

@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -77,6 +78,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 		// The guest's persist timer backs off until the window opens.
 		return mss, true
 	case c.hasLostGuestData():
+		c.revertBackoffAfterLostAcks()
 		c.revertBackoff(r.guestUnacknowledged)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
 		isSampled := c.write.isContinuedBy(c.receive.next, c.send.unacknowledged) || (segmentCount > 0 && c.write.hasSentBulk)
@@ -178,17 +180,33 @@ func (c *Conn) repeatRepair(now time.Duration) {
 	}
 }
 
+// revertBackoffAfterLostAcks covers the values that SND.UNA has if the outage has lost the last ACKs. Linux merges
+// small segments when it retransmits them. An ACK for a part of such a segment restarts no timer, and makes it ignore ICMP errors.
+func (c *Conn) revertBackoffAfterLostAcks() {
+	r := c.restart
+	backoffCount := min(bits.Len64(uint64(r.elapsed/minGuestTimeout)), unreachableCount)
+	for _, acknowledgment := range c.receive.earlierAcks[:c.receive.earlierAckCount] {
+		if acknowledgment.InRange(c.receive.next-seqnum.Value(c.write.mss)+1, r.guestUnacknowledged) {
+			c.emitUnreachable(acknowledgment, backoffCount)
+		}
+	}
+}
+
 // revertBackoff sends ICMP errors "network unreachable" for the guest's segment at sequence. If that is
 // its SND.UNA, each reverts one doubling of its timeout, and it retransmits once that has passed (RFC 6069).
 func (c *Conn) revertBackoff(sequence seqnum.Value) {
+	c.emitUnreachable(sequence, unreachableCount)
+	c.restart.isRevertDue = false
+}
+
+func (c *Conn) emitUnreachable(sequence seqnum.Value, count int) {
 	lost := packet.EmptySegment{SourcePort: uint16(c.ports), DestinationPort: uint16(c.ports >> 16), Sequence: uint32(sequence)}
 	binary.BigEndian.PutUint32(lost.Source[:], uint32(c.addresses))
 	binary.BigEndian.PutUint32(lost.Destination[:], uint32(c.addresses>>32))
 	message := lost.EncodeUnreachable()
-	for range unreachableCount {
+	for range count {
 		copy(c.owner.ReservePacket(len(message)), message[:])
 	}
-	c.restart.isRevertDue = false
 }
 
 // advertiseRestartWindow is receiver.advertiseWindow during a restart.

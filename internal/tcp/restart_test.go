@@ -80,6 +80,11 @@ func (s *restartScript) expectWindow(expected string, window int) {
 // expectUnreachable removes the ICMP errors for the guest's segment at offset from the next output.
 func (s *restartScript) expectUnreachable(offset int) {
 	s.t.Helper()
+	s.expectUnreachableCount(offset, unreachableCount)
+}
+
+func (s *restartScript) expectUnreachableCount(offset, expectedCount int) {
+	s.t.Helper()
 	s.RunTimers(s.now)
 	s.Flush(s.now)
 	packetCount := len(s.packets)
@@ -91,8 +96,8 @@ func (s *restartScript) expectUnreachable(offset int) {
 		quoted := header.IPv4(header.ICMPv4(ip.Payload()).Payload())
 		return header.TCP(quoted.Payload()).SequenceNumber() == guestInitial+1+uint32(offset)
 	})
-	if count := packetCount - len(s.packets); count != unreachableCount {
-		s.t.Fatalf("%d ICMP errors quote offset %d, expected %d", count, offset, unreachableCount)
+	if count := packetCount - len(s.packets); count != expectedCount {
+		s.t.Fatalf("%d ICMP errors quote offset %d, expected %d", count, offset, expectedCount)
 	}
 }
 
@@ -353,6 +358,7 @@ func TestDataLostInACutIsRequestedAgain(t *testing.T) {
 			s.Resume(s.now)
 			s.expect("A -2+1 ack 10")
 			s.sendSegment(15, 0)
+			s.expectUnreachableCount(0, 9)
 			for range 2 {
 				s.expectUnreachable(10)
 				s.expect("A 0+0 ack 10")
@@ -362,6 +368,31 @@ func TestDataLostInACutIsRequestedAgain(t *testing.T) {
 			s.expectWindow("A 0+0 ack 15", minOpenWindow)
 		})
 	}
+}
+
+func TestBackoffIsRevertedIfTheCutHasLostTheLastAcks(t *testing.T) {
+	s := startRestartScript(t, true, fullSize, 10, 10, 10)
+	s.now += 7 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 1018")
+	s.sendSegment(1050, 0)
+	// Six doublings of the shortest timeout exceed the outage. The ACK for the full segment restarts the guest's timer.
+	for _, offset := range []int{988, 998, 1008} {
+		s.expectUnreachableCount(offset, 6)
+	}
+	s.expectUnreachable(1018)
+	s.expect("A 0+0 ack 1018")
+}
+
+// The guest has run on a host that did not forward its packets.
+func TestLongAnnouncedPauseIsProbed(t *testing.T) {
+	s := startRestartScript(t, true, 10)
+	s.pauseFor(4*time.Second, 0, 0)
+	s.expect("A -2+1 ack 10")
+	s.pauseFor(0, 0, 0) // The new host claims the VM with another epoch.
+	s.expect("A -2+1 ack 10")
+	s.sendSegment(15, 0)
+	s.expectUnreachable(10)
 }
 
 func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {

@@ -25,16 +25,20 @@ func TestRemovedHostGetsNoBytesOfOpenSessions(t *testing.T) {
 		}
 		return nil
 	})
-	const byteMetric = "ovgate_host_bytes_total"
-	previousByteCount := harness.SumMetric(t, host, byteMetric)
+	// The other direction has the guest's retransmissions of its last echo, if the removal preceded the gateway's delayed ACK.
+	sumGuestInput := func() float64 { return harness.SumMetric(t, host, "ovgate_host_bytes_total", `direction="to_guest"`) }
+	previousByteCount := sumGuestInput()
+	if previousByteCount == 0 {
+		t.Fatal("the host has counted no bytes for the guest, expected the first message")
+	}
 	message, echo := bytes.Repeat([]byte("secret"), 100), make([]byte, 600)
 	_, err := session.Write(message)
 	requireSuccess(t, errors.Join(err, session.SetReadDeadline(time.Now().Add(2*time.Second))))
 	if count, err := session.Read(echo); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("read %d bytes with error %v, expected the session to wait", count, err)
 	}
-	if byteCount := harness.SumMetric(t, host, byteMetric) - previousByteCount; byteCount >= float64(len(message)) {
-		t.Errorf("the removed host handled %v bytes, expected no message", byteCount)
+	if byteCount := sumGuestInput() - previousByteCount; byteCount >= float64(len(message)) {
+		t.Errorf("the removed host delivered %v bytes, expected no message", byteCount)
 	}
 
 	test.RunOvgate("node", "enroll", "--dir", filepath.Join(test.Directory, "credentials"), "--hosts", host.Name)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,7 @@ func TestGuestTimers(t *testing.T) {
 	// Unlike BBR, CUBIC sends no lost data without ICMP.
 	s.runInGuest(t, `/sbin/ip route replace default via 10.1.0.1 congctl cubic cwnd lock 4`)
 	t.Run("cut", s.testMigrationAfterCut)
+	t.Run("unplaced guest", s.testUnplacedGuest)
 	t.Run("agent outage", s.testMigrationAfterAgentOutage)
 }
 
@@ -225,4 +227,32 @@ func (s *scenario) testMigrationAfterCut(t *testing.T) {
 func (s *scenario) testMigrationAfterAgentOutage(t *testing.T) {
 	h := s.guest.host
 	s.migrateAfterOutage(t, func(*machine) { killProcess(t, h.agentPID) })
+}
+
+// testUnplacedGuest makes the guest send while the gateways take it for paused.
+func (s *scenario) testUnplacedGuest(t *testing.T) {
+	const replySize = 10
+	session := s.startShellSession(t)
+	source, destination := s.guest, s.getOtherHost(s.guest.host).startMachine(t, true)
+	// This session lets the gateway hear the guest until the pause.
+	s.startShellSession(t).requestBytes(t, "while echo; do usleep 20000; done;", 1)
+	session.requestBytes(t, "echo; until [ -e /is_due ]; do usleep 20000; done;", replySize)
+	session.receiveBytes(t, 1)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForResume(t)
+	killProcess(t, source.pid)
+	s.guest = destination
+	h, attach := destination.host, destination.listAttachArguments(s.vmID)
+	requireRefusal(t, h.newAgentCommand(attach...), "ovgate vm place")
+	s.runInGuest(t, "echo > /is_due")
+	time.Sleep(outageDuration)
+	s.runOvgate(t, "vm", "place", s.vmID, "--host", h.name)
+	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand(attach...) })
+	placedAt := time.Now()
+	session.receiveBytes(t, replySize)
+	if stall := time.Since(placedAt); stall > maxStall {
+		t.Errorf("the reply came %s after the placement, expected at most %s", stall, maxStall)
+	}
+	s.requireOwner(t, h)
 }

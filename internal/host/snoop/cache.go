@@ -226,14 +226,12 @@ func (cache *Cache) Retransmit(now time.Duration, send SendFunc) (deadline time.
 }
 
 // Flush sends every segment once more, since no SACK can name the lost ones later, and empties the
-// Cache. It returns the packets whose retransmission has had no answer, for Import on the next host.
+// Cache. It returns the packets for Import on the next host, since this host may be cut off.
 func (cache *Cache) Flush(send SendFunc) (overdue [][]byte) {
 	for key, c := range cache.connections {
 		for _, s := range c.segments {
 			c.sendSegment(key, s, send)
-			if c.retransmissionCount > 0 {
-				overdue = append(overdue, s.data)
-			}
+			overdue = append(overdue, s.data)
 		}
 	}
 	*cache = Cache{}

@@ -226,12 +226,10 @@ func TestOverdueSegmentsMoveToTheNextHost(t *testing.T) {
 	source := newScript(t)
 	source.store(0, 100)
 	source.expectTimer(50, "0+100@0")
-	source.key.GuestPort++
-	source.store(0, 7)
 	overdue := source.Flush(func(conntrack.Key, []byte) {})
 	var moved packet.Packet
 	if len(overdue) != 1 || packet.Parse(overdue[0], &moved) != nil {
-		t.Fatalf("Flush returned %d packets, expected the one with an unanswered retransmission", len(overdue))
+		t.Fatalf("Flush returned %d packets, expected 1", len(overdue))
 	}
 
 	destination := newScript(t)
@@ -249,6 +247,19 @@ func TestOverdueSegmentsMoveToTheNextHost(t *testing.T) {
 	destination.expectTimer(500, "0+100@0")
 	destination.acknowledge(100)
 	destination.expectEmpty()
+}
+
+func TestSegmentsWithoutARetransmissionMoveToo(t *testing.T) {
+	s := newScript(t)
+	s.store(0, 7)
+	for hopCount := range 3 {
+		packets := s.Flush(func(conntrack.Key, []byte) {})
+		var moved packet.Packet
+		if len(packets) != 1 || packet.Parse(packets[0], &moved) != nil {
+			t.Fatalf("Flush returned %d packets after %d handoffs, expected 1", len(packets), hopCount)
+		}
+		s.Import(s.key, &moved, s.now)
+	}
 }
 
 func TestOnlyAnOldEchoIsClearedAfterALongWait(t *testing.T) {
