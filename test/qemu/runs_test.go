@@ -50,7 +50,7 @@ func (s *libvirtScenario) testArrivalWithoutAgent(t *testing.T) {
 	s.waitForOffer(t)
 	killProcess(t, s.other.agentPID)
 	s.migrateDomain(t, "--live")
-	for mac, expectsFlood := range map[string]bool{"02:6f:76:67:00:01": false, "02:6f:76:67:00:02": true} {
+	for mac, expectsFlood := range map[string]bool{"02:6f:76:67:01:01": false, "02:6f:76:67:00:02": true} {
 		s.runScript(t, s.current.namespace, `nft flush ruleset
 			nft "table netdev flood { chain to_peer { type filter hook egress device vxlan0 priority 0; ether daddr $1 counter; }; }"`, mac)
 		requireSuccess(t, s.newNeighborSSHCommand("arp -s 10.1.0.77 "+mac+" && ! ping -c 1 -W 1 10.1.0.77"))

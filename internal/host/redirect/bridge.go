@@ -19,13 +19,13 @@ func ProtectBridges() error {
 	return err
 }
 
-// protectBridge makes tap.RouterMAC a local address of device, if that is a Linux bridge. The bridge would otherwise
+// protectBridge makes tap.RedirectMAC a local address of device, if that is a Linux bridge. The bridge would otherwise
 // flood a guest's frames for the agent while the guest's device has no filters. The entry outlasts the agent.
 func protectBridge(device netlink.Link) error {
 	if device.Type() != "bridge" {
 		return nil
 	}
-	entry := &netlink.Neigh{LinkIndex: device.Attrs().Index, Family: unix.AF_BRIDGE, State: netlink.NUD_PERMANENT, Flags: netlink.NTF_SELF, HardwareAddr: tap.RouterMAC[:]}
+	entry := &netlink.Neigh{LinkIndex: device.Attrs().Index, Family: unix.AF_BRIDGE, State: netlink.NUD_PERMANENT, Flags: netlink.NTF_SELF, HardwareAddr: tap.RedirectMAC[:]}
 	if err := netlink.NeighSet(entry); err != nil {
 		return fmt.Errorf("add a local FDB entry for %s to bridge %q: %w", entry.HardwareAddr, device.Attrs().Name, err)
 	}

@@ -18,6 +18,10 @@ import (
 // entries stay valid across a migration.
 var RouterMAC = [6]byte{0x02, 'o', 'v', 'g', 0x00, 0x01}
 
+// RedirectMAC replaces RouterMAC on a redirected device. A bridge may be told to drop the frames for it,
+// while it has to forward those for RouterMAC to a port of the hypervisor's API.
+var RedirectMAC = [6]byte{0x02, 'o', 'v', 'g', 0x01, 0x01}
+
 const deviceFlags = unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR
 
 // Config selects and describes a device.
@@ -77,6 +81,13 @@ func Open(config Config) (*Device, error) {
 	}
 	device.writer.writeFunc = device.writeFrames
 	return device, nil
+}
+
+func (device *Device) getOwnMAC() [6]byte {
+	if device.isRedirected {
+		return RedirectMAC
+	}
+	return RouterMAC
 }
 
 func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }
