@@ -52,6 +52,7 @@ func (agent *Agent) handlePeer(peer *mesh.Peer) {
 		if agent.mesh.GetPeer(peer.Incarnation) != nil {
 			agent.table.AddGateway(now, peer.Incarnation)
 		}
+		agent.updateGatewayAddressesLocked(now)
 	})
 	agent.state.MarkGatewaysChanged()
 }
@@ -63,6 +64,7 @@ func (agent *Agent) handleVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Si
 		agent.table.RemoveGateway(incarnation)
 		agent.gateways.verdicts[incarnation] = verdictRecord{signed: signed, address: address, learnedAt: now}
 		delete(agent.gateways.listed, incarnation)
+		agent.updateGatewayAddressesLocked(now)
 	})
 	agent.plane.HandleVerdict()
 	agent.state.MarkGatewaysChanged()
@@ -155,6 +157,21 @@ func (agent *Agent) handleSnapshot() {
 		agent.needsRegistration.Store(true)
 		agent.reporterSignal.Notify()
 	}
+	agent.updateGatewayAddressesLocked(time.Now())
+}
+
+// updateGatewayAddressesLocked includes the gateways with a recent verdict, whose connections the guests may still have.
+func (agent *Agent) updateGatewayAddressesLocked(now time.Time) {
+	var addresses []netip.Addr
+	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+		addresses = append(addresses, peer.IngressAddress)
+	}
+	for _, verdict := range agent.gateways.verdicts {
+		if now.Sub(verdict.learnedAt) < verdictTransferPeriod {
+			addresses = append(addresses, verdict.address)
+		}
+	}
+	agent.followers.SetGatewayAddresses(addresses, agent.hasSnapshot.Load())
 }
 
 func (agent *Agent) hasCurrentFeed() bool {

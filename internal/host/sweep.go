@@ -36,4 +36,5 @@ func (agent *Agent) removeExpiredRecords(now time.Time) {
 			delete(agent.gateways.verdicts, incarnation)
 		}
 	}
+	agent.updateGatewayAddressesLocked(now)
 }

@@ -7,6 +7,7 @@
 //	offer.go    the epochs of a migration
 //	devices.go  the guest's TAP devices and the repair of their filters
 //	ownership.go whether the process still holds those devices
+//	ranges.go   the addresses that the filters select
 //	set.go      the start and the end of a follower
 //	record.go   the files
 //

@@ -78,7 +78,7 @@ func (f *Follower) SetInterfaces(messages []*ovgatev1.GuestInterface) error {
 // It polls, because the kernel delays the notification about a persistent device by up to 1 s.
 func (f *Follower) followDevices() {
 	for isFailing := false; f.deviceSignal.WaitUntil(f.ctx, time.Now().Add(deviceCheckInterval)); {
-		if f.confirmDevices() {
+		if isConfirmed := f.confirmDevices(); f.updateRanges() && isConfirmed {
 			continue
 		}
 		err := f.set.runCommand(f.reconcileDevices)
@@ -227,7 +227,7 @@ func (f *Follower) addMissingFilters() error {
 	}
 	return f.runCommand(func() error {
 		if len(f.link.ListInterfaces()) > 0 && !f.holdsDevices() {
-			return fmt.Errorf("process %d has closed a TAP device that is still connected", f.record.Process.Pid)
+			return errDeviceClosed
 		}
 		f.set.Logger.Info("repairing the filters of a TAP device", "vm", f.ID)
 		return f.link.AddMissingFilters()

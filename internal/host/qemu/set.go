@@ -47,13 +47,15 @@ type Set struct {
 	// mutex guards byID for readers without commandMutex. A writer holds both.
 	mutex sync.Mutex
 	byID  map[model.VMID]*Follower
+	// ranges is what the followers redirect. mutex alone guards it.
+	ranges redirect.Ranges
 	// unfollowed holds the records for which RestoreFollowers has failed. It is immutable after that call.
 	unfollowed []*ovgatev1.QEMURecord
 }
 
 // NewSet returns an empty Set whose followers end with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}}
+	return &Set{Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges}}
 }
 
 // Close waits for the followers' goroutines. The context of NewSet must have ended.
@@ -165,7 +167,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	if record.Domain != nil {
 		qdisc = redirect.QdiscIngress
 	}
-	link, err := redirect.Open(interfaces, set.IngressRanges, qdisc)
+	link, err := redirect.Open(interfaces, set.getRanges(), qdisc)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}

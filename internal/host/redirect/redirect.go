@@ -17,8 +17,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"slices"
 
@@ -28,14 +26,6 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/tap"
 )
-
-// guestFilters describes the filters on the hypervisor's device. Their priorities leave room for
-// the provider's own filters before and after them.
-var guestFilters = []struct {
-	protocol, priority uint16
-	// addressOffset is the offset of the destination or target address in the protocol's header.
-	addressOffset int32
-}{{unix.ETH_P_IP, 30000, 16}, {unix.ETH_P_ARP, 30001, 24}}
 
 // Qdisc is the kind of qdisc that a Link adds to a device which has neither.
 type Qdisc string
@@ -91,14 +81,14 @@ type Link struct {
 	File          *os.File
 	ownIndex      int
 	notifications *os.File
-	ingressRanges []netip.Prefix
+	ingressRanges Ranges
 	qdisc         Qdisc
 	interfaces    []Interface
 	outboundRate  uint64
 }
 
-// Open redirects the guest's frames for ingressRanges, which are IPv4 prefixes, from interfaces.
-func Open(interfaces []Interface, ingressRanges []netip.Prefix, qdisc Qdisc) (*Link, error) {
+// Open redirects the guest's frames for ingressRanges from interfaces.
+func Open(interfaces []Interface, ingressRanges Ranges, qdisc Qdisc) (*Link, error) {
 	notifications, err := subscribeToTrafficControl()
 	if err != nil {
 		return nil, err
@@ -177,23 +167,6 @@ func (link *Link) replaceOwnFilters() error {
 	return addFilter(link.ownIndex, unix.ETH_P_ALL, priority, []netlink.TcU32Key{{}}, toAll...)
 }
 
-func (link *Link) replaceGuestFilters(guest Interface) error {
-	if err := errors.Join(addQdisc(guest.DeviceIndex, link.qdisc), removeGuestFilters(guest)); err != nil {
-		return err
-	}
-	for _, filter := range guestFilters {
-		for _, prefix := range link.ingressRanges {
-			key := netlink.TcU32Key{
-				Off: filter.addressOffset, Val: binary.BigEndian.Uint32(prefix.Masked().Addr().AsSlice()), Mask: binary.BigEndian.Uint32(net.CIDRMask(prefix.Bits(), 32)),
-			}
-			if err := addFilter(guest.DeviceIndex, filter.protocol, filter.priority, []netlink.TcU32Key{key}, netlink.NewMirredAction(link.ownIndex)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // HasFilters reports whether every device that still exists has its filters.
 func (link *Link) HasFilters() bool {
 	return !link.lacksOwnFilters() && !slices.ContainsFunc(link.interfaces, link.lacksFilters)
@@ -212,10 +185,6 @@ func (link *Link) AddMissingFilters() (err error) {
 	return err
 }
 
-func (link *Link) lacksFilters(guest Interface) bool {
-	return countRedirections(guest.DeviceIndex, link.ownIndex) < len(guestFilters)*len(link.ingressRanges) && !guest.IsMissing()
-}
-
 func (link *Link) lacksOwnFilters() bool {
 	for index, guest := range link.interfaces {
 		expectedCount := 1
@@ -232,14 +201,23 @@ func (link *Link) lacksOwnFilters() bool {
 
 // countRedirections returns the number of filters on the device sourceIndex whose last action leads to targetIndex.
 func countRedirections(sourceIndex, targetIndex int) (count int) {
-	// A listing that fails counts as empty, and the repair then reports the error.
-	filters, _ := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: sourceIndex}}, netlink.HANDLE_MIN_INGRESS)
-	for _, filter := range filters {
-		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.RedirIndex == targetIndex {
+	for _, filter := range listFilters(sourceIndex) {
+		if filter.RedirIndex == targetIndex {
 			count++
 		}
 	}
 	return count
+}
+
+func listFilters(deviceIndex int) (result []*netlink.U32) {
+	// A listing that fails counts as empty, and the repair then reports the error.
+	filters, _ := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}, netlink.HANDLE_MIN_INGRESS)
+	for _, filter := range filters {
+		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.Sel != nil {
+			result = append(result, u32)
+		}
+	}
+	return result
 }
 
 // addQdisc keeps an ingress or clsact qdisc that the device has already.
@@ -268,10 +246,15 @@ func addFilter(deviceIndex int, protocol, priority uint16, keys []netlink.TcU32K
 }
 
 func removeFilters(deviceIndex int, protocol, priority uint16) error {
-	err := netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: newFilterAttributes(deviceIndex, protocol, priority), FilterType: "u32"})
+	return deleteFilter(newFilterAttributes(deviceIndex, protocol, priority))
+}
+
+// deleteFilter deletes every filter of the priority, unless attributes has a handle.
+func deleteFilter(attributes netlink.FilterAttrs) error {
+	err := netlink.FilterDel(&netlink.GenericFilter{FilterAttrs: attributes, FilterType: "u32"})
 	// The errors stand for a missing filter, device and qdisc.
 	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) && !errors.Is(err, unix.EINVAL) {
-		return fmt.Errorf("remove u32 filter with priority %d: %w", priority, err)
+		return fmt.Errorf("remove u32 filter with priority %d: %w", attributes.Priority, err)
 	}
 	return nil
 }
