@@ -86,7 +86,7 @@ func (n *node) registerSelf(ctx context.Context) error {
 }
 
 // publishChanges passes committed changes to the feed and the mesh.
-func (n *node) publishChanges(changes []directory.Change) {
+func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 	published := make([]feed.Change, 0, len(changes))
 	for _, change := range changes {
 		if described, ok := change.DescribeForFeed(); ok {
@@ -101,7 +101,12 @@ func (n *node) publishChanges(changes []directory.Change) {
 		}
 	}
 	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribePublications(changes)...) })
-	n.hub.Publish(published...)
+	if isListing {
+		n.hub.PublishListing(published...)
+		n.isRenewalPending.Store(true) // The store may have lost this node's registration.
+	} else {
+		n.hub.Publish(published...)
+	}
 	if slices.ContainsFunc(changes, func(change directory.Change) bool { return change.Current.Record.GetRevocation() != nil }) {
 		n.publishRevocationList()
 	}

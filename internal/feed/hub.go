@@ -23,7 +23,7 @@ const (
 	maxBacklogCount = 1 << 18
 )
 
-var errBacklog = errors.New("the subscriber's backlog exceeds its bound")
+var errBacklog = errors.New("the subscriber's backlog exceeds its bound, or the control node has listed the store again")
 
 // Quorum tells a Hub whether its records are current.
 type Quorum interface {
@@ -76,6 +76,24 @@ func NewHub() *Hub {
 func (hub *Hub) Publish(changes ...Change) {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
+	hub.applyChangesLocked(changes)
+}
+
+// PublishListing is Publish for changes that may stem from a rollback of the store. It ends every
+// stream, because subscribers report what the store lacks only after a snapshot.
+func (hub *Hub) PublishListing(changes ...Change) {
+	hub.mutex.Lock()
+	defer hub.mutex.Unlock()
+	for _, group := range []*audience{&hub.gateways, &hub.hosts} {
+		for member := range group.subscribers {
+			member.wake.Notify()
+		}
+		clear(group.subscribers)
+	}
+	hub.applyChangesLocked(changes)
+}
+
+func (hub *Hub) applyChangesLocked(changes []Change) {
 	for _, change := range changes {
 		hub.gateways.applyChange(change)
 		node := change.Record.GetNode()

@@ -32,7 +32,8 @@ type Config struct {
 	// MaxOperationCount is the store's limit on the operations in one transaction.
 	MaxOperationCount int
 	// OnChanges receives committed changes in order, before any Synchronize that covers them returns.
-	OnChanges func([]directory.Change)
+	// With isListing, they are the difference from a store that may have rolled back.
+	OnChanges func(changes []directory.Change, isListing bool)
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
 }
@@ -137,7 +138,7 @@ func (mirror *Mirror) Backup(ctx context.Context, output io.Writer) error {
 
 func (mirror *Mirror) applyUpdate(update store.Update) {
 	if changes := mirror.decodeChanges(update.Changes); len(changes) > 0 || update.Reset {
-		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset))
+		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset), update.Reset)
 	}
 	mirror.setRevision(update.Revision)
 }

@@ -15,7 +15,7 @@ import (
 
 // startMirror returns a Mirror of source that has confirmed quorum.
 func startMirror(t *testing.T, source *store.Store) *Mirror {
-	mirror := New(Config{MaxOperationCount: 16, OnChanges: func([]directory.Change) {}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
+	mirror := New(Config{MaxOperationCount: 16, OnChanges: func([]directory.Change, bool) {}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	group.Go(func() { mirror.Run(t.Context(), source) })
