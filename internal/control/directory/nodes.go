@@ -10,10 +10,7 @@ import (
 
 // RegisterNode stores the verified registration of a host or control node.
 func (transaction *Transaction) RegisterNode(node *ovgatev1.StoredNode) {
-	key := hostKey + node.Registration.Name
-	if node.Registration.Role == ovgatev1.Role_ROLE_CONTROL {
-		key = controlKey + node.Registration.Name
-	}
+	key := formatNodeKey(node.Registration)
 	if !proto.Equal(transaction.GetEntry(key).Record.GetNode(), node) {
 		transaction.setRecord(key, &ovgatev1.Record{Body: &ovgatev1.Record_Node{Node: node}})
 	}

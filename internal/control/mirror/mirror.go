@@ -19,13 +19,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
-	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
-const keyPrefix = "records/"
+const (
+	keyPrefix = "records/"
+	// damageRetryDelay separates the listings of a store that has a damaged record.
+	damageRetryDelay = time.Second
+)
 
 // Config configures a Mirror.
 type Config struct {
@@ -51,6 +54,7 @@ type Mirror struct {
 	config      Config
 	store       atomic.Pointer[store.Store]
 	confirmedAt atomic.Pointer[time.Time] // the start of the last successful quorum round
+	damage      atomic.Pointer[error]     // set from a damaged record until an intact listing
 	commitCount *prometheus.CounterVec
 
 	roundTrigger, pacedRoundTrigger wait.Signal
@@ -92,7 +96,7 @@ func (mirror *Mirror) Run(ctx context.Context, source *store.Store) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		defer cancel()
-		if err := source.Follow(ctx, keyPrefix, mirror.applyUpdate); err != nil && ctx.Err() == nil {
+		if err := mirror.followStore(ctx, source); err != nil && ctx.Err() == nil {
 			mirror.config.Logger.Error("stopped following the store", "error", err)
 		}
 	})
@@ -136,11 +140,43 @@ func (mirror *Mirror) Backup(ctx context.Context, output io.Writer) error {
 	return mirror.store.Load().Backup(ctx, output)
 }
 
-func (mirror *Mirror) applyUpdate(update store.Update) {
-	if changes := mirror.decodeChanges(update.Changes); len(changes) > 0 || update.Reset {
+// followStore applies nothing after a damaged record, which may be a revocation, until a listing is intact.
+func (mirror *Mirror) followStore(ctx context.Context, source *store.Store) error {
+	for {
+		var damage error
+		followCtx, cancel := context.WithCancel(ctx)
+		err := source.Follow(followCtx, keyPrefix, func(update store.Update) {
+			if damage == nil {
+				damage = mirror.applyUpdate(update)
+			}
+			if damage != nil {
+				cancel()
+			}
+		})
+		cancel()
+		if damage == nil {
+			return err
+		}
+		if mirror.damage.Swap(&damage) == nil {
+			mirror.config.Logger.Error("refusing requests until the record is repaired or the store is restored", "error", damage)
+		}
+		if !wait.Sleep(ctx, damageRetryDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (mirror *Mirror) applyUpdate(update store.Update) error {
+	changes, err := decodeChanges(update.Changes)
+	if err != nil {
+		return err
+	}
+	if len(changes) > 0 || update.Reset {
 		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset), update.Reset)
 	}
+	mirror.damage.Store(nil)
 	mirror.setRevision(update.Revision)
+	return nil
 }
 
 func (mirror *Mirror) setRevision(revision int64) {
@@ -151,21 +187,20 @@ func (mirror *Mirror) setRevision(revision int64) {
 	mirror.revisionAdvanced = make(chan struct{})
 }
 
-func (mirror *Mirror) decodeChanges(encoded []store.Change) []directory.Change {
+func decodeChanges(encoded []store.Change) ([]directory.Change, error) {
 	changes := make([]directory.Change, len(encoded))
 	for index, change := range encoded {
 		changes[index].Key = strings.TrimPrefix(change.Key, keyPrefix)
 		if change.Deleted {
 			continue
 		}
-		record := &ovgatev1.Record{}
-		if err := proto.Unmarshal(change.Value, record); err != nil {
-			mirror.config.Logger.Error("ignoring a record that does not decode", "key", change.Key, "error", err)
-			record.Reset()
+		record, err := directory.DecodeRecord(changes[index].Key, change.Value)
+		if err != nil {
+			return nil, err
 		}
 		changes[index].Current = directory.Entry{Record: record, Revision: change.ModRevision}
 	}
-	return changes
+	return changes, nil
 }
 
 // applyChanges returns the changes that altered the State. If isComplete, every other key is deleted.

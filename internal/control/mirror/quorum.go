@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -24,6 +26,9 @@ const (
 // CheckQuorum returns the age of the last quorum confirmation, and an error if it exceeds
 // MaxQuorumAge. The State holds every change that was committed before that confirmation.
 func (mirror *Mirror) CheckQuorum() (time.Duration, error) {
+	if damage := mirror.damage.Load(); damage != nil {
+		return 0, connect.NewError(connect.CodeUnavailable, *damage)
+	}
 	if confirmedAt := mirror.confirmedAt.Load(); confirmedAt != nil {
 		if age := time.Since(*confirmedAt); age <= MaxQuorumAge {
 			return age, nil

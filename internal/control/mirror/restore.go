@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
@@ -19,9 +18,9 @@ func ReviseBackup(values map[string][]byte) error {
 		if !isRecord {
 			continue
 		}
-		record := &ovgatev1.Record{}
-		if err := proto.Unmarshal(value, record); err != nil {
-			return fmt.Errorf("decode record %s: %w", key, err)
+		record, err := directory.DecodeRecord(key, value)
+		if err != nil {
+			return err
 		}
 		state.SetEntry(key, directory.Entry{Record: record})
 	}
