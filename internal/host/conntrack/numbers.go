@@ -21,6 +21,17 @@ func (table *Table) TrackGatewayNumbers(key Key, sequence, ack seqnum.Value) {
 	}
 }
 
+// IsOpenAt reports whether the Table has the connection, no RST or second FIN has closed it, and the
+// guest's sequence number may be inside the gateway's window.
+func (table *Table) IsOpenAt(key Key, sequence seqnum.Value) bool {
+	value, found := table.entries[key]
+	return found && value.flags&flagsClosed != flagsClosed && (!value.hasGatewayNumbers || value.isNearGatewayAck(sequence))
+}
+
+func (value entry) isNearGatewayAck(sequence seqnum.Value) bool {
+	return sequence.InRange(value.gatewayAck-maxResetDistance, value.gatewayAck+maxResetDistance)
+}
+
 // GetTickleNumbers returns the numbers of a tickle ACK that passes the guest's firewall and that its
 // socket must answer. It has them only for a dead connection: a firewall's RST for such a tickle
 // would be in sequence, and a live gateway would end the session.
@@ -48,7 +59,7 @@ func (table *Table) TrackStrayReset(key Key, flags header.TCPFlags, sequence seq
 	case !found || value.isDead():
 		return false
 	case value.hasGatewayNumbers:
-		return !sequence.InRange(value.gatewayAck-maxResetDistance, value.gatewayAck+maxResetDistance)
+		return !value.isNearGatewayAck(sequence)
 	case value.idleCount > idleSweepCount && value.resetCount == 0:
 		value.idleCount = refusedIdleCount
 		table.entries[key] = value

@@ -37,6 +37,7 @@ type Attachment struct {
 	mutex         sync.Mutex
 	connections   conntrack.Table
 	retransmitter retransmitter
+	unsolicited   unsolicitedBudget
 }
 
 // inboundPacket is a packet from a live gateway.
@@ -125,6 +126,9 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				}
 			}
 			previousKey = key
+			if !inbound.TCP.Flags().Contains(header.TCPFlagRst) {
+				attached.unsolicited.allowAnswer()
+			}
 			attached.inspectAckLocked(key, &inbound.Packet)
 		}
 		attached.output = append(attached.output, inbound.Data)

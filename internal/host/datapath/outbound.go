@@ -29,6 +29,8 @@ type outboundBatch struct {
 	liveKey conntrack.Key
 	// liveIncarnation is the gateway of liveKey, or 0 if the connection is not tracked.
 	liveIncarnation model.IncarnationID
+	// isSolicited is set if the last tracked segment belongs to an open connection.
+	isSolicited bool
 	// hasPayload and ack describe the last tracked segment. Of a run with one acknowledgment
 	// number, only the first segment with payload is tracked.
 	hasPayload bool
@@ -104,6 +106,11 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 		return "no_gateway"
 	}
 	gatewayPort := outbound.GetDestinationPort()
+	mtu := batch.getInnerMTU(gatewayPort)
+	if (outbound.TCP == nil || !batch.isSolicited) && !attached.admitUnsolicited(countDatagrams(&outbound, mtu, offload.SegmentSize)) {
+		batch.isRetransmission = false
+		return "unsolicited"
+	}
 	if batch.isRetransmission && tunnel.Overhead+len(outbound.Data) > tunnel.MinMTU {
 		plane.requestMTUCheck(batch.gateway, gatewayPort)
 	}
@@ -111,7 +118,7 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 	if outbound.TCP != nil {
 		batch.mergeAck(previous, &outbound)
 	}
-	switch mtu := batch.getInnerMTU(gatewayPort); {
+	switch {
 	case outbound.TCP != nil && (offload != tap.Offload{} || len(outbound.Data) > mtu):
 		if offload == (tap.Offload{}) {
 			outbound.VerifyChecksums()
@@ -175,6 +182,7 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	outbound.ClampMSS(batch.attached.plane.InnerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
+	batch.isSolicited = batch.attached.connections.IsOpenAt(key, seqnum.Value(outbound.TCP.SequenceNumber()))
 	if batch.attached.connections.TrackStrayReset(key, flags, seqnum.Value(outbound.TCP.SequenceNumber())) {
 		// The gateway checks the RST itself. The next segment is tracked, since it may be the socket's answer.
 		batch.liveKey, batch.liveIncarnation, batch.isCaching = conntrack.Key{}, batch.attached.connections.GetIncarnation(key), false
@@ -191,14 +199,26 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	return isDead
 }
 
-// sendSegments splits a TCP packet to fit mtu and offeredSize, unless that is 0, and computes the checksums.
-func (batch *outboundBatch) sendSegments(outbound *packet.Packet, mtu, offeredSize int) {
+// getSegmentSize returns the payload size at which a TCP packet fits mtu and offeredSize, unless that is 0.
+func getSegmentSize(outbound *packet.Packet, mtu, offeredSize int) int {
 	segmentSize := mtu - outbound.GetHeaderSize()
 	if offeredSize > 0 {
-		segmentSize = min(segmentSize, max(offeredSize, minSegmentSize))
+		return min(segmentSize, max(offeredSize, minSegmentSize))
 	}
+	return segmentSize
+}
+
+func countDatagrams(outbound *packet.Packet, mtu, offeredSize int) int {
+	if outbound.TCP == nil {
+		return 1
+	}
+	return 1 + (len(outbound.TCP.Payload())-1)/getSegmentSize(outbound, mtu, offeredSize)
+}
+
+// sendSegments splits a TCP packet by getSegmentSize, and computes the checksums.
+func (batch *outboundBatch) sendSegments(outbound *packet.Packet, mtu, offeredSize int) {
 	reserve := func(size int) []byte { return batch.reservePacket(outbound.TCP.DestinationPort(), size) }
-	outbound.WriteSegments(segmentSize, reserve, func(segment []byte) {
+	outbound.WriteSegments(getSegmentSize(outbound, mtu, offeredSize), reserve, func(segment []byte) {
 		if batch.isCaching {
 			batch.attached.cacheSegment(batch.liveKey, segment)
 		}

@@ -1,0 +1,75 @@
+package datapath
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/tunnel"
+)
+
+type datagramCounter struct{ count int }
+
+func (counter *datagramCounter) Intercept(_ netip.AddrPort, message []byte, segmentSize int, _ tunnel.SendFunc) bool {
+	counter.count += (len(message) + segmentSize - 1) / segmentSize
+	return true
+}
+
+func TestOnlyOpenConnectionsMaySendWithoutLimit(t *testing.T) {
+	const frameCount, segmentsPerFrame = 500, 100
+	payload := strings.Repeat("x", segmentsPerFrame*minSegmentSize)
+	for name, test := range map[string]struct {
+		// gatewayFlags are those of the gateway's segments before the first frame.
+		gatewayFlags []header.TCPFlags
+		segment      guestSegment
+		isLimited    bool
+	}{
+		"open connection":    {[]header.TCPFlags{header.TCPFlagAck}, guestSegment{payload: payload}, false},
+		"half-closed":        {[]header.TCPFlags{header.TCPFlagAck | header.TCPFlagFin}, guestSegment{payload: payload}, false},
+		"no connection":      {nil, guestSegment{payload: payload}, true},
+		"reset connection":   {[]header.TCPFlags{header.TCPFlagAck, header.TCPFlagRst}, guestSegment{payload: payload}, true},
+		"outside the window": {[]header.TCPFlags{header.TCPFlagAck}, guestSegment{sequence: 1 << 30, payload: payload}, true},
+	} {
+		counter := &datagramCounter{}
+		path := newTestPath(t, NewMemoryPort(func([][]byte) {}), counter)
+		for _, flags := range test.gatewayFlags {
+			segment := header.IPv4(newSegment(ingressAddress, testVM.Address, 1))
+			header.TCP(segment.Payload()).SetFlags(uint8(flags))
+			path.receiveDatagram(path.encodeDatagram(segment))
+		}
+		start, batch := time.Now(), outboundBatch{attached: path.attached}
+		for index := range frameCount {
+			segment := test.segment
+			segment.sequence += uint32(index * len(payload))
+			batch.HandlePacket(segment.encode(), tap.Offload{SegmentSize: minSegmentSize})
+		}
+		batch.EndBatch()
+		limit := unsolicitedBurst + segmentsPerFrame + int(time.Since(start).Seconds()*unsolicitedRate)
+		if test.isLimited && (counter.count < unsolicitedBurst || counter.count > limit) {
+			t.Errorf("%s: %d datagrams left, expected %d to %d", name, counter.count, unsolicitedBurst, limit)
+		} else if !test.isLimited && counter.count != frameCount*segmentsPerFrame {
+			t.Errorf("%s: %d datagrams left, expected all %d", name, counter.count, frameCount*segmentsPerFrame)
+		}
+	}
+}
+
+// An agent without its state file learns each connection from the gateway's answer.
+func TestAnsweredSegmentsOfUnknownConnectionsAllPass(t *testing.T) {
+	const connectionCount = 10 * unsolicitedBurst
+	counter := &datagramCounter{}
+	path := newTestPath(t, NewMemoryPort(func([][]byte) {}), counter)
+	for port := range uint16(connectionCount) {
+		segment, answer := header.IPv4(newSegment(testVM.Address, ingressAddress, 1)), header.IPv4(newSegment(ingressAddress, testVM.Address, 1))
+		header.TCP(segment.Payload()).SetDestinationPort(port)
+		header.TCP(answer.Payload()).SetSourcePort(port)
+		path.attached.SendPackets([][]byte{segment})
+		path.receiveDatagram(path.encodeDatagram(answer))
+	}
+	if counter.count != connectionCount {
+		t.Errorf("%d datagrams left, expected %d", counter.count, connectionCount)
+	}
+}

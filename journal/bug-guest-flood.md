@@ -1,0 +1,15 @@
+# Guests without a session stalled other tenants
+
+**Found by** the independent test of access control.
+
+**Symptom.** Two VMs sent TSO frames of no connection to an ingress address. Another tenant's echoes took 4 to 20 s, and a dial failed.
+
+**Cause.** The agent tunneled such segments without a limit, 1,355 datagrams for a frame. A gateway's windows cover only its open connections, so they overflowed the loop's socket, where the kernel drops all tenants' packets alike.
+
+**Fix.** Each VM has a token bucket of 1,024 datagrams and 200 a second for what no window covers: ICMP, and segments of an unknown or closed connection or far from the gateway's window. Each segment from a gateway, except a RST, returns one token. So an agent that has lost its connections learns them as fast as the gateways answer. With the fix, the slowest echo of the same test took 0.01 s (one run).
+
+**Rejected.** Dropping all such segments: an agent without its state file needs them, and so does the reset of a connection that a gateway does not have. A fixed rate alone would be too low for 18,000 sessions after such a restart, or too high for a tenant with many VMs.
+
+**Still open.** A guest that has a session can repeat segments inside that session's window without a limit. Counting them needs a bound on legitimate retransmissions and ACKs, which was not attempted.
+
+**Tests.** `TestOnlyOpenConnectionsMaySendWithoutLimit` and `TestAnsweredSegmentsOfUnknownConnectionsAllPass`.
