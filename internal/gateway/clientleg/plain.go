@@ -12,49 +12,35 @@ import (
 	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
-const (
-	// initialKernelShare is the socket's half of the initial window.
-	initialKernelShare = frame.InitialCredit / 2
-	// receiveBufferBase is added to the socket's half of the window, in place of a TLS leg's state.
-	// The sum must hold the 64 KiB that the kernel has advertised in its SYN-ACK.
-	receiveBufferBase = 40 << 10
-)
+// PlainHandler receives the events of a plain leg.
+type PlainHandler interface {
+	Handler
+	// ReserveInputMemory returns how many of size bytes it has reserved for the socket. A negative size releases them.
+	ReserveInputMemory(size int) int
+}
 
 // plainLeg has no frames: FIN is FIN, and a reset is RST. The client's bytes wait in the socket too, so
-// the leg gives half of the session's window to the receive buffer, and reads only within the other half.
+// the leg gives up to half of the session's window to the receive buffer, and reads only within the rest.
 type plainLeg struct {
 	socket
 	// preamble reaches the guest before the client's bytes.
 	preamble []byte
 	// readCredit is the number of bytes that the leg may read.
-	readCredit  int32
-	kernelShare int32
-	hasReadEOF  bool
+	readCredit int32
+	buffer     receiveBuffer
+	memory     PlainHandler
+	hasReadEOF bool
 	// isClientLost is set once CloseAfterFin has reported true.
 	isClientLost bool
 }
 
-// NewPlain takes over a non-blocking socket from a listener that ConfigureListener has prepared. With a
+// NewPlain takes over a non-blocking socket from a listener that ConfigurePlainListener has prepared. With a
 // descriptor of -1 the leg has no client. Any goroutine may call it.
-func (group *Group) NewPlain(descriptor int, preamble []byte, handler Handler) Leg {
-	leg := &plainLeg{socket: socket{group: group, handler: handler, descriptor: int32(descriptor)}, preamble: preamble}
-	leg.setKernelShare(initialKernelShare)
-	return leg
-}
-
-// setKernelShare replaces the kernel's own tuning of the receive buffer, which no budget bounds.
-// It ignores errors, which leave a smaller buffer.
-func (leg *plainLeg) setKernelShare(share int) {
-	size := receiveBufferBase + share
-	// The kernel doubles the value. Without CAP_NET_ADMIN, it first limits it to net.core.rmem_max.
-	if unix.SetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size/2) != nil {
-		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_SOCKET, unix.SO_RCVBUF, size/2)
+func (group *Group) NewPlain(descriptor int, preamble []byte, handler PlainHandler) Leg {
+	return &plainLeg{
+		socket: socket{group: group, handler: handler, descriptor: int32(descriptor)}, memory: handler, preamble: preamble,
+		readCredit: -initialKernelShare, buffer: receiveBuffer{share: initialKernelShare},
 	}
-	if leg.kernelShare != 0 {
-		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, size)
-	}
-	leg.readCredit -= int32(share) - leg.kernelShare
-	leg.kernelShare = int32(share)
 }
 
 func (*plainLeg) Start() {}
@@ -95,9 +81,11 @@ func (leg *plainLeg) ContinueInput(size int) {
 func (leg *plainLeg) readInput(size int) {
 	if leg.readCredit <= 0 || leg.hasReadEOF {
 		leg.isReadable = false
+		leg.reviewBuffer()
 		return
 	}
 	data, isEOF := leg.receiveInput(min(size, int(leg.readCredit)))
+	leg.reviewBuffer()
 	leg.deliverInput(data)
 	leg.hasReadEOF = isEOF
 	// Once its error has been taken, a socket that was reset reads like one that was closed.
@@ -144,8 +132,12 @@ func (leg *plainLeg) SendCredit(increment, windowSize int) {
 		leg.handler.ScheduleInput(false)
 	}
 	leg.readCredit += int32(increment)
-	if share := windowSize / 2; share != int(leg.kernelShare) {
-		leg.setKernelShare(share)
+	if share := int32(min(windowSize/2, maxKernelShare)); share != leg.buffer.share {
+		leg.readCredit -= share - leg.buffer.share
+		leg.buffer.share = share
+		leg.reviewBuffer()
+		// Older kernels lower the clamp to the initial buffer's window.
+		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, maxReceiveWindow)
 	}
 }
 

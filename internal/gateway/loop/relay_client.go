@@ -15,6 +15,8 @@ func (s *relay) OnClientError(err error)        { s.machine.OnClientError(err, s
 func (s *relay) OnClientLoss(loss session.Loss) { s.machine.OnClientLoss(loss, s.loop.now) }
 func (s *relay) OnClientProgress()              { s.machine.Flush(s.loop.now) }
 
+func (s *relay) ReserveInputMemory(size int) int { return s.machine.ReserveInputMemory(size) }
+
 func (s *relay) ScheduleInput(isBulk bool) {
 	if isBulk && !s.machine.IsInputUnreserved() {
 		s.queueBulkWork()

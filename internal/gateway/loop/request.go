@@ -62,7 +62,7 @@ func (loop *Loop) Start(request Request, conn *tls.Conn, transport *clientleg.Tr
 	return loop.postSession(s)
 }
 
-// StartPlain is Start for a non-blocking socket with the options of clientleg.ConfigureListener. request.Plain must be set.
+// StartPlain is Start for a non-blocking socket with the options of clientleg.ConfigurePlainListener. request.Plain must be set.
 func (loop *Loop) StartPlain(request Request, descriptor int) error {
 	return loop.postSession(loop.newPlainSession(request, descriptor))
 }

@@ -34,7 +34,7 @@ func openListener(endpoint netip.AddrPort, clientTimeout time.Duration, filter [
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1),
-		clientleg.ConfigureListener(descriptor),
+		clientleg.ConfigurePlainListener(descriptor),
 		// Keepalives take the place of heartbeats. The session decides when the client is lost.
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_KEEPIDLE, keepaliveSeconds),

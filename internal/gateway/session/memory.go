@@ -26,6 +26,14 @@ func (s *stream) IsInputUnreserved() bool {
 	return s.ToGuest.window.Size() == frame.InitialCredit && s.account.limits.isUnderPressure()
 }
 
+// ReserveInputMemory implements clientleg.PlainHandler.
+func (s *stream) ReserveInputMemory(size int) int {
+	size = min(size, s.account.getAvailable())
+	s.account.addReservation(size)
+	s.inputReservation += int32(size)
+	return size
+}
+
 // consumeWindow is frame.Window.Consume within the account.
 func (s *stream) consumeWindow(window *frame.Window, count, maxSize int, now time.Duration) int {
 	size := window.Size()
@@ -125,6 +133,7 @@ func (s *stream) restoreGuestWindow() int {
 }
 
 func (s *stream) releaseMemory() {
+	s.ReserveInputMemory(-int(s.inputReservation))
 	if hasOpened := s.ToClient.LastProgress != 0; hasOpened {
 		growth := s.ToGuest.window.Size() - frame.InitialCredit + s.ToClient.window.Size() - s.account.limits.getGuestWindow()
 		s.account.addReservation(-growth - int(s.outputReservation))

@@ -48,7 +48,9 @@ type stream struct {
 	outputReservation int32
 	// withheldWindow is the part of the guest's window that covers the rest of that queue.
 	withheldWindow int32
-	hasSentFin     bool
+	// inputReservation is the part of the account that covers the overhead of a plain leg's receive buffer.
+	inputReservation int32
+	hasSentFin       bool
 	// isDiscarding is set once the client takes no more bytes.
 	isDiscarding, hasDiscardedData bool
 }
