@@ -13,14 +13,17 @@ import (
 )
 
 // Write replaces the file at path with what produce writes, and leaves it unchanged on an error.
-// It follows a symbolic link, and creates missing directories with mode 0700.
+// It keeps the file's owner, follows a symbolic link, and creates missing directories with mode 0700.
 func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
 	// The rename would replace a device or a pipe, whose reader would get nothing.
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	previous, err := os.Stat(path)
+	if err == nil && !previous.Mode().IsRegular() {
 		return fmt.Errorf("write %s: it exists and is not a regular file", path)
 	}
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolved
+	} else if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("write %s: it is a symbolic link to %s, which does not exist", path, target)
 	}
 	if err := CreateDirectory(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -29,7 +32,7 @@ func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	err = errors.Join(produce(file), file.Chmod(mode), file.Sync(), file.Close())
+	err = errors.Join(produce(file), copyOwner(file, previous), file.Chmod(mode), file.Sync(), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"os/signal"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,8 +33,8 @@ func (app *application) newForwardCommand() *cobra.Command {
 VM's name or service/NAME. LOCAL_PORT defaults to PORT, and 0 picks a free one. Stdout gets one
 line "listening on 127.0.0.1:N" for each port, in the order of the arguments.
 
-A session that is refused or reset resets its local connection. Each new session uses the token
-and the CA that are in the configuration file at that time.`,
+A session that is refused or reset resets its local connection. Each new session uses the token,
+the brokers and the CA that are in the configuration file at that time.`,
 		Example: `  ovgate forward db-1 5432
   ovgate forward service/web 8080:80 8443:443`,
 		Args:              expectArguments("TARGET", "[LOCAL_PORT:]PORT..."),
@@ -50,7 +48,7 @@ and the CA that are in the configuration file at that time.`,
 				}
 				mappings = append(mappings, mapping)
 			}
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			ctx, stop := signal.NotifyContext(command.Context(), listTerminationSignals()...)
 			defer stop()
 			return app.runWithQueuedMessages(func() error { return app.runForward(ctx, mappings) })
 		},
@@ -89,7 +87,7 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 		return err
 	}
 	dialer = dialer.WithToken(config.Token)
-	shared := &forwarder{app: app, scope: &scopedDialer{app: app, dialer: dialer, token: config.Token, tenant: app.tenant}}
+	shared := &forwarder{app: app, scope: &scopedDialer{app: app, dialer: dialer, token: config.Token, brokers: config.Brokers, tenant: app.tenant}}
 	defer func() { shared.scope.dialer.Close() }()
 	targets := map[*net.TCPListener]client.Target{}
 	defer func() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,14 +17,15 @@ import (
 // scopeCheckTimeout bounds the delay of a connection while a changed configuration file is examined.
 const scopeCheckTimeout = 5 * time.Second
 
-// scopedDialer opens the sessions of one forward command. It follows the configuration file's token and CA,
+// scopedDialer opens the sessions of one forward command. It follows the configuration file's token, brokers and CA,
 // but a name identifies a VM only within a cluster and a tenant, so it stays in the first of each.
 type scopedDialer struct {
 	app *application
 
-	mutex  sync.Mutex
-	dialer *client.Client
-	token  string
+	mutex   sync.Mutex
+	dialer  *client.Client
+	token   string
+	brokers []string
 	// tenant is that of the first token or session, and empty until one of them has shown it.
 	tenant string
 	// identifiedToken is a token whose identity a broker has stated, and identifiedTenant is its tenant.
@@ -93,15 +95,15 @@ func (scope *scopedDialer) identifyToken(ctx context.Context, dialer *client.Cli
 func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config) {
 	scope.mutex.Lock()
 	previous, token, isPinned, isForeign := scope.dialer, scope.token, scope.tenant != "", config.CA == scope.foreignCA
+	needsNewClient := config.CA != previous.CA() || !slices.Equal(config.Brokers, scope.brokers)
 	scope.mutex.Unlock()
-	hasNewCA := config.CA != previous.CA()
-	if isForeign || !hasNewCA && config.Token == token {
+	if isForeign || !needsNewClient && config.Token == token {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, scopeCheckTimeout)
 	defer cancel()
 	next := previous.WithToken(config.Token)
-	if hasNewCA {
+	if needsNewClient {
 		var err error
 		if next, err = client.New(config, scope.app.getClientOptions()); err != nil {
 			return
@@ -118,7 +120,7 @@ func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config
 	scope.mutex.Lock()
 	defer scope.mutex.Unlock()
 	if scope.dialer == previous {
-		scope.dialer, scope.token, next = next, config.Token, previous
+		scope.dialer, scope.token, scope.brokers, next = next, config.Token, config.Brokers, previous
 	}
 }
 

@@ -79,6 +79,12 @@ func (app *application) runLogin(ctx context.Context, brokers []string, caFile s
 	if err != nil {
 		return err
 	}
+	if tenant := identity.GetToken().GetTenant(); tenant != "" && config.Tenant != tenant {
+		if app.tenant != "" {
+			return newUsageError("--tenant is %q, but the token belongs to tenant %q", app.tenant, tenant)
+		}
+		config.Tenant = ""
+	}
 	config.Brokers = mergeBrokers(config.Brokers, identity.Brokers)
 	if err := copyToBackup(path); err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"syscall"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -86,7 +85,7 @@ func (app *application) runSSH(arguments []string) error {
 	ssh := exec.Command("ssh", arguments...)
 	ssh.Stdin, ssh.Stdout, ssh.Stderr = app.In, app.Out, app.Err
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	signal.Notify(signals, listTerminationSignals()...)
 	defer signal.Stop(signals)
 	if err := ssh.Start(); err != nil {
 		return newFailure(codeLocal, "install the OpenSSH client", "%v", err)

@@ -39,11 +39,12 @@ func listAliasCriteria(sshConfigPath string) ([]string, error) {
 	if strings.Contains(check, `"`) {
 		return []string{"final " + knownAlias}, err
 	}
-	return []string{knownAlias, fmt.Sprintf(`originalhost %s exec "%s --check-alias='%s'"`, quotableHosts, check, originalHostToken)}, err
+	return []string{knownAlias, fmt.Sprintf(`originalhost %[1]s host %[1]s exec "%s --check-alias='%s' --alias-host-name='%s'"`, quotableHosts, check, originalHostToken, hostNameToken)}, err
 }
 
-// checkAlias fails unless host is an alias without a proxy of its own. encodedPath names the block's file.
-func (app *application) checkAlias(host, encodedPath string) error {
+// checkAlias fails unless host is an alias without a proxy of its own. encodedPath names the block's file,
+// and hostName is the one that ssh has at the block.
+func (app *application) checkAlias(host, hostName, encodedPath string) error {
 	path, err := base64.RawStdEncoding.DecodeString(encodedPath)
 	if err != nil {
 		return newUsageError("--alias-file is %q, expected base64", encodedPath)
@@ -52,6 +53,9 @@ func (app *application) checkAlias(host, encodedPath string) error {
 		// This tells the caller that its ssh has read the block's file.
 		fmt.Fprintln(app.Err, encodedPath)
 		return exitStatus(1)
+	}
+	if !strings.EqualFold(host, hostName) {
+		return exitStatus(1) // The command line has set HostName, which the second ssh would not see.
 	}
 	environment := []string{lookupVariable + "=1"}
 	var options []string
@@ -74,12 +78,9 @@ func (app *application) checkAlias(host, encodedPath string) error {
 	return nil
 }
 
-// isAlias takes its arguments in lower case. A HostName that only appends a domain to VM.ovgate names no other VM.
+// isAlias takes its arguments in lower case. VM.ovgate with any other HostName, such as an address, still names that VM.
 func isAlias(host, hostName string) bool {
-	if strings.HasSuffix(hostName, sshHostSuffix) {
-		return hostName != host
-	}
-	return strings.HasSuffix(host, sshHostSuffix) && hostName != "" && !strings.HasPrefix(hostName, host+".")
+	return strings.HasSuffix(hostName, sshHostSuffix) && hostName != host
 }
 
 // querySSHSettings returns the settings that ssh would use with arguments, and its stderr. If ssh

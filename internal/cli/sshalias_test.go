@@ -14,6 +14,8 @@ const userSSHConfig = `Host database
     HostName db.ovgate
 Host old.ovgate
     HostName new.ovgate
+Host fixed.ovgate
+    HostName 10.1.0.2
 Host staging
     HostName db.ovgate
     ProxyCommand ovgate connect --tenant staging db 22
@@ -41,14 +43,14 @@ func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
 		return settings
 	}
 	original := map[string]map[string]string{}
-	for _, host := range []string{"bastion", "web.corp.example", "staging", "a'$(>injected)'", "$(>injected)"} {
-		original[host] = getSettings(host)
+	for _, host := range []string{"bastion", "web.corp.example", "staging", "-oHostName=192.0.2.1 database", "-oHostName=a'$(>injected)' database", "a'$(>injected)'", "$(>injected)"} {
+		original[host] = getSettings(strings.Fields(host)...)
 	}
 	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", path, "--config", "config.yaml"); status != 0 {
 		t.Fatal(stderr)
 	}
 	for host, expected := range original {
-		if settings := getSettings(host); !maps.Equal(settings, expected) {
+		if settings := getSettings(strings.Fields(host)...); !maps.Equal(settings, expected) {
 			maps.DeleteFunc(settings, func(name, value string) bool { return expected[name] == value })
 			t.Errorf("the block changed the settings of %q to %v", host, settings)
 		}
@@ -57,10 +59,20 @@ func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
 		t.Error("the shell interpreted a host name")
 	}
 	// Without a login, no scope has a shared connection.
-	for arguments, token := range map[string]string{"Web.ovgate": "%n", "database": "%h", "old.ovgate": "%h", "-o HostName=db.ovgate other": "%h"} {
+	for arguments, token := range map[string]string{"Web.ovgate": "%n", "fixed.ovgate": "%n", "database": "%h", "old.ovgate": "%h", "-o HostName=db.ovgate other": "%h"} {
 		settings := getSettings(strings.Fields(arguments)...)
 		if proxy, socket := settings["proxycommand"], settings["controlpath"]; !strings.HasSuffix(proxy, " --ssh-host -- '"+token+"' %p") || socket != "" {
 			t.Errorf("ssh %s has ProxyCommand %q and ControlPath %q, expected a session to %s and no control socket", arguments, proxy, socket, token)
+		}
+	}
+}
+
+func TestControlPathThatCannotFitIsNotUsed(t *testing.T) {
+	testenv.RequireProgram(t, "ssh")
+	for size, expectedPrefix := range map[int]string{40: `ControlPath="/ddd`, 70: `ControlPath="none"`} {
+		options := scopeControlPath([]string{"-F", os.DevNull, "-oControlPath=/" + strings.Repeat("d", size) + "/s", "web.ovgate"}, "scope", "web")
+		if len(options) != 2 || !strings.HasPrefix(options[1], expectedPrefix) {
+			t.Errorf("the options for a directory of %d characters are %q, expected %s", size, options, expectedPrefix)
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 )
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
-	var path, expectedScope, aliasHost, aliasFile string
+	var path, expectedScope, aliasHost, aliasHostName, aliasFile string
 	var isDryRun, isRemoval bool
 	command := &cobra.Command{
 		Use:   "config-ssh",
@@ -42,7 +42,7 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 				return app.checkScope(expectedScope)
 			}
 			if aliasFile != "" {
-				return app.checkAlias(aliasHost, aliasFile)
+				return app.checkAlias(aliasHost, aliasHostName, aliasFile)
 			}
 			return app.runConfigSSH(path, isDryRun, isRemoval)
 		},
@@ -52,9 +52,10 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the block")
 	command.Flags().StringVar(&expectedScope, "check-scope", "", "only check that the token and the tenant are those of the block with this `SCOPE`")
 	command.Flags().StringVar(&aliasHost, "check-alias", "", "only check that `HOST` is an alias of a VM")
+	command.Flags().StringVar(&aliasHostName, "alias-host-name", "", "`NAME` that ssh has for --check-alias before it reads the alias")
 	command.Flags().StringVar(&aliasFile, "alias-file", "", "`PATH` of the block's file for --check-alias, in base64")
-	command.MarkFlagsRequiredTogether("check-alias", "alias-file")
-	for _, name := range []string{"check-scope", "check-alias", "alias-file"} {
+	command.MarkFlagsRequiredTogether("check-alias", "alias-host-name", "alias-file")
+	for _, name := range []string{"check-scope", "check-alias", "alias-host-name", "alias-file"} {
 		mustSucceed(command.Flags().MarkHidden(name))
 	}
 	return command

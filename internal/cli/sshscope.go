@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"os/user"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -14,6 +15,9 @@ import (
 // OpenSSH shares a connection (ControlMaster) among all commands for one host name, but a VM's name
 // identifies it only within a scope: the cluster, the token and the selected tenant. So the name of
 // every control socket includes the scope.
+
+// maxControlPathSize is the shortest limit of a socket's path, that of macOS, without the suffix of ssh's temporary name.
+const maxControlPathSize = 103 - 17
 
 func formatDigest(size int, parts ...string) string {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
@@ -33,6 +37,9 @@ func scopeControlPath(arguments []string, scope, vm string) []string {
 		return nil
 	}
 	path = filepath.Join(filepath.Dir(path), "ovgate-"+formatDigest(8, scope, vm, path, settings["user"], settings["port"]))
+	if len(path) > maxControlPathSize {
+		path = "none"
+	}
 	return []string{"-o", `ControlPath="` + strings.NewReplacer(`%`, `%%`, `\`, `\\`, `"`, `\"`).Replace(path) + `"`}
 }
 
@@ -56,8 +63,12 @@ func (app *application) formatScopedMatch(criteria string) ([]string, error) {
 	return append(lines, match, "    ControlPath none"), err
 }
 
-// checkScope is the command that the managed block runs.
+// checkScope is the command that the managed block runs. It also fails if the socket's path would be too long.
 func (app *application) checkScope(expected string) error {
+	// ssh takes ~ from the user database, and %C is a SHA-1 digest in hexadecimal.
+	if account, err := user.Current(); err == nil && len(account.HomeDir+"/.ssh/"+expected)+40 > maxControlPathSize {
+		return exitStatus(1)
+	}
 	if config, err := app.loadConfig(); err != nil || app.getScope(config) != expected {
 		return exitStatus(1)
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/store/storetest"
 	"github.com/ovgate/ovgate/test/harness"
 )
 
@@ -160,5 +162,43 @@ func TestForwardStaysInItsClusterAfterALogin(t *testing.T) {
 	logIn(other)
 	for range 2 {
 		expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+	}
+}
+
+func TestLoginToAnotherTenantDropsTheSelectedOne(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.RunOvgate("tenant", "create", "production")
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	logIn := func(tenant string, flags ...string) error {
+		_, err := runWithInput(cluster, cluster.RunOvgate("token", "create", "--tenant", tenant), append([]string{"login", "--config", path, "--token-stdin"}, flags...)...)
+		return err
+	}
+	check(t, logIn("production", "--tenant", "production", "--broker", cluster.GetNodeFlag("control-0", "listen")))
+	expectFailure(t, logIn("demo", "--tenant", "production"), `belongs to tenant "demo"`)
+	check(t, logIn("demo"))
+	expectText(t, cluster.RunOvgate("vm", "list", "--config", path), "web")
+}
+
+func TestForwardFollowsTheBrokersOfItsFile(t *testing.T) {
+	cluster := startCluster(t)
+	config, err := client.LoadConfig(cluster.ConfigFile)
+	check(t, err)
+	path, outdated := filepath.Join(t.TempDir(), "config.yaml"), config
+	outdated.Brokers = []string{storetest.ReserveAddress(t)}
+	check(t, outdated.Save(path))
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", "0:79", "--config", path)))[2]
+	check(t, config.Save(path))
+	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
+}
+
+func TestForwardLeavesAnIgnoredSIGINTIgnored(t *testing.T) {
+	cluster := startCluster(t)
+	command := cluster.NewCommand("sh", "-c", `trap "" INT; exec "$0" forward web 0:7`, harness.GetBinary(t, "ovgate"))
+	conn := dialLocal(t, strings.Fields(harness.StartProcess(t, command))[2])
+	harness.RequireEcho(t, conn)
+	check(t, command.Process.Signal(syscall.SIGINT))
+	for range 5 {
+		time.Sleep(50 * time.Millisecond)
+		harness.RequireEcho(t, conn)
 	}
 }
