@@ -12,20 +12,19 @@ import (
 // externalKeyPrefix separates our keys from other users of an external cluster.
 const externalKeyPrefix = "/ovgate/"
 
-func connectExternal(config Config) (*clientv3.Client, error) {
+// connectExternal returns a client of one of config.ExternalEndpoints.
+func connectExternal(config Config, endpoint string) (*clientv3.Client, error) {
 	clientConfig := clientv3.Config{
-		Endpoints: config.ExternalEndpoints,
+		Endpoints: []string{endpoint},
 		Logger:    newEtcdLogger(config.Logger),
 		// Keepalives detect an endpoint whose machine is lost; gRPC allows no shorter period.
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: requestTimeout,
 	}
 	if config.TLS != (TLSFiles{}) {
-		for _, endpoint := range config.ExternalEndpoints {
-			// The etcd client would silently ignore the TLS files.
-			if strings.HasPrefix(endpoint, "http://") {
-				return nil, fmt.Errorf("etcd endpoint %q is unencrypted but TLS files are set; use https://", endpoint)
-			}
+		// The etcd client would silently ignore the TLS files.
+		if strings.HasPrefix(endpoint, "http://") {
+			return nil, fmt.Errorf("etcd endpoint %q is unencrypted but TLS files are set; use https://", endpoint)
 		}
 		tlsConfig, err := config.TLS.newTLSInfo().ClientConfig()
 		if err != nil {
@@ -35,7 +34,7 @@ func connectExternal(config Config) (*clientv3.Client, error) {
 	}
 	client, err := clientv3.New(clientConfig)
 	if err != nil {
-		return nil, fmt.Errorf("connect to etcd endpoints %q: %w", config.ExternalEndpoints, err)
+		return nil, fmt.Errorf("connect to etcd endpoint %q: %w", endpoint, err)
 	}
 	client.KV = namespace.NewKV(client.KV, externalKeyPrefix)
 	client.Watcher = namespace.NewWatcher(client.Watcher, externalKeyPrefix)

@@ -108,7 +108,7 @@ func (s *Store) readPrefix(ctx context.Context, prefix string) (Update, error) {
 	startKey, endKey := max(prefix, "\x00"), clientv3.GetPrefixRangeEnd(prefix)
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
-		page, err := s.client.Get(pageContext, startKey,
+		page, err := s.Client().Get(pageContext, startKey,
 			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(listing.Revision))
 		cancel()
 		if err != nil {
@@ -132,13 +132,15 @@ func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, 
 	// Without WithRequireLeader, a watch on a partitioned member stalls silently.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	responses := s.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	endpoint := s.endpoints.selected.Load()
+	defer context.AfterFunc(endpoint.lifetime, cancel)()
+	responses := endpoint.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 	progressTicker := time.NewTicker(progressInterval)
 	defer progressTicker.Stop()
 	for {
 		select {
 		case <-progressTicker.C:
-			if err := s.client.RequestProgress(ctx); err != nil {
+			if err := endpoint.client.RequestProgress(ctx); err != nil {
 				return fmt.Errorf("request watch progress: %w", err)
 			}
 		case response, open := <-responses:

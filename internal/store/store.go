@@ -53,9 +53,9 @@ var (
 
 // Store is an open connection to the replicated store. It is safe for concurrent use.
 type Store struct {
-	client *clientv3.Client
-	logger *slog.Logger
-	node   *node // nil with an external cluster
+	endpoints endpointSet
+	logger    *slog.Logger
+	node      *node // nil with an external cluster
 
 	openingRevision int64
 	// confirmedRevision is the result of a recent ConfirmQuorum.
@@ -91,10 +91,18 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 	}
 	waiter := &startupWaiter{logger: config.Logger, onWait: config.OnWait, lifetime: s.lifetime}
 	if len(config.ExternalEndpoints) > 0 {
-		s.client, err = connectExternal(config)
+		for _, endpoint := range config.ExternalEndpoints {
+			client, err := connectExternal(config, endpoint)
+			if err != nil {
+				return err
+			}
+			s.endpoints.addClient(client)
+		}
 	} else if s.node, err = startNode(config, s.terminate); err == nil {
 		s.node.serving.Go(func() { s.node.watchAuthorities(s.lifetime) })
-		if s.client, err = s.node.joinCluster(ctx, waiter); err == nil {
+		var client *clientv3.Client
+		if client, err = s.node.joinCluster(ctx, waiter); err == nil {
+			s.endpoints.addClient(client)
 			s.node.serving.Go(func() { s.node.excludeRevokedPeers(s.lifetime) })
 			s.node.serving.Go(func() { s.node.scrubDatabase(s.lifetime) })
 		}
@@ -124,7 +132,7 @@ func (s *Store) applySchemaVersion(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for {
-		response, err := s.client.Get(ctx, schemaVersionKey)
+		response, err := s.endpoints.readKey(ctx, schemaVersionKey)
 		if err != nil {
 			return fmt.Errorf("read key %s: %w", schemaVersionKey, err)
 		}
@@ -148,7 +156,7 @@ func (s *Store) applySchemaVersion(ctx context.Context, config Config) error {
 		if storedVersion == version {
 			return nil
 		}
-		if _, err := s.client.Txn(ctx).
+		if _, err := s.Client().Txn(ctx).
 			If(clientv3.Compare(clientv3.ModRevision(schemaVersionKey), "=", modRevision)).
 			Then(clientv3.OpPut(schemaVersionKey, strconv.FormatUint(version, 10))).Commit(); err != nil {
 			return fmt.Errorf("write key %s: %w", schemaVersionKey, err)
@@ -156,8 +164,8 @@ func (s *Store) applySchemaVersion(ctx context.Context, config Config) error {
 	}
 }
 
-// Client returns the etcd client, for KV, Txn and Watch. The Store closes it.
-func (s *Store) Client() *clientv3.Client { return s.client }
+// Client returns the etcd client, for KV, Txn and Watch. The Store closes it, and may return another one later.
+func (s *Store) Client() *clientv3.Client { return s.endpoints.selected.Load().client }
 
 // GetUsedBytes returns the size of the embedded member's database without its free pages.
 // It is 0 with an external cluster.
@@ -179,7 +187,7 @@ func (s *Store) Err() error { return context.Cause(s.lifetime) }
 // earlier one, or a missing schema version, ends the Store: an external cluster has then been rolled back.
 func (s *Store) ConfirmQuorum(ctx context.Context) (revision int64, err error) {
 	earlierRevision := s.confirmedRevision.Load()
-	response, err := s.client.Get(ctx, schemaVersionKey, clientv3.WithCountOnly())
+	response, err := s.endpoints.readKey(ctx, schemaVersionKey)
 	if err != nil {
 		return 0, fmt.Errorf("confirm store quorum: %w", err)
 	}
@@ -204,9 +212,7 @@ func (s *Store) OpeningRevision() int64 { return s.openingRevision }
 func (s *Store) Close() error {
 	s.closeOnce.Do(func() {
 		s.terminate(ErrClosed)
-		if s.client != nil {
-			s.closeErr = s.client.Close()
-		}
+		s.closeErr = s.endpoints.closeClients()
 		if s.node != nil {
 			s.closeErr = errors.Join(s.closeErr, s.node.close())
 		}
