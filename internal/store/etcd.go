@@ -66,6 +66,10 @@ type etcdMember struct {
 
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
 func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMember, error) {
+	log, err := readRaftLog(replicaPath)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
+	}
 	logger := newEtcdLogger(config.Logger)
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                        config.Name,
@@ -96,6 +100,7 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 	}
 	recorder, err := newChecksumRecorder(server, replicaPath)
 	if err == nil {
+		getRaftTransport(server).Raft = fencedRaft{server, log.CurrentTerm, config.getOmissionShift(config.Name), onStop}
 		err = restartRaftTransport(server, config)
 	}
 	if err != nil {

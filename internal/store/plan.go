@@ -8,10 +8,6 @@ import (
 	"strings"
 )
 
-// overrideTermIncrement is added to the Raft term when a cold start leaves out
-// a member, so that the log of that member can never again be the newest.
-const overrideTermIncrement = 1 << 20
-
 // replicaState says what a member holds.
 type replicaState string
 
@@ -139,7 +135,7 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 		return planWait(fmt.Sprintf("waiting for %s: there is no leader, and a member that does not answer may hold the newest writes; start it, or use --assume-lost if it is permanently lost",
 			strings.Join(missingNames, ", ")))
 	case len(withData) > 0:
-		return planCopyNewest(config.Name, withData, omittedNames)
+		return planCopyNewest(config, withData, omittedNames)
 	case len(damagedNames) > 0:
 		return planWait(fmt.Sprintf("no member has readable data, and the data directory of %s is damaged; restore a backup",
 			strings.Join(damagedNames, ", ")))
@@ -152,19 +148,19 @@ func planStart(config Config, statuses map[string]memberStatus) startPlan {
 	return startPlan{action: actionCreate}
 }
 
-func planCopyNewest(localName string, withData []memberStatus, omittedNames []string) startPlan {
+func planCopyNewest(config Config, withData []memberStatus, omittedNames []string) startPlan {
 	plan := startPlan{action: actionCopyNewest, source: withData[0], omittedNames: omittedNames}
 	for _, status := range withData {
 		if status.ClusterID != withData[0].ClusterID {
 			return planWait(describeClusterMismatch(withData[0], status))
 		}
-		if order := status.LastEntry.compare(plan.source.LastEntry); order > 0 || order == 0 && status.Name == localName {
+		if order := status.LastEntry.compare(plan.source.LastEntry); order > 0 || order == 0 && status.Name == config.Name {
 			plan.source = status
 		}
 		plan.minimumTerm = max(plan.minimumTerm, status.CurrentTerm)
 	}
-	if len(omittedNames) > 0 {
-		plan.minimumTerm += overrideTermIncrement
+	for _, name := range omittedNames {
+		plan.minimumTerm += 1 << config.getOmissionShift(name)
 	}
 	return plan
 }

@@ -47,7 +47,7 @@ func TestPlanStart(t *testing.T) {
 		{name: "damage is not a first start", localName: "a", statuses: statuses{"a": empty, "b": empty, "c": damaged},
 			expectedReason: "data directory of c is damaged"},
 		{name: "override", localName: "a", assumeLost: []string{"c"}, statuses: statuses{"a": hasLog(2, 2, 8), "b": hasLog(2, 2, 9)},
-			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 2 + overrideTermIncrement},
+			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 2 + 1<<34},
 		{name: "override of a member that answers", localName: "a", assumeLost: []string{"c"}, statuses: statuses{"a": empty, "b": hasLog(2, 2, 8), "c": hasLog(2, 2, 9)},
 			expectedAction: actionCopyNewest, expectedSource: "c", expectedTerm: 2},
 		{name: "override of a different member", localName: "a", assumeLost: []string{"c"}, statuses: statuses{"a": hasLog(2, 2, 8)},
