@@ -18,6 +18,7 @@ contents:
   - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
   - {src: deploy/monitoring/, dst: /usr/share/ovgate/monitoring/}
   - {src: deploy/guest/, dst: /usr/share/ovgate/guest/}
+  - {src: "*.md", dst: /usr/share/doc/ovgate/}
   - {src: docs/*.md, dst: /usr/share/doc/ovgate/}
   - {dst: /etc/ovgate, type: dir}
 scripts:

@@ -53,6 +53,7 @@ func TestDebianPackage(t *testing.T) {
 	root := extractPackage(t)
 	findFile(t, root, "usr/share/ovgate/monitoring/alerts.yaml")
 	findFile(t, root, "usr/share/doc/ovgate/deploy.md")
+	findFile(t, root, "usr/share/doc/ovgate/CHANGELOG.md")
 	checkInstalledPrograms(t, filepath.Join(root, "usr", "bin"), oldVersion)
 }
 
