@@ -38,6 +38,10 @@ const (
 	// and the interval between compactions.
 	defaultCompactionRetention = time.Minute
 	compactionRetryDelay       = time.Second
+	// A growth of the database by compactionGrowthBytes shortens the retention, down to
+	// minCompactionRetention. So the size of the history does not depend on the rate of writes.
+	compactionGrowthBytes  = 64 << 20
+	minCompactionRetention = 2 * time.Second
 
 	// snapshotEntryCount is the number of Raft entries after which the WAL before them can be
 	// deleted. A start also copies and replays up to this many.
@@ -92,7 +96,7 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
 		// etcd's quota applies to the file's size, which never shrinks, and refuses every write.
-		// Writers limit themselves by GetUsedBytes instead.
+		// Writers limit themselves by GetUsage instead.
 		QuotaBackendBytes: -1,
 	})
 	if err != nil {
@@ -173,7 +177,7 @@ func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger
 	// The first delay is short, because members that restart often might otherwise never be due.
 	for compactedRevision, delay := int64(0), retention/4; ; delay = retention {
 		revision := m.server.KV().Rev()
-		if !m.sleep(delay) {
+		if !m.waitForCompaction(delay) {
 			return
 		}
 		for attempt := 0; revision != compactedRevision; attempt++ {
@@ -192,6 +196,22 @@ func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger
 		}
 		compactedRevision = revision
 	}
+}
+
+// waitForCompaction is sleep, but returns early if the database has grown by compactionGrowthBytes.
+func (m *etcdMember) waitForCompaction(delay time.Duration) bool {
+	// The previous compaction frees its pages during this wait.
+	lowestBytes := m.server.Backend().SizeInUse()
+	for ; delay > 0; delay -= minCompactionRetention {
+		if !m.sleep(min(delay, minCompactionRetention)) {
+			return false
+		}
+		usedBytes := m.server.Backend().SizeInUse()
+		if lowestBytes = min(lowestBytes, usedBytes); usedBytes-lowestBytes >= compactionGrowthBytes {
+			break
+		}
+	}
+	return true
 }
 
 // sleep reports false if etcd stops before duration has passed.

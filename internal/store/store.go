@@ -58,6 +58,7 @@ type Store struct {
 	node      *node // nil with an external cluster
 
 	openingRevision int64
+	externalUsage   atomic.Pointer[Usage]
 	// confirmedRevision is the result of a recent ConfirmQuorum.
 	confirmedRevision atomic.Int64
 
@@ -81,6 +82,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
+	}
+	if s.node == nil {
+		go s.pollExternalUsage()
 	}
 	return s, nil
 }

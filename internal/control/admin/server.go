@@ -24,12 +24,6 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-const (
-	// tenantRequestRate bounds, per second and role, one tenant's scans of the records and its writes. The
-	// store keeps every write until the next compaction, so the quota on records alone does not bound its size.
-	tenantRequestRate = 100
-)
-
 // allowances holds, by role, the limits of one operator token, or of all of a tenant's tokens with that
 // role. So no member can keep the tenant's admin from deleting its token.
 var allowances = map[string]admission.Allowance{
@@ -89,12 +83,14 @@ type Server struct {
 func (server *Server) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
 	path, handler := ovgatev1connect.NewAdminServiceHandler(server, append(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(server.interceptCall)))...)
 	var budgets admission.Budgets
-	errorWriter, limiter := connect.NewErrorWriter(), broker.NewTenantLimiter(tenantRequestRate)
+	errorWriter, limiter := connect.NewErrorWriter(), newRequestLimiter()
 	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		presented, err := server.authorizeRequest(request)
 		caller := presented.caller
-		if err == nil && caller.Role != directory.RoleOperator && limiter.AdmitRequest(describeBudget(caller), time.Now()) > 0 {
-			err = directory.NewError(connect.CodeResourceExhausted, "%s exceed %d management requests per second at this control node", describeBudget(caller), tenantRequestRate)
+		if err == nil {
+			var delay time.Duration
+			delay, err = limiter.admitRequest(caller, time.Now())
+			time.Sleep(delay)
 		}
 		if err == nil {
 			request = request.WithContext(presented.addToContext(request.Context()))

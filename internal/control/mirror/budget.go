@@ -7,26 +7,36 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store"
 )
 
-// The store keeps every version of a record for up to two minutes, so a quota on the records does not bound its size.
+// The store keeps old versions of a record until a compaction, so a quota on the records does not bound
+// its size. An embedded store compacts as it grows, but an external one only on its operator's schedule.
 const (
-	// tenantBytesPerSecond and tenantBurstDuration, which amounts to 16 MiB, bound one tenant's writes at one control node.
+	// tenantBytesPerSecond and tenantBurstDuration, which amounts to 16 MiB, bound one tenant's writes
+	// at one control node while the store's usage is unknown.
 	tenantBytesPerSecond = 256 << 10
 	tenantBurstDuration  = 64 * time.Second
-	// Above highUsageBytes in the store, a byte counts highUsageFactor times. That throttles the
-	// tenants that write much, long before maxUsageBytes would stop all.
-	highUsageBytes  = 1 << 30
+	// Above half of the store's limit, a byte counts highUsageFactor times. That throttles the tenants
+	// that write much, long before the limit would stop all. Below it, a byte does not count.
 	highUsageFactor = 32
-	// Above maxUsageBytes, only deletions and the writes of nodes succeed.
-	maxUsageBytes = 2 << 30
 )
+
+func getChargeFactor(usage store.Usage) int {
+	switch {
+	case usage.LimitBytes == 0:
+		return 1
+	case usage.UsedBytes > usage.LimitBytes/2:
+		return highUsageFactor
+	}
+	return 0
+}
 
 // writeBudget holds, by tenant, the time at which its writes so far are within the rate.
 type writeBudget map[string]time.Time
 
 // checkChanges admits the changes of one mutation.
-func (budget writeBudget) checkChanges(changes []directory.Change, getUsedBytes func() int64, now time.Time) (err error) {
+func (budget writeBudget) checkChanges(changes []directory.Change, getUsage func() store.Usage, now time.Time) (err error) {
 	for _, change := range changes {
 		record := change.Current.Record
 		// A deletion must succeed, also if it rewrites the records that refer to the deleted one.
@@ -35,10 +45,10 @@ func (budget writeBudget) checkChanges(changes []directory.Change, getUsedBytes 
 		}
 		switch tenant, _ := change.GetQuotaCharge(); {
 		case err != nil:
-		case getUsedBytes() > maxUsageBytes && (tenant != "" || record.GetVm() != nil && change.Previous.Record == nil):
+		case getUsage().UsedBytes > getUsage().LimitBytes && (tenant != "" || record.GetVm() != nil && change.Previous.Record == nil):
 			err = directory.NewError(connect.CodeResourceExhausted,
-				"the store holds %d bytes, expected at most %d: retry after the compaction of its history in two minutes, or delete records", getUsedBytes(), int64(maxUsageBytes))
-		case budget[tenant].Sub(now) > tenantBurstDuration:
+				"the store holds %d bytes, expected at most %d: retry after the compaction of its history, or delete records", getUsage().UsedBytes, getUsage().LimitBytes)
+		case budget[tenant].Sub(now) > tenantBurstDuration && getChargeFactor(getUsage()) > 0:
 			err = directory.NewError(connect.CodeResourceExhausted,
 				"tenant %q exceeds its rate of written bytes at this control node: retry in %v", tenant, (budget[tenant].Sub(now)-tenantBurstDuration).Truncate(time.Second)+time.Second)
 		}
@@ -47,16 +57,14 @@ func (budget writeBudget) checkChanges(changes []directory.Change, getUsedBytes 
 }
 
 // chargeChanges accounts for changes that may have been committed.
-func (budget writeBudget) chargeChanges(changes []directory.Change, getUsedBytes func() int64, now time.Time) {
+func (budget writeBudget) chargeChanges(changes []directory.Change, getUsage func() store.Usage, now time.Time) {
 	maps.DeleteFunc(budget, func(_ string, endTime time.Time) bool { return endTime.Before(now) })
 	for _, change := range changes {
 		tenant, byteCount := change.GetQuotaCharge()
 		if tenant == "" {
 			continue
 		}
-		if getUsedBytes() > highUsageBytes {
-			byteCount *= highUsageFactor
-		}
+		byteCount *= getChargeFactor(getUsage())
 		budget[tenant] = now.Add(max(budget[tenant].Sub(now), 0) + time.Duration(byteCount)*time.Second/tenantBytesPerSecond)
 	}
 }

@@ -139,12 +139,12 @@ func (writer *Writer) run(ctx context.Context, source *store.Store) {
 // processRequests commits one group, and returns the requests that have no result yet.
 func (writer *Writer) processRequests(ctx context.Context, source *store.Store, pending []*writeRequest) []*writeRequest {
 	startTime, contention := time.Now(), writer.getContentionRevision()
-	prepared := writer.prepareGroup(pending, source.GetUsedBytes)
+	prepared := writer.prepareGroup(pending, source.GetUsage)
 	committed, err := writer.commitGroup(ctx, source, prepared)
 	if err == nil && !committed {
 		return pending
 	}
-	writer.budget.chargeChanges(prepared.changes, source.GetUsedBytes, time.Now())
+	writer.budget.chargeChanges(prepared.changes, source.GetUsage, time.Now())
 	for index, result := range prepared.results {
 		if err != nil {
 			// Even a refusal may have depended on an earlier write of the group.
@@ -164,7 +164,7 @@ func (writer *Writer) getContentionRevision() (revision int64) {
 	return revision
 }
 
-func (writer *Writer) prepareGroup(pending []*writeRequest, getUsedBytes func() int64) group {
+func (writer *Writer) prepareGroup(pending []*writeRequest, getUsage func() store.Usage) group {
 	writer.mirror.stateMutex.Lock()
 	defer writer.mirror.stateMutex.Unlock()
 	transaction := writer.mirror.state.Begin()
@@ -178,7 +178,7 @@ func (writer *Writer) prepareGroup(pending []*writeRequest, getUsedBytes func() 
 			if err := request.mutation(transaction); err != nil {
 				return err
 			}
-			if err := writer.budget.checkChanges(transaction.ListWritesFrom(earlierCount), getUsedBytes, time.Now()); err != nil {
+			if err := writer.budget.checkChanges(transaction.ListWritesFrom(earlierCount), getUsage, time.Now()); err != nil {
 				return err
 			}
 			if writeCount, byteCount := transaction.Size(); index > 0 && (writeCount+len(transaction.ListDependencies()) > writer.MaxWriteCount() || byteCount > maxGroupBytes) {

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage"
+
+	"github.com/ovgate/ovgate/internal/wait"
+)
+
+const (
+	embeddedLimitBytes = 2 << 30
+	usagePollInterval  = time.Second
+)
+
+// Usage is the size of the database without its free pages, and the size up to which writers may fill it.
+// It is zero while an external cluster does not state them.
+type Usage struct{ UsedBytes, LimitBytes int64 }
+
+// GetUsage does no I/O.
+func (s *Store) GetUsage() Usage {
+	if s.node != nil {
+		return Usage{UsedBytes: s.GetUsedBytes(), LimitBytes: embeddedLimitBytes}
+	}
+	return *cmp.Or(s.externalUsage.Load(), &Usage{})
+}
+
+// pollExternalUsage returns when the Store ends.
+func (s *Store) pollExternalUsage() {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(s.lifetime, usagePollInterval) {
+		ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
+		status, err := etcdserverpb.NewMaintenanceClient(s.Client().ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+		cancel()
+		if err != nil {
+			s.externalUsage.Store(nil)
+			continue
+		}
+		// At its quota, etcd refuses every write until its operator acts. Version 3.5 does not state the quota.
+		quotaBytes := cmp.Or(max(status.DbSizeQuota, 0), storage.DefaultQuotaBytes)
+		s.externalUsage.Store(&Usage{UsedBytes: status.DbSizeInUse, LimitBytes: quotaBytes / 4 * 3})
+	}
+}

@@ -1,0 +1,42 @@
+package store_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/store/storetest"
+)
+
+func TestGrowthCompactsHistoryBeforeItsRetentionEnds(t *testing.T) {
+	t.Parallel()
+	configs := storetest.NewConfigs(t, 1)
+	configs[0].SetCompactionRetention(time.Hour)
+	c := newStoppedCluster(t, configs)
+	c.startAndWait(0)
+	value := strings.Repeat("a", 512<<10)
+	oldRevision := putKey(t, c.store(0), "key", value)
+	waitUntil(t, "the old revision is compacted", func() bool {
+		putKey(t, c.store(0), "key", value)
+		_, err := c.store(0).Client().Get(t.Context(), "key", clientv3.WithRev(oldRevision), clientv3.WithCountOnly())
+		if usage := c.store(0).GetUsage(); usage.UsedBytes > usage.LimitBytes/4 {
+			t.Fatalf("usage is %+v, expected a compaction below a quarter of the limit", usage)
+		}
+		return errors.Is(err, rpctypes.ErrCompacted)
+	})
+}
+
+func TestExternalClusterStatesItsUsage(t *testing.T) {
+	t.Parallel()
+	c := newStoppedCluster(t, []store.Config{{ExternalEndpoints: []string{storetest.StartExternalCluster(t, 1)[0].Endpoint}, SchemaVersion: 1}})
+	c.startAndWait(0)
+	waitUntil(t, "the usage is known", func() bool {
+		usage := c.store(0).GetUsage()
+		return usage.UsedBytes > 0 && usage.LimitBytes == 3<<29
+	})
+}
