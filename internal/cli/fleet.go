@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -79,7 +80,7 @@ lasts through restarts until 'gateway undrain'.`,
 	return command
 }
 
-// waitUntilDrained returns once every incarnation of the named gateway is drained or dead.
+// waitUntilDrained returns once every incarnation of the named gateway is drained, or dead without sessions.
 func (app *application) waitUntilDrained(ctx context.Context, name string) error {
 	for lastProgress := ""; ; {
 		response, err := callAdmin(ctx, app, adminClient.ListGateways, &ovgatev1.ListGatewaysRequest{})
@@ -91,6 +92,9 @@ func (app *application) waitUntilDrained(ctx context.Context, name string) error
 		}
 		if response.GetIncomplete() {
 			progress = "the control node has just started, and may not know every gateway process yet"
+		}
+		if slices.Contains(response.GetRelayingGateways(), name) {
+			progress = fmt.Sprintf("gateway %s is dead, but may still relay for a host that does not answer; remove hosts that are gone for good", name)
 		}
 		for _, gateway := range response.GetGateways() {
 			if gateway.Name != name || gateway.State == "drained" || gateway.State == "dead" {

@@ -46,6 +46,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		repeatTask(ctx, peerInterval, n.peersChanged, func() { hosts = n.updateMesh(hosts) })
 	})
 	group.Go(func() { repeatTask(ctx, verdictInterval, n.verdictLearned, func() { n.storeLearnedVerdicts(ctx) }) })
+	group.Go(func() { repeatTask(ctx, verdictInterval, nil, func() { n.storeStops(ctx) }) })
 	group.Go(func() {
 		repeatTask(ctx, janitorInterval, nil, func() {
 			if err := errors.Join(n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {

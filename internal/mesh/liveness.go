@@ -28,7 +28,7 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 			query := &ovgatev1.SilenceQuery{Incarnation: uint64(action.Subject), AskedAtNs: int64(mesh.getTime())}
 			message.Body = &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: query}
 		case liveness.SendVerdictQuery:
-			message.Body = &ovgatev1.MeshMessage_VerdictQuery{VerdictQuery: &ovgatev1.VerdictQuery{Incarnation: uint64(action.Subject)}}
+			message = newVerdictQuery(action.Subject)
 		}
 		if peer := mesh.GetPeer(action.To); peer != nil {
 			mesh.sendMessage(mesh.getSocket(action.Port), peer, peer.Endpoint, message)
@@ -63,6 +63,7 @@ func (mesh *Mesh) handleLiveness(sender *Peer, message *ovgatev1.MeshMessage) bo
 		if err := mesh.AddVerdict(body.Verdict); err != nil {
 			slog.Warn("verdict refused", "sender", sender.Name, "error", err)
 		}
+		mesh.recordConfirmation(sender, body.Verdict)
 	default:
 		return false
 	}

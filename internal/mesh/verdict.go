@@ -25,6 +25,8 @@ type storedVerdict struct {
 	learnedAt     time.Duration
 	repeatCount   int
 	nextBroadcast time.Duration
+	// confirmedHosts names the hosts that have sent this verdict.
+	confirmedHosts map[string]bool
 }
 
 // GetVerdict returns the verdict on incarnation, or nil.

@@ -110,6 +110,7 @@ func (s *simulation) maintainStore(control *process) {
 			s.store.deadSince[p] = s.now
 			s.requireSuccess(s.commit(func(transaction *directory.Transaction) error {
 				transaction.RecordVerdict(p.id, &ovgatev1.Signed{})
+				transaction.RecordStop(p.id)
 				return nil
 			}))
 		}

@@ -2531,9 +2531,11 @@ type ListGatewaysResponse struct {
 	// Every incarnation that is not dead, and the last one of a node that has no other.
 	Gateways []*Gateway `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Set while a control node that has just started may still discover running incarnations.
-	Incomplete    bool `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incomplete bool `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The nodes with a dead incarnation that may still relay sessions, because a host with VMs has not confirmed its verdict.
+	RelayingGateways []string `protobuf:"bytes,3,rep,name=relaying_gateways,json=relayingGateways,proto3" json:"relaying_gateways,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListGatewaysResponse) Reset() {
@@ -2578,6 +2580,13 @@ func (x *ListGatewaysResponse) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *ListGatewaysResponse) GetRelayingGateways() []string {
+	if x != nil {
+		return x.RelayingGateways
+	}
+	return nil
 }
 
 type DrainGatewayRequest struct {
@@ -3981,12 +3990,13 @@ const file_ovgate_v1_admin_proto_rawDesc = "" +
 	"\x10heard_host_count\x18\v \x01(\rR\x0eheardHostCount\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12%\n" +
 	"\x0epublic_address\x18\r \x01(\tR\rpublicAddress\"\x15\n" +
-	"\x13ListGatewaysRequest\"f\n" +
+	"\x13ListGatewaysRequest\"\x93\x01\n" +
 	"\x14ListGatewaysResponse\x12.\n" +
 	"\bgateways\x18\x01 \x03(\v2\x12.ovgate.v1.GatewayR\bgateways\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x02 \x01(\bR\n" +
-	"incomplete\"`\n" +
+	"incomplete\x12+\n" +
+	"\x11relaying_gateways\x18\x03 \x03(\tR\x10relayingGateways\"`\n" +
 	"\x13DrainGatewayRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\"\x16\n" +

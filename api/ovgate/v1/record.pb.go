@@ -529,7 +529,9 @@ type StoredGateway struct {
 	// Set once the quarantine of the ingress address has ended.
 	Released bool `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`
 	// Orders the incarnations of one node. Zero once the node is removed.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set once it is certain that the incarnation relays nothing despite its verdict. The quarantine starts then.
+	Stopped       bool `protobuf:"varint,20,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *StoredGateway) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *StoredGateway) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
 var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
@@ -643,7 +652,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
-	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"\xe0\x01\n" +
+	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"\xfa\x01\n" +
 	"\rStoredGateway\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
 	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\x12+\n" +
@@ -651,7 +660,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generationB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"generation\x12\x18\n" +
+	"\astopped\x18\x14 \x01(\bR\astoppedB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_record_proto_rawDescOnce sync.Once

@@ -27,8 +27,8 @@ const (
 	drainPollInterval = 10 * time.Millisecond
 )
 
-// DrainGateway implements AdminService. It returns once every live incarnation of the node has
-// confirmed the drain, or every ticket that could still be issued has expired.
+// DrainGateway implements AdminService. It returns once every incarnation of the node has
+// confirmed the drain or stopped, or every ticket that could still be issued has expired.
 func (server *Server) DrainGateway(ctx context.Context, request *ovgatev1.DrainGatewayRequest) (*ovgatev1.DrainGatewayResponse, error) {
 	drain := &ovgatev1.Drain{Gateway: request.Name, Draining: true}
 	if request.Deadline != nil {
@@ -69,13 +69,15 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 		knowsAllGateways := server.KnowsAllGateways()
 		var current *ovgatev1.Drain
 		var gateways []broker.Gateway
+		var mayAdmitUnheard bool
 		server.Mirror.Read(func(state *directory.State) {
 			current, gateways = state.Drains[drain.Gateway], server.listIncarnations(state, drain.Gateway)
+			mayAdmitUnheard = drain.Draining && len(state.ListRelayingGateways(drain.Gateway)) > 0
 		})
 		if current.GetDraining() != drain.Draining {
 			return directory.NewError(connect.CodeAborted, "another request has changed the drain state of gateway %q", drain.Gateway)
 		}
-		if (knowsAllGateways && isDrainConfirmed(current, gateways)) || (!needsConfirmation && time.Since(commitTime) >= maxWait) {
+		if (knowsAllGateways && !mayAdmitUnheard && isDrainConfirmed(current, gateways)) || (!needsConfirmation && time.Since(commitTime) >= maxWait) {
 			return nil
 		}
 		if !wait.Sleep(ctx, drainPollInterval) || (needsConfirmation && time.Since(commitTime) >= cancellationWait) {

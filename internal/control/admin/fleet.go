@@ -22,6 +22,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 	var gateways []broker.Gateway
 	server.Mirror.Read(func(state *directory.State) {
 		gateways = server.Fleet.ListGateways(state)
+		response.RelayingGateways = state.ListRelayingGateways("")
 		newest := map[string]*ovgatev1.StoredGateway{}
 		for _, record := range state.Gateways {
 			if name := record.Registration.Name; record.Generation > newest[name].GetGeneration() {

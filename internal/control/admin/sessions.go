@@ -17,9 +17,14 @@ import (
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
-const gatewayCallTimeout = 5 * time.Second
+const (
+	gatewayCallTimeout = 5 * time.Second
+	// stopWait covers the hosts' confirmations of a new verdict.
+	stopWait = time.Second
+)
 
 var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
@@ -52,6 +57,19 @@ func (server *Server) callGateways(ctx context.Context, name string, call func(c
 	return slices.Compact(failed)
 }
 
+// addRelayingGateways returns the sorted union of failed and the gateways that match name and may relay despite a verdict.
+func (server *Server) addRelayingGateways(ctx context.Context, name string, failed []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, stopWait)
+	defer cancel()
+	for {
+		var relaying []string
+		server.Mirror.Read(func(state *directory.State) { relaying = state.ListRelayingGateways(name) })
+		if len(relaying) == 0 || !wait.Sleep(ctx, drainPollInterval) {
+			return slices.Compact(slices.Sorted(slices.Values(append(relaying, failed...))))
+		}
+	}
+}
+
 // ListSessions implements AdminService.
 func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
 	filter := proto.CloneOf(request)
@@ -67,6 +85,7 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 		response.Sessions = append(response.Sessions, part.GetSessions()...)
 		return err
 	})
+	response.UnreachableGateways = server.addRelayingGateways(ctx, request.Gateway, response.UnreachableGateways)
 	// A successor at a dead incarnation's endpoint answers for both until the verdict.
 	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
@@ -95,6 +114,9 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 		}
 		return err
 	})
+	if !deleted.Load() {
+		failed = server.addRelayingGateways(ctx, "", failed)
+	}
 	switch {
 	case deleted.Load():
 		server.newAuditLogger(ctx).Info("audit", "session", request.Id)

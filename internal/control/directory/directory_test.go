@@ -241,6 +241,7 @@ func TestAddressIsNeverReusedBeforeItsQuarantineEnds(t *testing.T) {
 					deathTimes[incarnation] = now
 				}
 				transaction.RecordVerdict(incarnation, &ovgatev1.Signed{})
+				transaction.RecordStop(incarnation)
 			},
 			"advance": func(*rapid.T) {
 				now = now.Add(time.Duration(rapid.IntRange(1, 20).Draw(property, "minutes")) * time.Minute)
@@ -273,6 +274,7 @@ func TestLeaseLifecycle(t *testing.T) {
 	requireCode(t, "overlay that contains a lease", err, connect.CodeInvalidArgument)
 
 	transaction.RecordVerdict(1, &ovgatev1.Signed{})
+	transaction.RecordStop(1)
 	vm, _, _ := transaction.CreateVM(&ovgatev1.VM{Name: "web", Overlay: "net"})
 	transaction.DeleteVM("", GetVMID(vm.Location))
 	requireLease(1, ingressRanges, "198.19.240.1", connect.CodeFailedPrecondition)

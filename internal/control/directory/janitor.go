@@ -43,7 +43,7 @@ func (janitor *Janitor) GetReleaseTime(incarnation model.IncarnationID, now time
 func (janitor *Janitor) FindExpired(state *State, now time.Time) (mutations []Mutation) {
 	deadSince := map[model.IncarnationID]time.Time{}
 	for incarnation, gateway := range state.Gateways {
-		if gateway.Verdict == nil {
+		if gateway.Verdict == nil || MayStillRelay(gateway) {
 			continue
 		}
 		deadSince[incarnation] = getFirstObservation(janitor.deadSince, incarnation, now)

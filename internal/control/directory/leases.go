@@ -12,7 +12,7 @@ import (
 
 // A lease is part of the record of a gateway incarnation, and has no TTL:
 //
-//	RegisterGateway ─▶ held ─ RecordVerdict ─▶ in quarantine ─ Janitor ─▶ released ─ Janitor ─▶ forgotten
+//	RegisterGateway ─▶ held ─ RecordVerdict ─▶ dead ─ RecordStop ─▶ in quarantine ─ Janitor ─▶ released ─ Janitor ─▶ forgotten
 
 // SignFunc signs a document with the control node's key.
 type SignFunc func(proto.Message) (*ovgatev1.Signed, error)
