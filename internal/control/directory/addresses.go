@@ -43,7 +43,11 @@ func newHostRange(prefix netip.Prefix) hostRange {
 }
 
 func (hosts hostRange) contains(address netip.Addr) bool {
-	return address.Is4() && binary.BigEndian.Uint32(address.AsSlice())-hosts.first < hosts.count
+	return address.Is4() && hosts.getIndex(address) < hosts.count
+}
+
+func (hosts hostRange) getIndex(address netip.Addr) uint32 {
+	return binary.BigEndian.Uint32(address.AsSlice()) - hosts.first
 }
 
 // findAddress returns the first address from startIndex on, cyclically, for which isFree holds.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -24,10 +25,14 @@ type Transaction struct {
 	log          []Change
 	byteCount    int
 	dependencies []string
+	// lastAddresses holds, by VNI, the address that the Transaction has allocated last.
+	lastAddresses map[uint32]netip.Addr
 }
 
 // Begin starts a Transaction. Nothing else may use state until its Rollback.
-func (state *State) Begin() *Transaction { return &Transaction{State: state} }
+func (state *State) Begin() *Transaction {
+	return &Transaction{State: state, lastAddresses: map[uint32]netip.Addr{}}
+}
 
 // setRecord writes key. A nil record deletes it.
 func (transaction *Transaction) setRecord(key string, record *ovgatev1.Record) {

@@ -114,17 +114,22 @@ func checkSameVM(existing *ovgatev1.StoredVM, request *ovgatev1.VM, id model.VMI
 }
 
 // selectVMAddress validates requested, or finds a free address if it is empty.
-func (state *State) selectVMAddress(overlay *Overlay, requested string) (netip.Addr, error) {
+func (transaction *Transaction) selectVMAddress(overlay *Overlay, requested string) (netip.Addr, error) {
 	hosts := newHostRange(overlay.Prefix)
 	getOwner := func(address netip.Addr) *ovgatev1.StoredVM {
-		return state.vmsByAddress[overlayAddress{overlay.Vni, address.String()}]
+		return transaction.vmsByAddress[overlayAddress{overlay.Vni, address.String()}]
 	}
 	if requested == "" {
 		// The first address is conventionally the router's, so it is allocated last.
-		startIndex := uint32(state.vmCountByVNI[overlay.Vni]) + 1
+		startIndex := uint32(transaction.vmCountByVNI[overlay.Vni]) + 1
+		admitsFirst := startIndex >= hosts.count
+		if last := transaction.lastAddresses[overlay.Vni]; hosts.contains(last) {
+			startIndex = hosts.getIndex(last) // An import would otherwise scan the same addresses for each VM.
+		}
 		if address, ok := hosts.findAddress(startIndex, func(address netip.Addr) bool {
-			return getOwner(address) == nil && (hosts.contains(address.Prev()) || startIndex >= hosts.count)
+			return getOwner(address) == nil && (hosts.contains(address.Prev()) || admitsFirst)
 		}); ok {
+			transaction.lastAddresses[overlay.Vni] = address
 			return address, nil
 		}
 		return netip.Addr{}, NewError(connect.CodeResourceExhausted, "overlay %q (%s) has no free address", overlay.Name, overlay.Cidr)

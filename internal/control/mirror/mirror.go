@@ -6,6 +6,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"log/slog"
@@ -59,6 +60,9 @@ type Mirror struct {
 
 	roundTrigger, pacedRoundTrigger wait.Signal
 
+	// reservationKey names the reservation of Catalog.
+	reservationKey string
+
 	stateMutex sync.RWMutex
 	state      *directory.State
 	// simulationMutex limits the copies of state to one.
@@ -66,8 +70,9 @@ type Mirror struct {
 
 	progressMutex    sync.Mutex
 	revision         int64
-	revisionAdvanced chan struct{} // closed and replaced when revision changes
-	nextRound        chan struct{} // closed when a quorum round that has not yet started succeeds
+	reservations     map[string]int64 // revision by key
+	revisionAdvanced chan struct{}    // closed and replaced when revision changes
+	nextRound        chan struct{}    // closed when a quorum round that has not yet started succeeds
 }
 
 // New returns a Mirror without a store.
@@ -75,6 +80,8 @@ func New(config Config) *Mirror {
 	mirror := &Mirror{
 		config:            config,
 		state:             directory.NewState(),
+		reservationKey:    reservationPrefix + rand.Text(),
+		reservations:      map[string]int64{},
 		roundTrigger:      wait.NewSignal(),
 		pacedRoundTrigger: wait.NewSignal(),
 		revisionAdvanced:  make(chan struct{}),
@@ -174,6 +181,7 @@ func (mirror *Mirror) applyUpdate(update store.Update) error {
 	if len(changes) > 0 || update.Reset {
 		mirror.config.OnChanges(mirror.applyChanges(changes, update.Reset), update.Reset)
 	}
+	mirror.applyReservations(changes, update.Reset)
 	mirror.damage.Store(nil)
 	mirror.setRevision(update.Revision)
 	return nil

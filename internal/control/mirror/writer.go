@@ -13,13 +13,12 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/store"
-	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
 	// versionKey is compared and written by every transaction of the catalog.
 	versionKey = "version"
-	// contentionKey is written by a catalog transaction that loses, to make the winner yield.
+	// contentionKey is written by a catalog transaction that loses, to make a winner yield that predates reservations.
 	contentionKey = "contention"
 
 	queueLength   = 4096
@@ -138,7 +137,9 @@ func (writer *Writer) run(ctx context.Context, source *store.Store) {
 
 // processRequests commits one group, and returns the requests that have no result yet.
 func (writer *Writer) processRequests(ctx context.Context, source *store.Store, pending []*writeRequest) []*writeRequest {
-	startTime, contention := time.Now(), writer.getContentionRevision()
+	if writer.isCatalog {
+		writer.mirror.waitForReservations(ctx, source)
+	}
 	prepared := writer.prepareGroup(pending, source.GetUsage)
 	committed, err := writer.commitGroup(ctx, source, prepared)
 	if err == nil && !committed {
@@ -152,16 +153,10 @@ func (writer *Writer) processRequests(ctx context.Context, source *store.Store, 
 		}
 		pending[index].result <- result
 	}
-	// A busy winner always has its next group ready before a loser has run its own again.
-	if writer.isCatalog && err == nil && writer.getContentionRevision() != contention {
-		wait.Sleep(ctx, 2*time.Since(startTime))
+	if writer.isCatalog && writer.mirror.hasReservation() {
+		writer.mirror.deleteReservation(ctx, source, writer.mirror.reservationKey)
 	}
 	return slices.Delete(pending, 0, len(prepared.results))
-}
-
-func (writer *Writer) getContentionRevision() (revision int64) {
-	writer.mirror.Read(func(state *directory.State) { revision = state.GetEntry(contentionKey).Revision })
-	return revision
 }
 
 func (writer *Writer) prepareGroup(pending []*writeRequest, getUsage func() store.Usage) group {
@@ -228,6 +223,9 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(keyPrefix+versionKey), "=", prepared.versionRevision))
 		writes = append(writes, clientv3.OpPut(keyPrefix+versionKey, ""))
 		fallback = append(fallback, clientv3.OpPut(keyPrefix+contentionKey, ""))
+		if !writer.mirror.hasReservation() {
+			fallback = append(fallback, clientv3.OpPut(keyPrefix+writer.mirror.reservationKey, ""))
+		}
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
