@@ -51,17 +51,23 @@ func WriteBytes(path string, data []byte, mode fs.FileMode) error {
 }
 
 // CreateDirectory creates the directory at path and its missing parents with mode 0700.
-func CreateDirectory(path string) error {
+func CreateDirectory(path string) error { return CreateDirectoryWithMode(path, 0o700) }
+
+// CreateDirectoryWithMode creates the directory at path and its missing parents with mode, whatever the umask.
+func CreateDirectoryWithMode(path string, mode os.FileMode) error {
 	path = filepath.Clean(path)
 	parent := filepath.Dir(path)
 	if info, err := os.Stat(path); parent == path || (err == nil && info.IsDir()) {
 		return err
 	}
-	if err := CreateDirectory(parent); err != nil {
+	if err := CreateDirectoryWithMode(parent, mode); err != nil {
 		return err
 	}
 	// Unlike Mkdir, MkdirAll accepts a directory that a concurrent caller has created.
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	if err := os.Chmod(path, mode); err != nil {
 		return err
 	}
 	return SyncDirectory(parent)

@@ -11,9 +11,11 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/sizelimit"
 )
 
@@ -154,6 +156,10 @@ func Create(ctx context.Context, config Config) error {
 
 func createEmbedded(config Config, minimumRevision int64, records []backupRecord) (err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	// Root runs this, and then gives only the data directory to the daemon's user.
+	if err := atomicfile.CreateDirectoryWithMode(filepath.Dir(filepath.Clean(config.DataDirectory)), 0o755); err != nil {
+		return fmt.Errorf("create the parent of the data directory: %w", err)
+	}
 	directory, err := openDataDirectory(config)
 	if err != nil {
 		return err
