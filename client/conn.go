@@ -111,7 +111,7 @@ func (conn *Conn) runHandshake(ctx context.Context) (err error) {
 		if err = socket.SetLinger(0); err == nil {
 			err = socket.SetKeepAlive(false)
 		}
-		configureRetransmission(conn.transport.Conn, conn.monitor.options.ClientTimeout)
+		configureRetransmission(conn.transport.Conn, conn.monitor.options.idleClientTimeout)
 	}
 	if err == nil {
 		err = conn.tls.HandshakeContext(ctx)

@@ -135,6 +135,8 @@ func (monitor *monitor) remove(conn *Conn) {
 	if current := monitor.watches[conn.info.Incarnation]; current != nil {
 		delete(current.sessions, conn)
 	}
+	removeRTOCap(conn.transport.Conn)
+	setKeepAliveProbes(conn.transport.Conn, false)
 }
 
 // getLocalAddress returns the source IP address of conn, or "" if it has none.
@@ -235,6 +237,7 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 		if !conn.isIdle() {
 			silence.markActive(now)
 		}
+		silence.isRTOCapped = updateRTOCap(conn.transport.Conn, silence.isRTOCapped)
 		if next := silence.decideAction(now, state, &monitor.options); next != actionWait {
 			actions[conn] = next
 		}
@@ -273,6 +276,7 @@ func (monitor *monitor) applyAction(conn *Conn, next action, state evidence) {
 	switch next {
 	case actionProbe:
 		conn.sendProbe()
+		conn.probeSocket()
 	case actionResetDead:
 		conn.failForVerdict(state.isRetired)
 	case actionResetTimeout:

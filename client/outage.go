@@ -75,6 +75,18 @@ func (conn *Conn) measureOutage(heard *contacts) time.Duration {
 	return max(outage, readClock()-conn.heardAt)
 }
 
+// probeSocket makes the kernel send a segment where a Heartbeat frame cannot: behind a full send buffer,
+// and after the close_notify alert.
+func (conn *Conn) probeSocket() {
+	pushUnsentBytes(conn.transport.Conn)
+	conn.mutex.Lock()
+	isClosed := conn.isClosed
+	conn.mutex.Unlock()
+	if isClosed {
+		setKeepAliveProbes(conn.transport.Conn, true)
+	}
+}
+
 func (conn *Conn) hasOpened() bool {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,5 +67,26 @@ func TestOnlyUnusedCreditIsReleased(t *testing.T) {
 	check(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
 	if count, _ := conn.Write(make([]byte, 11)); count != 10 {
 		t.Errorf("the session wrote %d bytes, expected its remaining credit of 10", count)
+	}
+}
+
+func TestFrameAfterASilenceDrawsAProbe(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	// No query is answered, so the silence itself causes no probe.
+	var isOffline atomic.Bool
+	client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isOffline.Load() {
+			return nil, net.ErrClosed
+		}
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}})
+	_, leg := cluster.openSession(client)
+	isOffline.Store(true)
+	waitUntilWatched(t, client, 1)
+	leg.send(encodeFrame(frame.TypeData, []byte("late")))
+	check(t, leg.SetReadDeadline(time.Now().Add(testTimeout/3)))
+	if received, err := leg.readFrame(); err != nil || received.Type != frame.TypeHeartbeat {
+		t.Errorf("got a frame of type %d and error %v, expected a Heartbeat", received.Type, err)
 	}
 }

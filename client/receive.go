@@ -95,11 +95,14 @@ func (conn *Conn) receiveFrames() {
 func (conn *Conn) armSilenceTimer() time.Duration {
 	now := readClock()
 	conn.mutex.Lock()
+	// A process that was stopped may have a closed TCP window. If the window update is lost, the gateway's
+	// next window probe is up to 2 minutes away, whereas the kernel retransmits a frame.
+	wasSilent := conn.isOpened && now-conn.heardAt >= conn.getSilenceTimeout()
 	conn.heardAt = now
 	conn.updateSilenceDeadline()
-	mustUnsubscribe := conn.heartbeatSource == heartbeatsLost
+	mustProbe := wasSilent || conn.heartbeatSource == heartbeatsLost
 	conn.mutex.Unlock()
-	if mustUnsubscribe {
+	if mustProbe {
 		conn.sendProbe()
 	}
 	return now
@@ -107,11 +110,15 @@ func (conn *Conn) armSilenceTimer() time.Duration {
 
 // updateSilenceDeadline requires the mutex.
 func (conn *Conn) updateSilenceDeadline() {
-	timeout := silenceThreshold - recheckDuration
+	conn.setSocketReadDeadline(conn.heardAt + conn.getSilenceTimeout() - recheckDuration)
+}
+
+// getSilenceTimeout requires the mutex.
+func (conn *Conn) getSilenceTimeout() time.Duration {
 	if conn.heartbeatSource == heartbeatsInDatagrams {
-		timeout += conn.getSubscribedInterval() - frame.HeartbeatInterval
+		return silenceThreshold + conn.getSubscribedInterval() - frame.HeartbeatInterval
 	}
-	conn.setSocketReadDeadline(conn.heardAt + timeout)
+	return silenceThreshold
 }
 
 // setSocketReadDeadline takes a value of readClock.

@@ -40,6 +40,7 @@ type silence struct {
 	// checkedAt is the time of the last tcpState. stalledAt is 0, or the time of the first one since
 	// changedAt and since the last ACK that had a timeout.
 	checkedAt, stalledAt time.Duration
+	isRTOCapped          bool
 }
 
 type action uint8

@@ -7,13 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-)
 
-const (
-	// tcpRTOMaxMillis is the socket option TCP_RTO_MAX_MS of Linux 6.15.
-	tcpRTOMaxMillis = 44
-	// maxRetransmissionTimeout bounds the wait for the first retransmission after an outage.
-	maxRetransmissionTimeout = 2 * time.Second
+	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
 // controlSocket calls function, unless socket is closed or has no descriptor.
@@ -25,16 +20,40 @@ func controlSocket(socket net.Conn, function func(descriptor uintptr)) {
 	}
 }
 
-// configureRetransmission makes the kernel retransmit often during an outage, and for longer than
-// clientTimeout, after which the monitor ends the session. It ignores errors: without the options
-// the session works too, and recovers later.
+// configureRetransmission makes the kernel retransmit for longer than clientTimeout, after which the
+// monitor ends the session. It ignores errors: without the option the kernel's own limit applies.
 func configureRetransmission(socket net.Conn, clientTimeout time.Duration) {
 	controlSocket(socket, func(descriptor uintptr) {
-		// Without a user timeout, the kernel would give up after 15 of the shorter timeouts.
 		userTimeout := min(clientTimeout.Milliseconds()+time.Minute.Milliseconds(), math.MaxInt32)
-		if unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout)) == nil {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, tcpRTOMaxMillis, int(maxRetransmissionTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout))
+	})
+}
+
+// updateRTOCap applies rawsocket.UpdateRTOCap.
+func updateRTOCap(socket net.Conn, wasCapped bool) (isCapped bool) {
+	controlSocket(socket, func(descriptor uintptr) { isCapped = rawsocket.UpdateRTOCap(int(descriptor), wasCapped) })
+	return isCapped
+}
+
+func removeRTOCap(socket net.Conn) {
+	controlSocket(socket, func(descriptor uintptr) { rawsocket.RemoveRTOCap(int(descriptor)) })
+}
+
+// pushUnsentBytes transmits the bytes that found no route, which otherwise wait for the probe timer.
+func pushUnsentBytes(socket net.Conn) {
+	controlSocket(socket, func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_NODELAY, 1) })
+}
+
+// setKeepAliveProbes starts or stops a TCP keepalive each second. TCP_USER_TIMEOUT overrides their maximum count.
+func setKeepAliveProbes(socket net.Conn, isEnabled bool) {
+	controlSocket(socket, func(descriptor uintptr) {
+		value := 0
+		if isEnabled {
+			value = 1
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_KEEPIDLE, 1)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_TCP, unix.TCP_KEEPINTVL, 1)
 		}
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, value)
 	})
 }
 

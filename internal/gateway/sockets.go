@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"strconv"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,14 +17,8 @@ import (
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-const (
-	// tcpRTOMaxMillis is the socket option TCP_RTO_MAX_MS of Linux 6.15.
-	tcpRTOMaxMillis = 44
-	// maxClientRTO bounds the wait after a client's network returns.
-	maxClientRTO = 2 * time.Second
-	// portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.
-	portPairAttemptCount = 8
-)
+// portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.
+const portPairAttemptCount = 8
 
 // sockets are the listening sockets of one incarnation.
 type sockets struct {
@@ -96,8 +89,6 @@ func configureClientListener(_, _ string, raw syscall.RawConn) error {
 			// Clients speak first, so accepting a connection before its ClientHello would only add a wake-up.
 			unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1),
 		)
-		// An older kernel lacks the option and backs off to 2 minutes.
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, tcpRTOMaxMillis, int(maxClientRTO.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
 }

@@ -70,13 +70,19 @@ func TestClientOutageKeepsSessions(t *testing.T) {
 	duplex.RequireOpen(t, sessions...)
 	start = bed.reconnectClient()
 	duplex.RequireExchange(t, sessions...)
+	requirePromptRecovery(t, start)
+	duplex.RequireClose(t, sessions...)
+}
+
+// requirePromptRecovery bounds the time since an outage ended at start.
+func requirePromptRecovery(t *testing.T, start time.Time) {
+	t.Helper()
 	delay := time.Since(start).Round(time.Millisecond)
 	t.Logf("%s: the sessions continued after %s", t.Name(), delay)
 	// Only a kernel with this setting lets a socket limit its retransmission timeout.
 	if _, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms"); err == nil && delay > 5*time.Second {
 		t.Errorf("the sessions continued after %s, expected at most 5s", delay)
 	}
-	duplex.RequireClose(t, sessions...)
 }
 
 func requireWarning(t *testing.T, warnings <-chan string, start time.Time) {

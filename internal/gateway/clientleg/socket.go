@@ -9,6 +9,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/bytequeue"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/rawsocket"
 	"github.com/ovgate/ovgate/internal/tcp"
 )
 
@@ -49,6 +50,9 @@ type socket struct {
 	isReadable bool
 	// mustReadUntilEmpty is set once a short read can leave input behind: a FIN, an error or the bytes after an urgent mark.
 	mustReadUntilEmpty bool
+	// mayHaveOutput is set from a write until UpdateRTOCap finds the send queue empty.
+	mayHaveOutput bool
+	isRTOCapped   bool
 }
 
 func (s *socket) Descriptor() int { return int(s.descriptor) }
@@ -103,11 +107,15 @@ func (s *socket) reportWriteFailure() {
 }
 
 func (s *socket) reportLoss(errno unix.Errno) {
-	if errno == unix.ETIMEDOUT || errno == unix.EHOSTUNREACH || errno == unix.ENETUNREACH {
+	if isTimeout(errno) {
 		s.handler.OnClientLoss(session.LossTimeout)
 	} else {
 		s.handler.OnClientLoss(session.LossReset)
 	}
+}
+
+func isTimeout(errno unix.Errno) bool {
+	return errno == unix.ETIMEDOUT || errno == unix.EHOSTUNREACH || errno == unix.ENETUNREACH
 }
 
 // stageOutput makes the group's staged output belong to s, and reports false if s takes no more output.
@@ -181,6 +189,7 @@ func (s *socket) writeSocket(data []byte) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
 	switch errno {
 	case 0:
+		s.mayHaveOutput = true
 		return int(count)
 	case unix.EAGAIN:
 		return 0
@@ -210,6 +219,16 @@ func (s *socket) GetQueuedSize() int {
 		size += int32(len(s.group.plaintext))
 	}
 	return int(size) + s.unsent.Len()
+}
+
+func (s *socket) UpdateRTOCap() (hasOutput bool) {
+	if !s.mayHaveOutput || !s.isOpen() {
+		return false
+	}
+	if s.mayHaveOutput = s.GetQueuedSize() > 0; s.mayHaveOutput || s.isRTOCapped {
+		s.isRTOCapped = rawsocket.UpdateRTOCap(s.Descriptor(), s.isRTOCapped)
+	}
+	return s.mayHaveOutput
 }
 
 // maxAnswerDelay covers a late timer and a delayed ACK, so that silence never counts from before an outage.

@@ -61,6 +61,9 @@ func (leg *tlsLeg) ContinueInput(size int) {
 
 func (leg *tlsLeg) readInput(size int) {
 	switch ciphertext, isEOF := leg.receiveInput(size); {
+	case isEOF && isTimeout(unix.Errno(leg.writeErrno)):
+		// The write has consumed the socket's error.
+		leg.handler.OnClientLoss(session.LossTimeout)
 	case isEOF:
 		leg.handler.OnClientLoss(session.LossEOF)
 	case len(ciphertext) > 0:

@@ -106,6 +106,9 @@ func (s *relay) ScheduleTimer(due time.Duration) {
 	}
 }
 
+// rtoCheckInterval separates the visits of a session whose client has not acknowledged all output.
+const rtoCheckInterval = time.Second
+
 // HandleTimer sends the heartbeat and the keepalive that are due, and runs the session's timer.
 func (s *relay) HandleTimer() {
 	now := s.loop.now
@@ -113,6 +116,9 @@ func (s *relay) HandleTimer() {
 		return
 	}
 	s.nextVisit = 0
+	if s.client.UpdateRTOCap() {
+		s.ScheduleTimer(now + rtoCheckInterval)
+	}
 	s.ScheduleTimer(s.sendHeartbeat())
 	s.machine.OnTimer(now)
 	if s.guest != nil {
