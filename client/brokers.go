@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// attemptTimeout limits one request to a broker or one handshake with a gateway.
+	// attemptTimeout limits the two round trips of the handshakes with a broker or a gateway.
 	attemptTimeout = 4 * time.Second
+	// requestTimeout limits one request to a broker, which adds a third round trip.
+	requestTimeout = attemptTimeout * 3 / 2
 	// failurePenalty is the time for which a broker that failed or was silent is tried last.
 	failurePenalty = 5 * time.Second
 	// placeholderURL is the base URL of the generated clients. brokerPool.Do replaces its host.
@@ -212,7 +214,7 @@ func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credentia
 			return failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0
 		},
 		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (Response, error) {
-			attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			attemptCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			start := readClock()
 			response, err := call(withRoute(attemptCtx, route{credential, brokers[index], waitForHandshakeTurn}))

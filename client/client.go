@@ -21,6 +21,7 @@ import (
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/resolver"
 )
 
 // Defaults of Options.
@@ -57,13 +58,14 @@ type Options struct {
 	Logger *slog.Logger
 
 	idleClientTimeout time.Duration
-	hasDefaultDialer  bool
+	// names is nil if DialContext is the caller's.
+	names *resolver.Cache
 }
 
 func (options Options) withDefaults() Options {
 	if options.DialContext == nil {
-		options.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
-		options.hasDefaultDialer = true
+		options.names = &resolver.Cache{}
+		options.DialContext = options.names.WrapDialer((&net.Dialer{KeepAlive: -1}).DialContext)
 	}
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment

@@ -26,6 +26,7 @@ const (
 )
 
 // resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
+// Dial also omits the broker's latency.
 const resultTimeout = 7 * time.Second
 
 // minOpenTimeout is the shortest wait for the answer to a ticket, also beyond resultTimeout. By then the
@@ -66,6 +67,8 @@ type dialState struct {
 	hasRefusal bool
 	// peek is nil, or the argument of DialEarly.
 	peek func(buffer []byte) int
+	// isSingleAttempt is set by DialOnce, whose time is bounded.
+	isSingleAttempt bool
 }
 
 func (state *dialState) getRemainingTime() time.Duration {
@@ -134,7 +137,7 @@ func (client *Client) dialWithRetries(ctx context.Context, target Target, peek f
 // DialOnce is one attempt of Dial. It tries every broker and every offered gateway, but does not
 // start again. It returns within 8.5 s, plus a pause and the wait behind other dials.
 func (client *Client) DialOnce(ctx context.Context, target Target) (*Conn, error) {
-	conn, failure := client.attemptSession(ctx, target, &dialState{deadline: readClock() + resultTimeout})
+	conn, failure := client.attemptSession(ctx, target, &dialState{deadline: readClock() + resultTimeout, isSingleAttempt: true})
 	if failure != nil {
 		return nil, explainFailure(ctx, failure)
 	}
@@ -175,6 +178,9 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		return nil, failure
 	}
 	brokerLatency := readClock() - start
+	if !state.isSingleAttempt {
+		state.attemptDeadline += brokerLatency // On a slow path, the gateway's three round trips need that time.
+	}
 	client.dials.waitForTurn(ctx, state)
 	plan := gatewayPlan{target: target, tickets: tickets}
 
@@ -323,6 +329,7 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 		conn.info.SessionID, conn.info.Tenant = formatSessionID(content.Id), content.Tenant
 	}
 	conn.brokerWitnesses = internEndpoints(witnesses)
+	conn.monitor.options.prefetchNames(conn.brokerWitnesses.Value())
 	conn.gatewayWitnesses = internEndpoints(nil)
 	request, err := frame.AppendMessage(nil, frame.TypeOpen, &ovgatev1.Open{Ticket: ticket, EarlyData: conn.earlyData})
 	if err == nil {

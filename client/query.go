@@ -32,35 +32,41 @@ type answer struct {
 	// localAddress is the source of a datagram.
 	localAddress string
 	startedAt    time.Duration // a value of readClock
-	// isLate marks the second result of a datagram, whose first had no reply.
+	// isLate marks a further result of a datagram, whose first had no reply.
 	isLate bool
 }
 
-// runQuery passes one result to report, and a second one for a late reply. It uses a new socket, so
-// that the query leaves from the machine's current address.
+// runQuery passes one result to report, and further ones for a late datagram or reply. It uses a new
+// socket, so that the query leaves from the machine's current address.
 func (monitor *monitor) runQuery(ctx context.Context, query query, incarnation uint64, report func(answer)) {
 	result := answer{query: query, startedAt: readClock()}
-	if query.transport == transportBroker {
+	switch query.transport {
+	case transportBroker:
 		result.VerdictAnswer = monitor.queryBrokers(ctx, incarnation)
-		report(result)
+	case transportStream:
+		if socket, closeSocket, err := monitor.dialQuerySocket(ctx, query); err == nil {
+			defer closeSocket()
+			result.VerdictAnswer = exchangeOnStream(socket, incarnation)
+		}
+	default:
+		monitor.runDatagramQuery(ctx, result, incarnation, report)
 		return
 	}
-	dialTimeout := attemptTimeout
-	if query.transport == transportDatagram {
-		dialTimeout = answerTimeout // The next round waits for this result, and must not wait for a DNS lookup.
-	}
-	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query, dialTimeout)
+	report(result)
+}
+
+func (monitor *monitor) runDatagramQuery(ctx context.Context, result answer, incarnation uint64, report func(answer)) {
+	// The next round waits for the first result, and must not wait for a DNS lookup.
+	unanswered := result
+	timer := time.AfterFunc(answerTimeout, func() { report(unanswered) })
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, result.query)
+	result.isLate = !timer.Stop()
 	if err != nil {
 		report(result)
 		return
 	}
 	defer closeSocket()
-	if query.transport == transportStream {
-		result.VerdictAnswer = exchangeOnStream(socket, incarnation)
-		report(result)
-		return
-	}
-	result.localAddress = getLocalAddress(socket)
+	result.startedAt, result.localAddress = readClock(), getLocalAddress(socket)
 	result.VerdictAnswer, err = exchangeDatagrams(socket, incarnation, answerTimeout)
 	report(result)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -71,8 +77,8 @@ func (monitor *monitor) runQuery(ctx context.Context, query query, incarnation u
 }
 
 // dialQuerySocket returns a socket that closeSocket or the end of ctx closes.
-func (monitor *monitor) dialQuerySocket(ctx context.Context, query query, timeout time.Duration) (socket net.Conn, closeSocket func(), err error) {
-	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+func (monitor *monitor) dialQuerySocket(ctx context.Context, query query) (socket net.Conn, closeSocket func(), err error) {
+	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if query.transport == transportDatagram {
 		socket, err = monitor.options.DialContext(dialCtx, "udp", query.endpoint)

@@ -179,6 +179,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 			var witnesses ovgatev1.Witnesses
 			if err = proto.Unmarshal(received.Payload, &witnesses); err == nil {
 				conn.gatewayWitnesses = internEndpoints(witnesses.Endpoints)
+				conn.monitor.options.prefetchNames(conn.gatewayWitnesses.Value())
 				conn.fallback.recordRevocation(witnesses.LatestRevocationUnix)
 				conn.monitor.setRotationAuthorities(witnesses.VerdictCaPem, conn.tls)
 			}

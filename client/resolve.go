@@ -3,59 +3,57 @@ package client
 import (
 	"context"
 	"net"
-	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-)
 
-// lookupLifetime is the time for which the result of a lookup is used without another.
-const lookupLifetime = 5 * time.Second
+	"github.com/ovgate/ovgate/internal/resolver"
+)
 
 // brokerName is a broker's DNS name. Each of its addresses counts as a broker of its own, since
 // net.Dialer would stop at the first that accepts TCP, which the kernel of a frozen broker does.
 type brokerName struct {
 	host, port string
+	names      *resolver.Cache
 
 	mutex    sync.Mutex
 	resolved []*broker
-	// lookupDone is closed when the latest lookup returns. expiresAt is a value of readClock.
-	lookupDone chan struct{}
-	expiresAt  time.Duration
 }
 
-// newBrokerName returns nil if address has no name, or if a proxy or a custom dialer resolves it.
+// findName returns false if address has no name, or if a proxy or a custom dialer resolves it.
+func (options Options) findName(address string) (host, port string, ok bool) {
+	host, port, _ = net.SplitHostPort(address) // An invalid address has no host.
+	if options.names == nil || !resolver.IsName(host) {
+		return "", "", false
+	}
+	proxy, err := options.getProxy(address)
+	return host, port, proxy == nil && err == nil
+}
+
+// prefetchNames resolves a list of witnesses, since the name server can fail together with a gateway.
+func (options Options) prefetchNames(endpoints string) {
+	for endpoint := range strings.FieldsSeq(endpoints) {
+		if host, _, ok := options.findName(endpoint); ok && len(options.names.GetAddresses(host)) == 0 {
+			options.names.StartLookup(host)
+		}
+	}
+}
+
+// newBrokerName returns nil unless the client resolves address.
 func newBrokerName(address string, options Options) *brokerName {
-	host, port, _ := net.SplitHostPort(address) // parseBrokerAddress has accepted address.
-	if _, err := netip.ParseAddr(host); err == nil || !options.hasDefaultDialer {
+	host, port, ok := options.findName(address)
+	if !ok {
 		return nil
 	}
-	if proxy, err := options.getProxy(address); proxy != nil || err != nil {
-		return nil
-	}
-	return &brokerName{host: host, port: port}
+	return &brokerName{host: host, port: port, names: options.names}
 }
 
-// startLookup returns a channel that is closed once the addresses are current or the lookup has failed.
-func (name *brokerName) startLookup() <-chan struct{} {
+// listResolved returns one broker for each known address.
+func (name *brokerName) listResolved() (resolved []*broker) {
 	name.mutex.Lock()
 	defer name.mutex.Unlock()
-	if now := readClock(); now >= name.expiresAt {
-		name.lookupDone, name.expiresAt = make(chan struct{}), now+lookupLifetime
-		go name.runLookup(name.lookupDone)
-	}
-	return name.lookupDone
-}
-
-func (name *brokerName) runLookup(done chan<- struct{}) {
-	defer close(done)
-	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
-	defer cancel()
-	hosts, _ := net.DefaultResolver.LookupHost(ctx, name.host) // The dial of the name itself reports a failure.
-	name.mutex.Lock()
-	defer name.mutex.Unlock()
-	var resolved []*broker
-	for _, host := range hosts {
+	for _, host := range name.names.GetAddresses(name.host) {
 		next := &broker{address: net.JoinHostPort(host, name.port), isResolved: true}
 		if index := slices.IndexFunc(name.resolved, func(known *broker) bool { return known.address == next.address }); index >= 0 {
 			next = name.resolved[index]
@@ -63,15 +61,14 @@ func (name *brokerName) runLookup(done chan<- struct{}) {
 		resolved = append(resolved, next)
 	}
 	name.resolved = resolved
+	return resolved
 }
 
 // listAddresses returns one broker for each known address of a configured one.
 func listAddresses(configured *broker) []*broker {
 	if name := configured.name; name != nil {
-		name.mutex.Lock()
-		defer name.mutex.Unlock()
-		if len(name.resolved) > 0 {
-			return name.resolved
+		if resolved := name.listResolved(); len(resolved) > 0 {
+			return resolved
 		}
 	}
 	return []*broker{configured}
@@ -86,22 +83,26 @@ func (pool *brokerPool) listBrokers() (brokers []*broker) {
 }
 
 // resolveNames refreshes the addresses of all names. A slow lookup delays it by the hedge delay
-// at most, unless there is no other broker.
+// at most, unless no address of a broker is known.
 func (pool *brokerPool) resolveNames(ctx context.Context) {
 	var lookups []<-chan struct{}
 	for _, configured := range pool.brokers {
 		if configured.name != nil {
-			lookups = append(lookups, configured.name.startLookup())
+			lookups = append(lookups, pool.options.names.StartLookup(configured.name.host))
 		}
 	}
-	var timeout <-chan time.Time
-	if len(lookups) > 0 && len(pool.listBrokers()) > 1 {
-		timeout = time.After(minHedgeDelay)
+	if len(lookups) == 0 {
+		return
 	}
+	timeout := attemptTimeout
+	if brokers := pool.listBrokers(); len(brokers) > 1 || brokers[0].isResolved {
+		timeout = minHedgeDelay
+	}
+	expired := time.After(timeout)
 	for _, done := range lookups {
 		select {
 		case <-done:
-		case <-timeout:
+		case <-expired:
 			return
 		case <-ctx.Done():
 			return

@@ -98,7 +98,7 @@ func (monitor *monitor) runSubscription(ctx context.Context, current *subscripti
 	start := readClock()
 	heardAt := start
 	defer func() { all.endSubscription(current, heardAt, heardAt-start) }()
-	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query{transportDatagram, endpoint}, attemptTimeout)
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query{transportDatagram, endpoint})
 	if err != nil {
 		return
 	}

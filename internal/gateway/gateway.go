@@ -19,6 +19,7 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/resolver"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
@@ -60,7 +61,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	}
 	if options.DialContext == nil {
 		source := netip.AddrPortFrom(netip.MustParseAddrPort(config.ClusterListen).Addr(), 0)
-		options.DialContext = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source)}).DialContext
+		options.DialContext = new(resolver.Cache).WrapDialer((&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(source)}).DialContext)
 	}
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
 	p.descriptorLimit -= min(config.Public.CountDescriptors(), p.descriptorLimit/2)

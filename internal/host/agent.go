@@ -43,6 +43,7 @@ import (
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/resolver"
 	"github.com/ovgate/ovgate/internal/tunnel"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -160,7 +161,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 		return err
 	}
 	if options.DialContext == nil {
-		options.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: endpoint.Addr().AsSlice()}}).DialContext
+		options.DialContext = new(resolver.Cache).WrapDialer((&net.Dialer{LocalAddr: &net.TCPAddr{IP: endpoint.Addr().AsSlice()}}).DialContext)
 	}
 	agent.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,

@@ -49,9 +49,18 @@ type testbed struct {
 	daemons           map[string]*exec.Cmd
 	config            client.Config
 	guest             *duplex.Guest
+	// resolverFile, if set, replaces /etc/resolv.conf for later commands.
+	resolverFile string
 }
 
 func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
+	bed := newTestbed(t)
+	bed.startNodes(func(string) []string { return gatewayFlags })
+	return bed
+}
+
+// newTestbed creates the machines' namespaces.
+func newTestbed(t *testing.T) *testbed {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "ip")
 	testenv.RequireProgram(t, "nft")
@@ -61,12 +70,17 @@ func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
 	for machine, address := range machineAddresses {
 		bed.connectMachine(machine, address)
 	}
+	return bed
+}
+
+func (bed *testbed) startNodes(getGatewayFlags func(name string) []string) {
+	t := bed.t
 	bed.requireSuccess(bed.newCommand("control-0", harness.GetBinary(t, "ovgated"), "init", "--dir", bed.getPath("cluster"), "--gateways", "gateway-0,gateway-1", "--hosts", "host-0,"+strings.Join(spareHosts, ",")))
 	controls := machineAddresses["control-0"] + ":7444"
 	bed.startDaemon("control-0", "control", "--data-dir", bed.getPath("control"), "--cluster-listen", controls)
 	bed.startHost("host-0", machineAddresses["host-0"])
 	for _, name := range []string{"gateway-0", "gateway-1"} {
-		bed.startGateway(name, gatewayFlags...)
+		bed.startGateway(name, getGatewayFlags(name)...)
 	}
 	bed.config = client.Config{Brokers: []string{machineAddresses["control-0"] + ":7443"}, CA: bed.readFile("cluster/ca.pem"), Token: strings.TrimSpace(bed.readFile("cluster/operator-token"))}
 	if err := bed.config.Save(bed.getPath("admin.yaml")); err != nil {
@@ -74,7 +88,6 @@ func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
 	}
 	bed.waitForHosts(1)
 	bed.createGuest()
-	return bed
 }
 
 func (bed *testbed) connectMachine(machine, address string) {
@@ -130,6 +143,10 @@ func (bed *testbed) createNamespace(machine string) {
 
 // newCommand returns a command in the machine's namespace, which is killed when the test ends.
 func (bed *testbed) newCommand(machine string, arguments ...string) *exec.Cmd {
+	if bed.resolverFile != "" {
+		// ip netns exec gives each command a mount namespace of its own.
+		arguments = append([]string{"sh", "-c", `mount --bind "$0" /etc/resolv.conf && exec "$@"`, bed.resolverFile}, arguments...)
+	}
 	return exec.CommandContext(bed.t.Context(), "ip", append([]string{"netns", "exec", bed.prefix + machine}, arguments...)...)
 }
 

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+// distantConn delays the first read that follows a write.
+type distantConn struct {
+	net.Conn
+	roundTrip  time.Duration
+	hasWritten atomic.Bool
+}
+
+func (conn *distantConn) Write(data []byte) (int, error) {
+	conn.hasWritten.Store(true)
+	return conn.Conn.Write(data)
+}
+
+func (conn *distantConn) Read(buffer []byte) (int, error) {
+	if conn.hasWritten.Swap(false) {
+		time.Sleep(conn.roundTrip)
+	}
+	return conn.Conn.Read(buffer)
+}
+
+// newSlowDialer delays each dial on network by dialDelay, and each reply by roundTrip.
+func newSlowDialer(slowNetwork string, dialDelay, roundTrip time.Duration) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if network != slowNetwork {
+			return (&net.Dialer{}).DialContext(ctx, network, address)
+		}
+		time.Sleep(dialDelay)
+		conn, err := (&net.Dialer{}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &distantConn{Conn: conn, roundTrip: roundTrip}, nil
+	}
+}
+
+func TestDialOnASlowPath(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 1500 * time.Millisecond
+	cluster := newFakeCluster(t)
+	client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: newSlowDialer("tcp", roundTrip, roundTrip)})
+	cluster.openSession(client)
+}
+
+func TestSlowLookupDoesNotPreventDatagramQueries(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	witness := startWitness(t)
+	witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+	conn, leg := cluster.openSession(cluster.newClient(Options{DialContext: newSlowDialer("udp", 2*answerTimeout, 0)}))
+	leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
+	receive(t, conn.Done())
+	expectCode(t, conn.Err(), CodeGatewayLost)
+}
