@@ -10,12 +10,13 @@
 2. Reclaim shrank the buffer below a window of megabytes, which TCP cannot take back.
 3. Linux advertises its window at the memory cost of earlier segments. After a bulk transfer that is less than even a compacted queue of small segments takes.
 
-**Fix.** The listener's window clamp of 65,535 bytes gives a window scale of 0, which removes 1 and 2. For 3, `SO_BUF_LOCK` unlocks the buffer: the kernel then grows it by exactly the overhead, and leaves no free space that would open the window. The leg reads the buffer's size at each event, reserves the growth from its tenant's account, and returns it as the queue drains. If the account refuses, it locks the buffer, and the kernel compacts the queue.
+**Fix.** The listener's window clamp of 65,535 bytes gives a window scale of 0, which removes 1 and 2. For 3, `SO_BUF_LOCK` unlocks the buffer: the kernel then grows it by exactly the overhead, and leaves no free space that would open the window. The leg reads the buffer's size at each event, reserves the growth from its tenant's account, and returns it when its timer finds the queue empty. If the account refuses, it locks the buffer, and the kernel compacts the queue.
 
 **Failed attempts.**
 
 - A scale of 0 with a locked buffer still dropped data in 1 to 3 of 28 write patterns, all of kind 3.
 - Unlocking only while the leg has no credit failed 4 of 7 runs of the test, which has bursts of small writes.
+- Shrinking the buffer at each read failed 1 of 15 runs under load: setting a size locks the buffer until the next system call. A sleep of 2 ms between the two made it 2 of 3.
 - By reasoning, a larger locked buffer only moves the drop, since the kernel advertises all of it. Keeping the scale needs unbounded memory for 1, and an idle window that can never be taken back for 2.
 
 **Cost.** A published upload gets at most 64 KiB per round trip: by calculation 26 Mbit/s at 20 ms. Over loopback it fell from 10.1 to 10.3 Gbit/s to 6.9 to 7.0. Downloads and TLS clients are unchanged. Each read has one more system call. Before Linux 5.14, or with a spent account, kind 3 remains possible.

@@ -81,11 +81,11 @@ func (leg *plainLeg) ContinueInput(size int) {
 func (leg *plainLeg) readInput(size int) {
 	if leg.readCredit <= 0 || leg.hasReadEOF {
 		leg.isReadable = false
-		leg.reviewBuffer()
+		leg.reviewBuffer(false)
 		return
 	}
 	data, isEOF := leg.receiveInput(min(size, int(leg.readCredit)))
-	leg.reviewBuffer()
+	leg.reviewBuffer(false)
 	leg.deliverInput(data)
 	leg.hasReadEOF = isEOF
 	// Once its error has been taken, a socket that was reset reads like one that was closed.
@@ -135,7 +135,7 @@ func (leg *plainLeg) SendCredit(increment, windowSize int) {
 	if share := int32(min(windowSize/2, maxKernelShare)); share != leg.buffer.share {
 		leg.readCredit -= share - leg.buffer.share
 		leg.buffer.share = share
-		leg.reviewBuffer()
+		leg.reviewBuffer(share == initialKernelShare)
 		// Older kernels lower the clamp to the initial buffer's window.
 		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, maxReceiveWindow)
 	}
@@ -148,7 +148,11 @@ func (leg *plainLeg) ReclaimCredit(size int) bool {
 
 func (*plainLeg) SendControl([]byte) {}
 
+// SendHeartbeat sends nothing. It is the leg's periodic call.
 func (leg *plainLeg) SendHeartbeat(interval time.Duration) time.Duration {
+	if leg.buffer.overhead > 0 {
+		leg.reviewBuffer(true)
+	}
 	return leg.group.getTime() + interval
 }
 

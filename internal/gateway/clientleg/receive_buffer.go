@@ -57,8 +57,9 @@ type receiveBuffer struct {
 }
 
 // reviewBuffer enlarges the buffer to the leg's share, reserves what the kernel has added, and takes back
-// what is unused or cannot be reserved.
-func (leg *plainLeg) reviewBuffer() {
+// what cannot be reserved. With mayShrink, an empty buffer returns to its share. That must not happen
+// in each burst, because the buffer is locked while its size is set.
+func (leg *plainLeg) reviewBuffer(mayShrink bool) {
 	var memory [unix.SK_MEMINFO_RCVBUF + 1]uint32
 	length := uint32(unsafe.Sizeof(memory))
 	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(leg.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
@@ -67,8 +68,10 @@ func (leg *plainLeg) reviewBuffer() {
 	}
 	buffer := &leg.buffer
 	usedSize, size, baseSize := int(memory[unix.SK_MEMINFO_RMEM_ALLOC]), int(memory[unix.SK_MEMINFO_RCVBUF]), receiveBufferBase+int(buffer.share)
-	// A smaller buffer keeps baseSize free, because it is locked while its size is set.
-	overhead := min(max(0, size-baseSize), usedSize)
+	overhead := max(0, size-baseSize)
+	if mayShrink && usedSize == 0 {
+		overhead = 0
+	}
 	if change := overhead - int(buffer.overhead); change != 0 {
 		buffer.overhead += int32(leg.memory.ReserveInputMemory(change))
 	}
