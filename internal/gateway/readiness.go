@@ -30,7 +30,15 @@ func (checks *firstHostChecks) areComplete(silentHostCount int, now time.Duratio
 }
 
 func (inc *incarnation) updateReadiness(checks *firstHostChecks) {
-	if inc.hasCheckedHosts.Load() || !inc.gate.getStatus().isReady || !checks.areComplete(inc.countSilentHosts(), inc.getTime()) {
+	if inc.hasCheckedHosts.Load() || !inc.gate.getStatus().isReady {
+		return
+	}
+	pendingCount := inc.countSilentHosts()
+	// The claim of the public address shares the hosts' timeout.
+	if inc.public != nil && !inc.public.ClaimAddress() {
+		pendingCount++
+	}
+	if !checks.areComplete(pendingCount, inc.getTime()) {
 		return
 	}
 	inc.hasCheckedHosts.Store(true)

@@ -60,13 +60,18 @@ func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMac
 	m.namespacePID = harness.StartProcess(t, c.NewCommand("unshare", "-n", "sh", "-c", "echo $$; exec sleep 1h"))
 	runScript(t, c, strconv.Itoa(os.Getpid()), fmt.Sprintf("ip link add %s master bridge0 up type veth peer name eth0 netns %s", m.link, m.namespacePID))
 	runScript(t, c, m.namespacePID, "ip link set lo up; ip address flush dev lo; sysctl -q net.ipv4.conf.all.route_localnet=1; ip link set eth0 up; ip address add "+address+"/24 dev eth0; ip route add default via 10.88.0.1")
+	m.startProcess(t, c, name, address)
+	return m
+}
+
+func (m *gatewayMachine) startProcess(t *testing.T, c *harness.Cluster, name, address string) {
+	t.Helper()
 	command := c.NewCommand("nsenter", "-n", "-t", m.namespacePID, "sh", "-c", `echo $$; exec "$@"`, "sh", harness.GetBinary(t, "ovgated"), "gateway",
 		"--credentials", filepath.Join(c.Directory, "credentials", "nodes", name), "--controls", fmt.Sprint(c.GetNode("control-0").Address, ":", controlClusterPort),
 		"--listen", address+":7450", "--cluster-listen", address+":7460", "--metrics-listen", address+":7440", "--loops", "1",
 		"--public-address", m.publicAddress, "--public-interface", "eth0")
 	pid, _ := strconv.Atoi(harness.StartProcess(t, command))
 	m.process, _ = os.FindProcess(pid)
-	return m
 }
 
 // runInNamespace runs the test again in a new network namespace, and returns true in that copy.

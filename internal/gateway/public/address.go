@@ -1,11 +1,12 @@
 package public
 
 import (
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -17,59 +18,118 @@ import (
 const addressLifetimeSeconds = 3
 
 // addressKeeper holds public addresses on a network interface. With an empty interfaceName it does
-// nothing, since every loopback address is local.
+// nothing, since every loopback address is local. It keeps its sockets, so that it needs no free descriptor.
 type addressKeeper struct {
 	interfaceName string
+	ownAddress    netip.Addr
+	owner         ownerID
 	held          map[netip.Addr]bool
+
+	netlink *netlink.Handle
+	arp     arpSocket
+	// link is the interface as the last successful lookup has found it.
+	link netlink.Link
 }
 
-// holdAddresses renews and announces addresses, and removes the ones that it held besides.
+// openSockets must be followed by closeSockets if it succeeds.
+func (keeper *addressKeeper) openSockets() (err error) {
+	if keeper.interfaceName == "" {
+		return nil
+	}
+	if keeper.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return fmt.Errorf("open a netlink socket: %w", err)
+	}
+	if err = keeper.findLink(); err == nil {
+		keeper.arp, err = openARPSocket()
+	}
+	if err != nil {
+		keeper.netlink.Close()
+	}
+	return err
+}
+
+func (keeper *addressKeeper) closeSockets() {
+	if keeper.interfaceName != "" {
+		keeper.netlink.Close()
+		unix.Close(int(keeper.arp))
+	}
+}
+
+func (keeper *addressKeeper) findLink() error {
+	link, err := keeper.netlink.LinkByName(keeper.interfaceName)
+	if err != nil {
+		return fmt.Errorf("find public-interface %q: %w", keeper.interfaceName, err)
+	}
+	if attributes := link.Attrs(); len(attributes.HardwareAddr) != header.EthernetAddressSize || attributes.Flags&net.FlagBroadcast == 0 {
+		return fmt.Errorf("public-interface %q is not an Ethernet interface", keeper.interfaceName)
+	}
+	keeper.link = link
+	return nil
+}
+
+func newLinkAddress(address netip.Addr) *netlink.Addr {
+	return &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), ValidLft: addressLifetimeSeconds, PreferedLft: addressLifetimeSeconds}
+}
+
+// holdAddresses renews addresses, and removes the ones that it held besides.
 func (keeper *addressKeeper) holdAddresses(addresses map[netip.Addr]bool) error {
 	if keeper.interfaceName == "" {
 		return nil
 	}
-	link, err := netlink.LinkByName(keeper.interfaceName)
-	if err != nil {
-		return fmt.Errorf("find public-interface %q: %w", keeper.interfaceName, err)
+	previous := keeper.held
+	keeper.held = addresses
+	if err := keeper.findLink(); err != nil {
+		return err
 	}
-	newLinkAddress := func(address netip.Addr) *netlink.Addr {
-		return &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), ValidLft: addressLifetimeSeconds, PreferedLft: addressLifetimeSeconds}
-	}
-	var problems []error
-	for address := range keeper.held {
+	for address := range previous {
 		if !addresses[address] {
-			_ = netlink.AddrDel(link, newLinkAddress(address)) // The address has expired, or will.
+			_ = keeper.netlink.AddrDel(keeper.link, newLinkAddress(address)) // The address has expired, or will.
 		}
 	}
-	keeper.held = addresses
+	var problems []error
 	for address := range addresses {
-		if err := netlink.AddrReplace(link, newLinkAddress(address)); err != nil {
+		if err := keeper.netlink.AddrReplace(keeper.link, newLinkAddress(address)); err != nil {
 			problems = append(problems, fmt.Errorf("add %s to %s: %w", address, keeper.interfaceName, err))
-		} else if err := announceAddress(link.Attrs(), address); err != nil {
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// announceAddresses broadcasts a gratuitous ARP request for each held address (RFC 5227, section 2.3).
+func (keeper *addressKeeper) announceAddresses() error {
+	var problems []error
+	for address := range keeper.held {
+		var owner ownerID
+		if address == keeper.ownAddress {
+			owner = keeper.owner
+		}
+		if err := keeper.arp.sendRequest(keeper.link.Attrs(), address, address, owner); err != nil {
 			problems = append(problems, fmt.Errorf("announce %s on %s: %w", address, keeper.interfaceName, err))
 		}
 	}
 	return errors.Join(problems...)
 }
 
-// announceAddress broadcasts a gratuitous ARP request (RFC 5227, section 2.3).
-func announceAddress(link *netlink.LinkAttrs, address netip.Addr) error {
-	if len(link.HardwareAddr) != header.EthernetAddressSize || link.Flags&net.FlagBroadcast == 0 {
-		return errors.New("the interface is not an Ethernet interface")
+// probeOwnAddress makes every other machine that has ownAddress reply, also one whose gateway is frozen.
+func (keeper *addressKeeper) probeOwnAddress() error {
+	return keeper.arp.sendRequest(keeper.link.Attrs(), netip.IPv4Unspecified(), keeper.ownAddress, ownerID{})
+}
+
+func (keeper *addressKeeper) readMessages() []arpMessage {
+	if keeper.interfaceName == "" {
+		return nil
 	}
-	request := header.ARP(make([]byte, header.ARPSize))
-	request.SetIPv4OverEthernet()
-	request.SetOp(header.ARPRequest)
-	copy(request.HardwareAddressSender(), link.HardwareAddr)
-	copy(request.ProtocolAddressSender(), address.AsSlice())
-	copy(request.ProtocolAddressTarget(), address.AsSlice())
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(descriptor)
-	return unix.Sendto(descriptor, request, unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{
-		Protocol: binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ARP)), Ifindex: link.Index,
-		Halen: header.EthernetAddressSize, Addr: [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff},
+	return keeper.arp.readMessages(keeper.link.Attrs().Index)
+}
+
+// isOwnAddressElsewhere reports whether one of messages shows ownAddress on another machine. Each of
+// this machine's interfaces on the segment replies to a probe too.
+func (keeper *addressKeeper) isOwnAddressElsewhere(messages []arpMessage) bool {
+	return slices.ContainsFunc(messages, func(message arpMessage) bool {
+		if message.address != keeper.ownAddress || message.owner == keeper.owner {
+			return false
+		}
+		links, _ := keeper.netlink.LinkList()
+		return !slices.ContainsFunc(links, func(link netlink.Link) bool { return bytes.Equal(link.Attrs().HardwareAddr, message.sender[:]) })
 	})
 }

@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -31,6 +33,8 @@ type protectedGateway struct {
 	isDead    bool
 	// resetter is set with isDead.
 	resetter *resetter
+	// successorExpiry is the time until which an announcement shows that another incarnation has address as its own.
+	successorExpiry time.Duration
 }
 
 // HandleMessage takes a mesh message from another gateway.
@@ -64,6 +68,21 @@ func (server *Server) applyUpdate(sender *mesh.Peer, update *ovgatev1.Connection
 	return protected.applyUpdate(update)
 }
 
+// applyAnnouncements learns of successors from the public segment, which a backup that was frozen or is cut
+// off from the mesh reads before it announces an address again.
+func (server *Server) applyAnnouncements(messages []arpMessage, now time.Duration) {
+	server.protectedMutex.Lock()
+	defer server.protectedMutex.Unlock()
+	for id, protected := range server.protected {
+		for _, message := range messages {
+			if message.address == protected.address && message.owner != (ownerID{}) && message.owner != newOwnerID(id) {
+				// An owner that is silent for longer has ended itself.
+				protected.successorExpiry = now + liveness.IsolationThreshold
+			}
+		}
+	}
+}
+
 // reviewProtected returns the addresses to hold, and a resetter for each gateway that has just died.
 // Every backup sends tickles, since a connection may be on one list only. The first live backup
 // holds the address for the client timeout, or until a live gateway has it as its own.
@@ -88,10 +107,11 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			holderIndex := slices.IndexFunc(protected.backups, func(backup uint64) bool {
 				return backup == self || nodes.IsHeard(nodes.GetPeer(model.IncarnationID(backup)))
 			})
-			if server.hasSuccessor(protected.peer, peers) {
-				protected.resetter.hasSuccessor.Store(true)
+			isListed, isAnnounced := server.hasSuccessor(protected.peer, peers), now < protected.successorExpiry
+			protected.resetter.hasSuccessor.Store(isListed || isAnnounced)
+			if isListed {
 				delete(server.protected, id)
-			} else if holderIndex >= 0 && protected.backups[holderIndex] == self {
+			} else if !isAnnounced && holderIndex >= 0 && protected.backups[holderIndex] == self {
 				addresses[protected.address] = true
 			}
 		}
@@ -113,13 +133,23 @@ func (server *Server) runTakeovers(ctx context.Context) {
 	var nextRenewal time.Duration
 	for ticks := time.Tick(tickInterval); ctx.Err() == nil && !server.config.Gateway.IsFenced(server.config.GetTime()); <-ticks {
 		now := server.config.GetTime()
+		messages := server.keeper.readMessages()
+		server.applyAnnouncements(messages, now)
 		addresses, resetters := server.reviewProtected(server.listPeers(), now)
 		if now >= nextRenewal || !maps.Equal(addresses, server.keeper.held) {
 			nextRenewal = now + addressRenewalInterval
-			if err := server.keeper.holdAddresses(addresses); err != nil {
+			err := server.keeper.holdAddresses(addresses)
+			// After a delay, a successor may have taken one of the addresses.
+			if server.config.GetTime() < nextRenewal {
+				err = errors.Join(err, server.keeper.announceAddresses())
+			}
+			if err != nil {
 				slog.Error("public address not held", "error", err)
 			}
+		} else if !server.claim.isComplete.Load() {
+			_ = server.keeper.announceAddresses() // The next renewal reports an error.
 		}
+		server.advanceClaim(messages, now)
 		for _, next := range resetters {
 			server.workers.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, server.config.ClientTimeout)

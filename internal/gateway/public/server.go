@@ -70,6 +70,7 @@ type Server struct {
 	address    netip.Addr
 	replicator replicator
 	keeper     addressKeeper
+	claim      addressClaim
 	workers    sync.WaitGroup
 	ports      atomic.Pointer[[]byte]
 	// synSocket captures and releases SYNs.
@@ -102,19 +103,26 @@ type publishedService struct {
 // NewServer returns a Server, on which the caller must call Run. It fails without the capabilities for a takeover.
 func NewServer(config Config) (*Server, error) {
 	server := &Server{
-		config: config, address: netip.MustParseAddr(config.Settings.Address), keeper: addressKeeper{interfaceName: config.Settings.Interface},
+		config: config, address: netip.MustParseAddr(config.Settings.Address),
 		services: map[uint16]*publishedService{}, reviewRequests: make(chan struct{}, 1), protected: map[model.IncarnationID]*protectedGateway{},
 		closedPorts: map[uint16]bool{},
 	}
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
+	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
+	server.claim.isComplete.Store(config.Settings.Interface == "")
 	server.ports.Store(new([]byte))
 	server.replicator.releaseSYN = server.releaseSYN
 	var err error
 	if server.synSocket, err = openRawSocket(server.address); err != nil {
 		return nil, err
 	}
+	if err := server.keeper.openSockets(); err != nil {
+		server.synSocket.Close()
+		return nil, err
+	}
 	if err := errors.Join(replaceFilter(server.synSocket, getCaptureFilter(false)), server.keeper.holdAddresses(map[netip.Addr]bool{server.address: true})); err != nil {
 		server.synSocket.Close()
+		server.keeper.closeSockets()
 		return nil, err
 	}
 	return server, nil
@@ -152,6 +160,7 @@ func (server *Server) RequestReview() {
 
 // Run serves until ctx ends.
 func (server *Server) Run(ctx context.Context) {
+	defer server.keeper.closeSockets()
 	defer server.workers.Wait()
 	defer server.synSocket.Close()
 	defer server.replicator.close()
@@ -169,7 +178,7 @@ func (server *Server) Run(ctx context.Context) {
 		case <-server.reviewRequests:
 		}
 		// The gateway may have become ready since the last tick, and isAlone must be current before it listens.
-		isAvailable := server.config.Gateway.CheckAvailability() == nil
+		isAvailable := server.config.Gateway.CheckAvailability() == nil && server.claim.isComplete.Load()
 		server.reviewServices(ctx, server.replicator.selectBackups(server.listPeers()) && isAvailable)
 	}
 }

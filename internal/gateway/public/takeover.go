@@ -30,15 +30,19 @@ const (
 	rawSocketBufferSize = 4 << 20
 )
 
+// enlargeReceiveBuffer exceeds net.core.rmem_max, unless the process is in a user namespace.
+func enlargeReceiveBuffer(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, rawSocketBufferSize)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, rawSocketBufferSize)
+}
+
 // openRawSocket returns a socket that sends whole IPv4 packets and receives a copy of each TCP segment for address.
 func openRawSocket(address netip.Addr) (*os.File, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {
 		return nil, fmt.Errorf("open a raw socket, which needs CAP_NET_RAW: %w", err)
 	}
-	// This exceeds net.core.rmem_max, unless the process is in a user namespace.
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, rawSocketBufferSize)
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, rawSocketBufferSize)
+	enlargeReceiveBuffer(descriptor)
 	if err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_HDRINCL, 1),
 		// The route lookup must accept a source address that another gateway holds.
@@ -56,7 +60,7 @@ func openRawSocket(address netip.Addr) (*os.File, error) {
 // the dead process's socket; so the resetter sends one too.
 type resetter struct {
 	address netip.Addr
-	// hasSuccessor leaves the RSTs to the kernel from the time at which a live gateway has the address.
+	// hasSuccessor leaves the RSTs to the kernel while a live gateway has the address.
 	// That gateway may have accepted a listed tuple again, with a SYN that the resetter has not seen.
 	hasSuccessor atomic.Bool
 	// confirmationSequence is the acknowledgment number of each SYN-ACK tickle, and so the sequence number of a RST for it.
