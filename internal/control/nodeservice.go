@@ -157,6 +157,7 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 		return nil, err
 	}
 	service.creationGuard.hasGatewayReport.Store(true)
+	service.retirement.recordGatewayCertificate(request.Incarnation, getPeerCertificate(ctx))
 	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())}, nil
 }
 

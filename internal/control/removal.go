@@ -2,14 +2,21 @@ package control
 
 import (
 	"context"
+	"crypto/tls"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/wait"
 )
+
+// revocationPollInterval bounds the time for which a removed control node serves after it has learned of that.
+const revocationPollInterval = 100 * time.Millisecond
 
 // checkControlRemoval refuses a removal that would stop the control plane.
 func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.RemoveNodeRequest) error {
@@ -28,6 +35,9 @@ func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.Remove
 		}
 	}
 	if name != n.credentials.Name {
+		if !request.Force && n.isControlRunning(ctx, name) {
+			return directory.NewError(connect.CodeFailedPrecondition, "control node %q is running: stop it first, or use --force", name)
+		}
 		return nil
 	}
 	var controlCount int
@@ -37,4 +47,47 @@ func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.Remove
 	}
 	// This node could lose its quorum before it learns the outcome. The client moves to the next broker.
 	return directory.NewError(connect.CodeUnavailable, "control node %q cannot remove itself: use another broker", name)
+}
+
+// isControlRunning reports whether a process, which may be frozen, listens at the named node's address without being another node.
+func (n *node) isControlRunning(ctx context.Context, name string) bool {
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var endpoint string
+	n.mirror.Read(func(state *directory.State) { endpoint = state.Controls[name].GetRegistration().GetEndpoint() })
+	socket, err := n.options.DialContext(ctx, "tcp", endpoint)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	connection := tls.Client(socket, n.credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL))
+	return connection.HandshakeContext(ctx) != nil || pki.GetIdentity(connection.ConnectionState().PeerCertificates[0]).Name == name
+}
+
+func (n *node) isRevoked() bool {
+	return n.credentials.CheckRevocation(n.credentials.GetKeyPair().Leaf) != nil
+}
+
+// runMirror returns when source or ctx has ended, or this node is removed. An external etcd would go on serving it.
+func (n *node) runMirror(ctx context.Context, source *store.Store) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for !n.isRevoked() && wait.Sleep(ctx, revocationPollInterval) {
+		}
+	}()
+	n.mirror.Run(ctx, source)
+}
+
+// waitForReadmission returns when this node's certificate is not revoked, or ctx has ended.
+func (n *node) waitForReadmission(ctx context.Context) {
+	if n.isRevoked() {
+		const reason = "this control node was removed, and serves nothing until it is enrolled again"
+		n.logger.Warn(reason)
+		n.storeConfig.OnWait(reason)
+	}
+	for n.isRevoked() && wait.Sleep(ctx, revocationPollInterval) {
+	}
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/pki"
 )
 
 // renewRegistration follows a reload of the credentials.
@@ -66,24 +68,23 @@ func (n *node) renewSignatures(ctx context.Context) error {
 }
 
 // storeRotation signs the trusted CAs while there are several, so that the tokens that name one of them can log in after its retirement.
+// It also stores the rotations of the credentials, which a backup may lack.
 func (n *node) storeRotation(ctx context.Context) error {
-	pin, caPEM := n.credentials.GetIssuerPin(), n.credentials.GetRotationCAPEM()
-	if caPEM == nil {
-		return nil
+	rotations, loadErr := pki.LoadRotations(n.config.Credentials)
+	if caPEM := n.credentials.GetRotationCAPEM(); caPEM != nil {
+		signed, err := n.credentials.Sign(&ovgatev1.Authorities{CaPem: caPEM})
+		if err != nil {
+			return err
+		}
+		rotations = append(rotations, pki.Rotation{IssuerPin: n.credentials.GetIssuerPin(), CAPEM: string(caPEM), Signed: signed})
 	}
-	var isStored bool
-	n.mirror.Read(func(state *directory.State) { isStored = state.HasRotation(pin, caPEM) })
-	if isStored {
-		return nil
-	}
-	signed, err := n.credentials.Sign(&ovgatev1.Authorities{CaPem: caPEM})
-	if err != nil {
-		return err
-	}
-	return n.mirror.Catalog.Write(ctx, func(transaction *directory.Transaction) error {
-		transaction.SetRotation(pin, caPEM, signed)
-		return nil
+	n.mirror.Read(func(state *directory.State) {
+		rotations = slices.DeleteFunc(rotations, func(rotation pki.Rotation) bool { return state.HasRotation(rotation.IssuerPin, []byte(rotation.CAPEM)) })
 	})
+	return errors.Join(loadErr, n.mirror.Catalog.WriteEach(ctx, len(rotations), func(transaction *directory.Transaction, index int) error {
+		transaction.SetRotation(rotations[index].IssuerPin, []byte(rotations[index].CAPEM), rotations[index].Signed)
+		return nil
+	}))
 }
 
 func (n *node) hasValidCertificate(signed *ovgatev1.Signed) bool {

@@ -4,6 +4,9 @@ package daemon
 
 import (
 	"errors"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -41,6 +44,9 @@ func BindConfig[T any](command *cobra.Command, config *T, common *Config) {
 			return err
 		}
 		defer FlushLog()
+		// Operators send SIGHUP for a reload, which is automatic. systemd would take the exit for a clean one, and not restart the unit.
+		// Unlike signal.Ignore, this is not inherited.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 		return runCommand(command, arguments)
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -43,7 +43,7 @@ func newConnection(config ClientConfig, endpoint string) *connection {
 	conn := &connection{endpoint: endpoint}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
-	client := &http.Client{Transport: &http.Transport{
+	transport := &http.Transport{
 		Protocols:           &protocols,
 		TLSClientConfig:     config.TLS.Clone(),
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -60,7 +60,8 @@ func newConnection(config ClientConfig, endpoint string) *connection {
 			}
 			return socket, err
 		},
-	}}
+	}
+	client := &http.Client{Transport: verifyingTransport{transport, conn}}
 	conn.node = ovgatev1connect.NewNodeServiceClient(client, "https://"+endpoint)
 	conn.feed = ovgatev1connect.NewFeedServiceClient(client, "https://"+endpoint)
 	return conn

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,14 +50,13 @@ func NewCredentials(files Files) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check %s against %s: %w", CertificateFile, CAFile, err)
 	}
-	authorities := parseCertificates(files.CA)
-	issuerIndex := slices.IndexFunc(authorities, func(authority *x509.Certificate) bool { return keyPair.Leaf.CheckSignatureFrom(authority) == nil })
-	if issuerIndex < 0 {
+	issuer := findIssuer(parseCertificates(files.CA), keyPair.Leaf)
+	if issuer == nil {
 		return nil, fmt.Errorf("%s lacks the CA that issued %s", CAFile, CertificateFile)
 	}
 	credentials := &Credentials{Identity: signer.Identity, Verifier: verifier}
 	// verifyCertificate accepts only Ed25519, and X509KeyPair has matched the key with the certificate.
-	credentials.current.Store(&keyMaterial{files: files, keyPair: keyPair, issuer: authorities[issuerIndex], key: keyPair.PrivateKey.(ed25519.PrivateKey)})
+	credentials.current.Store(&keyMaterial{files: files, keyPair: keyPair, issuer: issuer, key: keyPair.PrivateKey.(ed25519.PrivateKey)})
 	return credentials, nil
 }
 
@@ -86,6 +84,20 @@ func LoadCredentials(directory string, role ovgatev1.Role) (*Credentials, error)
 	return credentials, nil
 }
 
+// LoadIdentity returns the subject of the certificate in a credentials directory, without verifying it.
+func LoadIdentity(directory string) (Identity, error) {
+	path := filepath.Join(directory, CertificateFile)
+	content, err := sizelimit.ReadFile(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	certificates := parseCertificates(content)
+	if len(certificates) == 0 {
+		return Identity{}, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return GetIdentity(certificates[0]), nil
+}
+
 func readFiles(directory string) (Files, error) {
 	ca, caErr := sizelimit.ReadFile(filepath.Join(directory, CAFile))
 	certificate, certificateErr := sizelimit.ReadFile(filepath.Join(directory, CertificateFile))
@@ -97,15 +109,22 @@ func readFiles(directory string) (Files, error) {
 // and leave the current credentials in use. onReload, which may be nil, follows each change.
 // Watch also saves each revocation in directory.
 func (credentials *Credentials) Watch(ctx context.Context, directory string, onReload func()) {
+	saveRevocations := func() error {
+		return cmp.Or(credentials.saveRevocationList(directory), credentials.SaveRevocations(filepath.Join(directory, RevocationFile)))
+	}
+	var saveErr error
 	for ticks := time.Tick(reloadInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-credentials.revocations.changed:
-			if err := cmp.Or(credentials.saveRevocationList(directory), credentials.SaveRevocations(filepath.Join(directory, RevocationFile))); err != nil {
-				slog.Error("after a restart, this node will accept removed nodes until it reaches the control plane", "error", err)
+			if saveErr = saveRevocations(); saveErr != nil {
+				slog.Error("after a restart, this node will accept removed nodes until it reaches the control plane", "error", saveErr)
 			}
 		case <-ticks:
+			if saveErr != nil {
+				saveErr = saveRevocations()
+			}
 			previous := credentials.current.Load()
 			if err := credentials.Reload(directory); err != nil {
 				slog.Error("keeping the current credentials", "error", err)
@@ -139,6 +158,11 @@ func (credentials *Credentials) ExpiresAt() time.Time {
 	return credentials.current.Load().keyPair.Leaf.NotAfter
 }
 
+// GetKeyPair returns the current certificate and key.
+func (credentials *Credentials) GetKeyPair() *tls.Certificate {
+	return &credentials.current.Load().keyPair
+}
+
 // CAPEM returns the trusted authorities in PEM form.
 func (credentials *Credentials) CAPEM() []byte { return credentials.current.Load().files.CA }
 
@@ -150,7 +174,7 @@ func (credentials *Credentials) NewServerTLS(protocols ...string) *tls.Config {
 		// Clients are short-lived processes that would never present a session ticket.
 		SessionTicketsDisabled: true,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &credentials.current.Load().keyPair, nil
+			return credentials.GetKeyPair(), nil
 		},
 	}
 }
@@ -168,7 +192,7 @@ func (credentials *Credentials) NewMutualClientTLS(role ovgatev1.Role) *tls.Conf
 	config := credentials.NewClientTLS(role)
 	config.ServerName = GetMutualServerName(credentials.Role, role)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &credentials.current.Load().keyPair, nil
+		return credentials.GetKeyPair(), nil
 	}
 	return config
 }

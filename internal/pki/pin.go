@@ -18,7 +18,7 @@ import (
 const (
 	pinSize = 16
 	// maxRotationCount bounds the work that an unauthenticated server can cause.
-	maxRotationCount = 64
+	maxRotationCount = 4096
 )
 
 // computePin returns the short digest by which a token names a CA.
@@ -56,12 +56,17 @@ func VerifyAuthorities(caPEM []byte, pin string, rotations []*ovgatev1.Signed) e
 	if len(rotations) > maxRotationCount {
 		return fmt.Errorf("the answer has %d replacements of the CA, expected at most %d", len(rotations), maxRotationCount)
 	}
+	successors := map[string][]*x509.Certificate{}
+	for _, signed := range rotations {
+		if issuer, endorsed := verifyRotation(signed); issuer != nil {
+			successors[computePin(issuer)] = append(successors[computePin(issuer)], endorsed...)
+		}
+	}
 	isAccepted := map[string]bool{pin: true}
-	for previousCount := 0; previousCount != len(isAccepted); {
-		previousCount = len(isAccepted)
-		for _, signed := range rotations {
-			for _, authority := range listEndorsedAuthorities(signed, isAccepted) {
-				isAccepted[computePin(authority)] = true
+	for pending := []string{pin}; len(pending) > 0; pending = pending[1:] {
+		for _, authority := range successors[pending[0]] {
+			if next := computePin(authority); !isAccepted[next] {
+				isAccepted[next], pending = true, append(pending, next)
 			}
 		}
 	}
@@ -84,22 +89,37 @@ func IsSameCluster(caPEM, previousPEM []byte, rotations []*ovgatev1.Signed) bool
 	})
 }
 
-var errNoAuthority = errors.New("parse CA: no PEM certificate found")
+// IsFromReplacedAuthority reports whether one of rotations lists the issuer of certificate before that of the node.
+func (credentials *Credentials) IsFromReplacedAuthority(certificate *x509.Certificate, rotations []*ovgatev1.Signed) bool {
+	return slices.ContainsFunc(rotations, func(signed *ovgatev1.Signed) bool {
+		_, listed := verifyRotation(signed)
+		return findIssuer(listed[:max(slices.IndexFunc(listed, credentials.current.Load().issuer.Equal), 0)], certificate) != nil
+	})
+}
 
-func listEndorsedAuthorities(signed *ovgatev1.Signed, isAccepted map[string]bool) []*x509.Certificate {
-	document := &ovgatev1.Authorities{}
-	if proto.Unmarshal(signed.GetPayload(), document) != nil {
-		return nil
-	}
-	listed := parseCertificates(document.CaPem)
-	var accepted []*x509.Certificate
-	for _, authority := range listed {
-		if isAccepted[computePin(authority)] {
-			accepted = append(accepted, authority)
+// findIssuer returns nil if none of authorities has signed certificate.
+func findIssuer(authorities []*x509.Certificate, certificate *x509.Certificate) *x509.Certificate {
+	for _, authority := range authorities {
+		if certificate.CheckSignatureFrom(authority) == nil {
+			return authority
 		}
 	}
-	if _, err := newVerifier(accepted).Verify(signed, document, ovgatev1.Role_ROLE_CONTROL); err != nil {
-		return nil
+	return nil
+}
+
+var errNoAuthority = errors.New("parse CA: no PEM certificate found")
+
+// verifyRotation returns the CAs that signed lists, and the one of them that has certified its signer as a control node.
+// The signer's certificate need not be valid any more, since tokens outlast it.
+func verifyRotation(signed *ovgatev1.Signed) (issuer *x509.Certificate, endorsed []*x509.Certificate) {
+	document := &ovgatev1.Authorities{}
+	certificate, err := x509.ParseCertificate(signed.GetCertificate())
+	if err != nil || proto.Unmarshal(signed.GetPayload(), document) != nil || GetIdentity(certificate).Role != ovgatev1.Role_ROLE_CONTROL {
+		return nil, nil
 	}
-	return listed
+	endorsed = parseCertificates(document.CaPem)
+	if issuer = findIssuer(endorsed, certificate); issuer == nil || certificate.CheckSignature(x509.PureEd25519, prefixTypeName(document, signed.Payload), signed.Signature) != nil {
+		return nil, nil
+	}
+	return issuer, endorsed
 }

@@ -1,8 +1,14 @@
 package pki
 
 import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -40,5 +46,37 @@ func TestPinFollowsOnlyRotationsThatControlNodesSigned(t *testing.T) {
 		if verifyLast(first, second) == nil {
 			t.Errorf("the last CA is accepted although the first rotation is %s", description)
 		}
+	}
+}
+
+func TestPinFollowsManyRotationsWhoseSignersHaveExpired(t *testing.T) {
+	first, err := NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	current := first
+	var rotations []*ovgatev1.Signed
+	for range 100 {
+		next, nextErr := NewAuthority()
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: "control-0", OrganizationalUnit: []string{"control"}}}
+		certificate, key, issueErr := createCertificate(template, -time.Hour, &current.keyPair)
+		keyPair, err := tls.X509KeyPair(certificate, key)
+		if err = errors.Join(nextErr, issueErr, err); err != nil {
+			t.Fatal(err)
+		}
+		signer := &Credentials{}
+		signer.current.Store(&keyMaterial{keyPair: keyPair, key: keyPair.PrivateKey.(ed25519.PrivateKey)})
+		signed, err := signer.Sign(&ovgatev1.Authorities{CaPem: slices.Concat(current.CertificatePEM(), next.CertificatePEM())})
+		if err != nil {
+			t.Fatal(err)
+		}
+		current, rotations = next, append(rotations, signed)
+	}
+	if err := VerifyAuthorities(current.CertificatePEM(), first.Pin(), rotations); err != nil {
+		t.Fatal(err)
+	}
+	rotations[50].Signature[0]++
+	if VerifyAuthorities(current.CertificatePEM(), first.Pin(), rotations) == nil {
+		t.Error("the last CA is accepted although a signature is invalid")
 	}
 }

@@ -42,6 +42,10 @@ func AddAuthority(directory string) error {
 	if err := atomicfile.WriteBytes(filepath.Join(directory, CAFile), certificates, 0o600); err != nil {
 		return err
 	}
+	current.files.CA = certificates
+	if err := current.recordRotation(directory); err != nil {
+		return err
+	}
 	return atomicfile.WriteBytes(filepath.Join(directory, nextCAKeyFile), next.files.Key, 0o600)
 }
 
@@ -51,10 +55,21 @@ func ActivateAuthority(directory string) error {
 		return atomicfile.Rename(filepath.Join(directory, nextCAKeyFile), filepath.Join(directory, CAKeyFile))
 	}
 	current, err := LoadAuthority(directory)
-	if err == nil && !hasSeveralCertificates(current.files.CA) {
-		err = fmt.Errorf("%s has only one authority: add another first", directory)
+	if err != nil {
+		return err
 	}
-	return err
+	if !hasSeveralCertificates(current.files.CA) {
+		return fmt.Errorf("%s has only one authority: add another first", directory)
+	}
+	return current.checkIsNewest(directory)
+}
+
+// checkIsNewest fails after an AddAuthority that has saved the certificate, but not its key.
+func (authority *Authority) checkIsNewest(directory string) error {
+	if certificates := parseCertificates(authority.files.CA); !certificates[len(certificates)-1].Equal(authority.keyPair.Leaf) {
+		return fmt.Errorf("the last authority in %s has no key, because its addition was interrupted: add it again", filepath.Join(directory, CAFile))
+	}
+	return nil
 }
 
 // RetireAuthorities removes every certificate from CAFile but that of the issuing authority.
@@ -63,6 +78,9 @@ func RetireAuthorities(directory string) error {
 		return fmt.Errorf("the new authority in %s is not active: activate it first", directory)
 	}
 	current, err := LoadAuthority(directory)
+	if err == nil {
+		err = current.checkIsNewest(directory)
+	}
 	if err != nil {
 		return err
 	}

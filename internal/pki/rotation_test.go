@@ -48,6 +48,9 @@ func TestNodesOfAdjacentRotationStepsTrustEachOther(t *testing.T) {
 	if err := errors.Join(pki.AddAuthority(directory), os.Remove(filepath.Join(directory, "next-ca-key.pem"))); err != nil {
 		t.Fatal(err)
 	}
+	if pki.ActivateAuthority(directory) == nil || pki.RetireAuthorities(directory) == nil {
+		t.Fatal("a step after an interrupted addition succeeded, although the first authority would stay")
+	}
 	previous, previousDocument := signInDirectory(t, directory, "node")
 	firstDocument := previousDocument
 	for index, step := range []func(string) error{pki.AddAuthority, pki.ActivateAuthority, pki.RetireAuthorities} {

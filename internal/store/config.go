@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
@@ -123,6 +124,8 @@ type Config struct {
 	CheckCreation func() error
 	// CheckPeer, if not nil, returns the reason for which a control node's valid certificate is refused.
 	CheckPeer func(*x509.Certificate) error
+	// GetKeyPair, if not nil, returns the certificate for each handshake between members. Otherwise each one reads the files of TLS.
+	GetKeyPair func() *tls.Certificate
 	// ReviseBackup, if not nil, may change the values, by key, that Restore is about to write.
 	ReviseBackup func(values map[string][]byte) error
 

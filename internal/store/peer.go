@@ -71,10 +71,6 @@ func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.config.checkPeer(response.TLS.PeerCertificates[0]); err != nil {
-		response.Body.Close()
-		return nil, err
-	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusNotFound {

@@ -17,8 +17,7 @@ import (
 
 const authorityPollInterval = time.Second
 
-// newPeerTLSInfo configures connections between members. etcd reads the
-// certificate and key files at each handshake, so renewal needs no restart.
+// newPeerTLSInfo configures connections between members.
 func newPeerTLSInfo(config Config) transport.TLSInfo {
 	info := config.TLS.newTLSInfo()
 	info.LocalAddr = config.sourceHost()
@@ -26,6 +25,14 @@ func newPeerTLSInfo(config Config) transport.TLSInfo {
 	info.ClientCertAuth = true
 	info.MinVersion = tls.VersionTLS13
 	return info
+}
+
+// applyKeyPair keeps tlsConfig from reading files, which are invalid while an operator copies them.
+func (c Config) applyKeyPair(tlsConfig *tls.Config) {
+	if c.GetKeyPair != nil {
+		tlsConfig.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetKeyPair(), nil }
+		tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.GetKeyPair(), nil }
+	}
 }
 
 // newListenerTLSConfig admits only clients with a control node's certificate.
@@ -39,6 +46,7 @@ func newListenerTLSConfig(nodeConfig Config) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files %+v: %w", files, err)
 	}
+	nodeConfig.applyKeyPair(config)
 	config.NextProtos = nil // etcd's peer protocol uses HTTP/1.1.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if peer := pki.GetIdentity(state.PeerCertificates[0]); peer.Role != ovgatev1.Role_ROLE_CONTROL {
@@ -79,9 +87,19 @@ func (n *node) watchAuthorities(lifetime context.Context) {
 }
 
 // checkPeersRun needs a handshake, because the kernel of a frozen process still accepts connections.
-// It exchanges no data, and verifies nothing, since either side's CA may be the stale one.
+// It exchanges no data, and does not verify the issuer, since either side's CA may be the stale one.
+// A start would wait for a member with a revoked or expired certificate as for a stopped one.
 func (n *node) checkPeersRun(ctx context.Context) error {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: statusTimeout}, Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: statusTimeout}, Config: &tls.Config{
+		MinVersion: tls.VersionTLS13, InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			certificate := state.PeerCertificates[0]
+			if time.Now().After(certificate.NotAfter) {
+				return fmt.Errorf("its certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+			}
+			return n.config.checkPeer(certificate)
+		},
+	}}
 	for _, peer := range n.config.listPeers() {
 		connection, err := dialer.DialContext(ctx, "tcp", peer.Address)
 		if err != nil {

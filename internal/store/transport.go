@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -36,6 +37,8 @@ func configurePeerTransport(roundTripper *http.Transport, config Config) error {
 	}
 	dialer := net.Dialer{LocalAddr: source, Timeout: 2 * time.Second, KeepAliveConfig: peerKeepAlive, Control: setAcknowledgmentTimeout}
 	roundTripper.Proxy, roundTripper.DialContext = nil, dialer.DialContext
+	config.applyKeyPair(roundTripper.TLSClientConfig)
+	roundTripper.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error { return config.checkPeer(state.PeerCertificates[0]) }
 	return nil
 }
 

@@ -531,7 +531,9 @@ type StoredGateway struct {
 	// Orders the incarnations of one node. Zero once the node is removed.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set once it is certain that the incarnation relays nothing despite its verdict. The quarantine starts then.
-	Stopped       bool `protobuf:"varint,20,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,20,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The newest certificate that the gateway has presented, in DER form. Absent before its first report.
+	Certificate   []byte `protobuf:"bytes,15,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,13 @@ func (x *StoredGateway) GetStopped() bool {
 	return false
 }
 
+func (x *StoredGateway) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
@@ -652,7 +661,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
-	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"\xfa\x01\n" +
+	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"\x9c\x02\n" +
 	"\rStoredGateway\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
 	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\x12+\n" +
@@ -661,7 +670,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\astopped\x18\x14 \x01(\bR\astoppedB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\astopped\x18\x14 \x01(\bR\astopped\x12 \n" +
+	"\vcertificate\x18\x0f \x01(\fR\vcertificateB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_record_proto_rawDescOnce sync.Once

@@ -3,6 +3,7 @@
 package enrollment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +57,9 @@ func CredentialsDirectory(clusterDirectory, name string) string {
 // Initialize creates a cluster directory with a new CA, the first operator token, which it
 // returns, and the credentials of the nodes. It never overwrites a CA.
 func Initialize(config Config) (operatorToken string, err error) {
-	if err := errors.Join(config.validateNames(), checkAbsent(filepath.Join(config.Directory, pki.CAKeyFile))); err != nil {
+	// The key may be kept offline.
+	existenceErr := cmp.Or(checkAbsent(filepath.Join(config.Directory, pki.CAKeyFile)), checkAbsent(CredentialsDirectory(config.Directory, "")))
+	if err := errors.Join(config.validateNames(), existenceErr); err != nil {
 		return "", err
 	}
 	authority, err := pki.NewAuthority()
@@ -125,6 +128,9 @@ func Enroll(config Config) error {
 		}
 		if err != nil {
 			return fmt.Errorf("copy the operator token's hash for %q: %w", name, err)
+		}
+		if err := copyRotations(config.Directory, name); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package enrollment
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,6 +64,14 @@ func copyAuthorities(clusterDirectory string) error {
 	return err
 }
 
+func copyRotations(clusterDirectory, controlName string) error {
+	rotations, err := pki.LoadRotations(clusterDirectory)
+	if err != nil {
+		return err
+	}
+	return pki.SaveRotations(CredentialsDirectory(clusterDirectory, controlName), rotations)
+}
+
 func listNodes(clusterDirectory string) (names []string, err error) {
 	entries, err := os.ReadDir(CredentialsDirectory(clusterDirectory, ""))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -80,9 +87,10 @@ func listNodes(clusterDirectory string) (names []string, err error) {
 
 func readRole(clusterDirectory, name string) (ovgatev1.Role, error) {
 	path := CredentialsDirectory(clusterDirectory, name)
-	keyPair, err := tls.LoadX509KeyPair(filepath.Join(path, pki.CertificateFile), filepath.Join(path, pki.KeyFile))
+	// An interrupted enrollment leaves a key that does not match the certificate.
+	identity, err := pki.LoadIdentity(path)
 	if err != nil {
 		return 0, fmt.Errorf("read the role of node %q, which must be enrolled again: %w", name, err)
 	}
-	return pki.GetIdentity(keyPair.Leaf).Role, nil
+	return identity.Role, nil
 }

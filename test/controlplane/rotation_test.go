@@ -1,0 +1,100 @@
+package controlplane
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// copyClusterDirectory returns the cluster directory of an admin machine, whose changes reach no node by themselves.
+func (test webTest) copyClusterDirectory() string {
+	directory := test.t.TempDir()
+	requireSuccess(test.t, os.CopyFS(directory, os.DirFS(filepath.Join(test.Directory, "credentials"))))
+	return directory
+}
+
+func countReloads(t *testing.T, node harness.Node) int {
+	log, err := os.ReadFile(node.LogFile)
+	requireSuccess(t, err)
+	return strings.Count(string(log), "credentials reloaded")
+}
+
+// runRotationStep runs "ovgated ca STEP", and copies the credentials to all nodes but skippedNames.
+func (test webTest) runRotationStep(adminDirectory, step string, skippedNames ...string) {
+	_, err := harness.Run(test.NewCommand(harness.GetBinary(test.t, "ovgated"), "ca", step, "--dir", adminDirectory))
+	requireSuccess(test.t, err)
+	previousCounts := map[harness.Node]int{}
+	for _, node := range test.ListNodes() {
+		source := filepath.Join(adminDirectory, "nodes", node.Name)
+		if _, err := os.Stat(source); err == nil && !slices.Contains(skippedNames, node.Name) {
+			previousCounts[node] = countReloads(test.t, node)
+			_, err := harness.Run(test.NewCommand("rsync", "-rI", "--exclude=revocation*", source, filepath.Join(test.Directory, "credentials", "nodes")))
+			requireSuccess(test.t, err)
+		}
+	}
+	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
+		for node, previousCount := range previousCounts {
+			if countReloads(test.t, node) == previousCount {
+				return fmt.Errorf("%s has not reloaded its credentials", node.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// logIn repeats the login with the operator's token until it succeeds.
+func (test webTest) logIn() {
+	token, err := os.ReadFile(filepath.Join(test.Directory, "credentials", "operator-token"))
+	requireSuccess(test.t, err)
+	harness.WaitUntil(test.t, harness.IOTimeout, func() error {
+		command := test.NewOvgateCommand("login", "--token-stdin")
+		command.Stdin = strings.NewReader(string(token))
+		_, err := harness.Run(command)
+		return err
+	})
+}
+
+func TestRetiredCAExcludesOnlyTheNodesWithoutANewCertificate(t *testing.T) {
+	test := startWebTest(t)
+	test.RunSim("vm", "create", "db", "--host=host-1")
+	adminDirectory := test.copyClusterDirectory()
+	session, outdatedSession := test.OpenEchoSession("web", "gateway-0"), test.OpenEchoSession("web", "gateway-1")
+	test.runRotationStep(adminDirectory, "add")
+	test.logIn()
+	test.runRotationStep(adminDirectory, "activate", "host-1", "gateway-1")
+	test.runRotationStep(adminDirectory, "retire", "host-1", "gateway-1")
+	select {
+	case <-outdatedSession.Done():
+	case <-time.After(time.Minute):
+		t.Fatal("the session of a gateway with a certificate of the retired CA is still open")
+	}
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if output, err := test.Connect("db", harness.EchoPort, "secret"); err == nil {
+			return fmt.Errorf("a VM on a host with a certificate of the retired CA answered %q", output)
+		}
+		return nil
+	})
+	harness.RequireEcho(t, session)
+
+	// New credentials readmit both.
+	test.runRotationStep(adminDirectory, "retire", "control-0", "host-0", "gateway-0")
+	harness.RequireEcho(t, test.OpenEchoSession("db", "gateway-1"))
+	harness.RequireEcho(t, session)
+}
+
+func TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA(t *testing.T) {
+	test := startWebTest(t)
+	rollBack, adminDirectory := test.takeBackup(), test.copyClusterDirectory()
+	for _, step := range []string{"add", "activate", "retire"} {
+		test.runRotationStep(adminDirectory, step)
+	}
+	rollBack()
+	test.logIn()
+	test.RunOvgate("tenant", "list")
+}
