@@ -1,7 +1,10 @@
 package feed
 
 import (
+	"time"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -9,6 +12,7 @@ import (
 type streamReceiver struct {
 	*Subscription
 	number             uint64
+	startTime          time.Time
 	gaps               *gapTracker
 	snapshotApplied    bool
 	maxOverlayRevision int64
@@ -41,6 +45,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 			if err != nil {
 				return err
 			}
+			receiver.reportExistence(location)
 			receiver.deliverLocation(location, func() { receiver.gaps.markApplied(numbered.Sequence) })
 		}
 	}
@@ -73,6 +78,14 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.handler.SnapshotApplied()
 	}
 	return nil
+}
+
+func (receiver *streamReceiver) reportExistence(location model.Location) {
+	receiver.mutex.Lock()
+	defer receiver.mutex.Unlock()
+	if !receiver.snapshotApplied && location.State != model.StateDeleted && receiver.handler.Existence != nil {
+		receiver.handler.Existence(location, receiver.startTime)
+	}
 }
 
 // applyRecord handles every record but a location. It ignores the types of later versions.

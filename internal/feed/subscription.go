@@ -52,7 +52,10 @@ type Handler struct {
 	HostRemoval func(name string)
 	// Location receives records in any order. A snapshot includes the deletions of the last hour.
 	Location func(model.Location)
-	Overlay  func(*ovgatev1.OverlayRecord)
+	// Existence precedes each location of a snapshot that is no deletion. The store has had the VM
+	// at or after since, so a rollback has undone any earlier deletion.
+	Existence func(location model.Location, since time.Time)
+	Overlay   func(*ovgatev1.OverlayRecord)
 	// OverlayRevisionChanged follows each change of Subscription.OverlayRevision.
 	OverlayRevisionChanged func()
 	// Drain receives the state of every gateway node.
@@ -165,7 +168,7 @@ func (subscription *Subscription) Run(ctx context.Context) {
 	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		conn := connections[(firstIndex+number)%uint64(len(connections))]
-		receiver := &streamReceiver{Subscription: subscription, number: number, gaps: newGapTracker(), revocations: map[string]int64{}}
+		receiver := &streamReceiver{Subscription: subscription, number: number, startTime: time.Now(), gaps: newGapTracker(), revocations: map[string]int64{}}
 		err := receiver.followStream(ctx, conn)
 		subscription.ports.endStream(time.Unix(0, subscription.controlOrigin.Load()+subscription.confirmedAt.Load()))
 		if receiver.snapshotApplied {

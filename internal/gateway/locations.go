@@ -76,6 +76,13 @@ func (l *locations) applyLocation(location model.Location) (newest model.Locatio
 	return newest
 }
 
+// undoDeletion is feed.Handler.Existence.
+func (l *locations) undoDeletion(location model.Location, since time.Time) {
+	l.updateTable(func(table *locator.Table, now time.Duration) {
+		table.UndoDeletion(location, now-time.Since(since), now)
+	})
+}
+
 func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 	if sender.Role == ovgatev1.Role_ROLE_GATEWAY && inc.public != nil {
 		inc.public.HandleMessage(sender, message)

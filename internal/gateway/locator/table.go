@@ -70,6 +70,12 @@ type tombstone struct {
 	deletedAt time.Duration
 }
 
+type deletion struct {
+	deletedAt time.Duration
+	// isFromHost means that the VM has ended, whatever the store says later.
+	isFromHost bool
+}
+
 // Table is not safe for concurrent use. Every time is monotonic.
 type Table struct {
 	effects     Effects
@@ -80,6 +86,8 @@ type Table struct {
 	// used holds the entries with users. watched holds those among them that need probes.
 	used, watched map[model.VMID]*entry
 	tombstones    []tombstone
+	// deletions describes the deleted entries. UndoDeletion leaves outdated elements in tombstones.
+	deletions map[model.VMID]deletion
 	// heardHosts is the argument of SetHeardHosts. isSilenceStale means that an isHostSilent may differ from it.
 	heardHosts     map[string]bool
 	isSilenceStale bool
@@ -91,6 +99,7 @@ func NewTable(effects Effects, hostTimeout time.Duration) *Table {
 		effects:     effects,
 		hostTimeout: hostTimeout,
 		entries:     map[model.VMID]*entry{},
+		deletions:   map[model.VMID]deletion{},
 		chains:      map[model.VMID]model.Chain{},
 		used:        map[model.VMID]*entry{},
 		watched:     map[model.VMID]*entry{},
@@ -137,6 +146,7 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 	*e = entry{location: location, previousHost: e.previousHost, users: e.users}
 	if location.State == model.StateDeleted {
 		table.tombstones = append(table.tombstones, tombstone{location.VM, now})
+		table.deletions[location.VM] = deletion{deletedAt: now}
 	}
 	if e.users != 0 {
 		delete(table.watched, location.VM)
@@ -144,6 +154,15 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 		table.effects.Notify(e.users, Moved, location)
 	}
 	return location
+}
+
+// UndoDeletion applies location in place of a deletion that the control plane stated before existedAt.
+func (table *Table) UndoDeletion(location model.Location, existedAt, now time.Duration) {
+	if deleted, isDeleted := table.deletions[location.VM]; isDeleted && !deleted.isFromHost && deleted.deletedAt < existedAt {
+		delete(table.deletions, location.VM)
+		table.entries[location.VM].location = model.Location{}
+		table.Apply(location, now)
+	}
 }
 
 // applyFromHost is Apply for an accepted claim of the named host.
@@ -156,7 +175,12 @@ func (table *Table) applyFromHost(host string, location model.Location, now time
 			table.effects.Notify(e.users, Attached, location)
 		}
 	}
-	return table.Apply(location, now)
+	_, wasDeleted := table.deletions[location.VM]
+	newest := table.Apply(location, now)
+	if !wasDeleted && newest.State == model.StateDeleted {
+		table.deletions[location.VM] = deletion{deletedAt: now, isFromHost: true}
+	}
+	return newest
 }
 
 // Acquire adds user to the VM of location, after Apply, and returns the newest known location.
@@ -265,8 +289,12 @@ func (table *Table) Tick(now time.Duration) {
 		}
 	}
 	for len(table.tombstones) > 0 && now-table.tombstones[0].deletedAt >= tombstoneLifetime {
-		delete(table.entries, table.tombstones[0].vm)
-		delete(table.chains, table.tombstones[0].vm)
+		expired := table.tombstones[0]
+		if deleted, isDeleted := table.deletions[expired.vm]; isDeleted && deleted.deletedAt == expired.deletedAt {
+			delete(table.entries, expired.vm)
+			delete(table.chains, expired.vm)
+			delete(table.deletions, expired.vm)
+		}
 		table.tombstones = table.tombstones[1:]
 	}
 }

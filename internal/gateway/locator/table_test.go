@@ -118,3 +118,23 @@ func TestOnlyTheSourceOfAPauseCountsAsARoute(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotUndoesOnlyAnEarlierDeletionByTheControlPlane(t *testing.T) {
+	running, deleted := newLocation(1, model.StateRunning, "a"), newLocation(1, model.StateDeleted, "")
+	table := NewTable(&recorder{}, time.Minute)
+	requireState := func(expected model.State) {
+		t.Helper()
+		if state := table.GetLocation(running.VM).State; state != expected {
+			t.Fatalf("state is %s, expected %s", state, expected)
+		}
+	}
+	table.Apply(deleted, 2*time.Second)
+	table.UndoDeletion(running, time.Second, 3*time.Second)
+	requireState(model.StateDeleted)
+	table.UndoDeletion(running, 3*time.Second, 4*time.Second)
+	table.Tick(2 * tombstoneLifetime)
+	requireState(model.StateRunning)
+	table.applyFromHost("a", deleted, 2*tombstoneLifetime)
+	table.UndoDeletion(running, 2*tombstoneLifetime+time.Second, 2*tombstoneLifetime+time.Second)
+	requireState(model.StateDeleted)
+}
