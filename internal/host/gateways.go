@@ -23,6 +23,8 @@ type gatewayRecords struct {
 	// listed holds, for each incarnation in the feed, the value of snapshotCount when it last appeared.
 	listed        map[model.IncarnationID]uint64
 	snapshotCount uint64
+	// controlCertificates holds, by name, the last certificate that the feed had for each control node.
+	controlCertificates map[string]string
 	// addressQueries is safe for use without Agent.mutex.
 	addressQueries *addressQueries
 }
@@ -35,9 +37,10 @@ type verdictRecord struct {
 
 func newGatewayRecords() gatewayRecords {
 	return gatewayRecords{
-		verdicts:       map[model.IncarnationID]verdictRecord{},
-		listed:         map[model.IncarnationID]uint64{},
-		addressQueries: &addressQueries{byAddress: map[netip.Addr]*addressQuery{}},
+		verdicts:            map[model.IncarnationID]verdictRecord{},
+		listed:              map[model.IncarnationID]uint64{},
+		controlCertificates: map[string]string{},
+		addressQueries:      &addressQueries{byAddress: map[netip.Addr]*addressQuery{}},
 	}
 }
 
@@ -124,7 +127,7 @@ func (agent *Agent) newFeedHandler() feed.Handler {
 		Verdict: func(signed *ovgatev1.Signed) {
 			agent.addGateways(&ovgatev1.GatewayDocuments{Verdicts: []*ovgatev1.Signed{signed}})
 		},
-		Revocation:      agent.mesh.Revoke,
+		Revocation:      agent.handleRevocation,
 		SnapshotApplied: agent.handleSnapshot,
 	}
 }
@@ -139,6 +142,34 @@ func (agent *Agent) handleFeedRegistration(signed *ovgatev1.Signed) {
 		defer agent.mutex.Unlock()
 		agent.gateways.listed[peer.Incarnation] = agent.gateways.snapshotCount
 	}
+	if peer != nil && peer.Role == ovgatev1.Role_ROLE_CONTROL {
+		agent.setControlCertificate(peer.Name, string(signed.Certificate))
+	}
+}
+
+func (agent *Agent) handleRevocation(revocation *ovgatev1.Revocation) {
+	agent.mesh.Revoke(revocation)
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	if agent.gateways.controlCertificates[revocation.Name] != "" {
+		agent.renewPlacementsLocked()
+	}
+}
+
+// renewPlacementsLocked follows the end of a control node's certificate. The answers to the reports
+// replace the placements that were signed with it, which a restored store would refuse.
+func (agent *Agent) renewPlacementsLocked() {
+	agent.table.RepeatReports()
+	agent.reporterSignal.Notify()
+}
+
+func (agent *Agent) setControlCertificate(name, certificate string) {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	if previous := agent.gateways.controlCertificates[name]; previous != "" && previous != certificate {
+		agent.renewPlacementsLocked()
+	}
+	agent.gateways.controlCertificates[name] = certificate
 }
 
 func (agent *Agent) handleSnapshot() {

@@ -53,6 +53,11 @@ func (grant Grant) voids(other Grant) bool {
 	return grant.Epoch >= other.Epoch && (grant.IsPlacement() || grant.From == other.From)
 }
 
+// renewsSignature reports whether grant is a later placement with another certificate. That of other may be revoked or about to expire.
+func (grant Grant) renewsSignature(other Grant) bool {
+	return grant.IsPlacement() && grant.IssuedUnixMS > other.IssuedUnixMS && grant.Proof.Certificate != other.Proof.Certificate
+}
+
 // Chain holds grants of one VM and one generation, ordered by epoch. It is immutable.
 //
 // It keeps the last placement and, after that, only the last grant of each host. Those still lead
@@ -63,7 +68,7 @@ type Chain []Grant
 func (chain Chain) Covers(grant Grant) bool {
 	return slices.ContainsFunc(chain, func(other Grant) bool {
 		// An agent that has lost its state may grant the same epoch to another host.
-		isReplacement := grant.voids(other) && grant.To != other.To
+		isReplacement := grant.voids(other) && (grant.To != other.To || grant.renewsSignature(other))
 		return other.voids(grant) && !isReplacement
 	})
 }
