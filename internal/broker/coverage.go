@@ -37,6 +37,8 @@ type Observation struct {
 	// Report is nil until the first one.
 	Report     *ovgatev1.ReportGatewayRequest
 	ReportedAt time.Time
+	// reportDelay is the report's age at ReportedAt.
+	reportDelay time.Duration
 	// HeardHosts is immutable.
 	HeardHosts map[string]bool
 	// ReachedAt is the last time at which the client listener accepted a connection.
@@ -59,7 +61,7 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 	switch {
 	case gateway.Record.Verdict != nil:
 		return ReasonNoLease
-	case report == nil || now.Sub(gateway.ReportedAt) > maxReportAge:
+	case report == nil || now.Sub(gateway.ReportedAt)+gateway.reportDelay > maxReportAge:
 		return ReasonNoReport
 	case !report.Ready:
 		return ReasonNotReady

@@ -44,7 +44,8 @@ type Fleet struct {
 	IsDiscovered atomic.Bool
 
 	// isDead reports the verdicts that may not have reached the store yet.
-	isDead func(model.IncarnationID) bool
+	isDead    func(model.IncarnationID) bool
+	startTime time.Time
 
 	mutex        sync.RWMutex // taken after the directory's lock
 	incarnations map[model.IncarnationID]*observedGateway
@@ -65,7 +66,20 @@ type observedGateway struct {
 
 // NewFleet returns a Fleet that ignores the reports of incarnations for which isDead holds.
 func NewFleet(isDead func(model.IncarnationID) bool) *Fleet {
-	return &Fleet{isDead: isDead, incarnations: map[model.IncarnationID]*observedGateway{}}
+	return &Fleet{isDead: isDead, startTime: time.Now(), incarnations: map[model.IncarnationID]*observedGateway{}}
+}
+
+// ReadClock returns a monotonic time in nanoseconds. It starts at the Unix time, so that the values of an earlier process are lower.
+func (fleet *Fleet) ReadClock(now time.Time) int64 {
+	return fleet.startTime.UnixNano() + now.Sub(fleet.startTime).Nanoseconds()
+}
+
+// getReportDelay returns the time for which a report may have waited, for example in the socket of a frozen broker.
+func (fleet *Fleet) getReportDelay(report *ovgatev1.ReportGatewayRequest, now time.Time) time.Duration {
+	if report.ControlClockNs == 0 {
+		return 0
+	}
+	return time.Duration(max(0, fleet.ReadClock(now)-max(report.ControlClockNs, fleet.ReadClock(fleet.startTime))))
 }
 
 // RecordReport takes over the report of the named gateway, and returns the version of the heard
@@ -96,7 +110,7 @@ func (fleet *Fleet) RecordReport(name string, report *ovgatev1.ReportGatewayRequ
 	}
 	// Without the matching set of hosts, the report is incomplete. The gateway repeats it at once.
 	if isCurrent && observed.heardHostsVersion == report.HeardHostsVersion {
-		observed.Report, observed.ReportedAt = report, now
+		observed.Report, observed.ReportedAt, observed.reportDelay = report, now, fleet.getReportDelay(report, now)
 		if now.Sub(fleet.lastReportAt) > maxReportAge {
 			fleet.firstReportAt = now
 		}
@@ -133,7 +147,7 @@ func (fleet *Fleet) ListGateways(state *directory.State) []Gateway {
 		if observed := fleet.incarnations[incarnation]; observed != nil && observed.name == record.Registration.Name {
 			gateway.Observation = observed.Observation
 		}
-		if feedLag := time.Duration(gateway.Report.GetFeedLagMs()) * time.Millisecond; gateway.ReportedAt.Add(-feedLag).Before(fleet.openedAt) {
+		if feedLag := time.Duration(gateway.Report.GetFeedLagMs()) * time.Millisecond; gateway.ReportedAt.Add(-feedLag - gateway.reportDelay).Before(fleet.openedAt) {
 			gateway.revisionLimit = fleet.openingRevision
 		}
 		gateways = append(gateways, gateway)
@@ -195,6 +209,7 @@ func (fleet *Fleet) takeDueProbes(state *directory.State, now time.Time) map[*ob
 func (fleet *Fleet) probeListener(ctx context.Context, dial DialFunc, observed *observedGateway, endpoint string) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	startTime := time.Now()
 	conn, err := dial(ctx, "tcp", endpoint)
 	if err == nil {
 		conn.Close()
@@ -204,7 +219,7 @@ func (fleet *Fleet) probeListener(ctx context.Context, dial DialFunc, observed *
 	observed.isProbing = false
 	// A timeout may be one lost SYN, so it only lets the last success age. A refusal is certain.
 	if err == nil {
-		observed.ReachedAt = time.Now()
+		observed.ReachedAt = startTime
 		observed.nextProbeAt = observed.ReachedAt.Add(probeInterval)
 	} else if !os.IsTimeout(err) {
 		observed.ReachedAt = time.Time{}

@@ -158,7 +158,8 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	}
 	service.creationGuard.hasGatewayReport.Store(true)
 	service.retirement.recordGatewayCertificate(request.Incarnation, getPeerCertificate(ctx))
-	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())}, nil
+	version := service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())
+	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: version, ClockNs: service.fleet.ReadClock(time.Now())}, nil
 }
 
 func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev1.LookupLocationsRequest) (*ovgatev1.LookupLocationsResponse, error) {

@@ -56,14 +56,18 @@ func (reporter *Reporter) Run(ctx context.Context) {
 
 func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, trigger wait.Signal) {
 	var confirmedVersion uint64
+	var clock controlClock
 	for failing := false; ctx.Err() == nil; {
+		controlTime := clock.getLowerBound(time.Now())
 		report := reporter.build()
+		report.ControlClockNs = controlTime
 		if report.HeardHostsVersion == confirmedVersion {
 			report.HeardHosts = nil
 		}
 		err := conn.callWithTimeout(ctx, reportTimeout, func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
 			response, err := node.ReportGateway(ctx, report)
 			confirmedVersion = response.GetHeardHostsVersion()
+			clock.addSample(response.GetClockNs(), time.Now())
 			return err
 		})
 		if err != nil && !failing && ctx.Err() == nil {
@@ -78,4 +82,28 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			trigger.WaitUntil(ctx, time.Now().Add(reportInterval-minReportInterval))
 		}
 	}
+}
+
+// controlClock holds the last two readings of a control node's clock, since a freeze may have delayed one.
+type controlClock [2]clockSample
+
+type clockSample struct {
+	clockNs    int64
+	receivedAt time.Time
+}
+
+func (clock *controlClock) addSample(clockNs int64, now time.Time) {
+	if clockNs != 0 {
+		clock[0], clock[1] = clock[1], clockSample{clockNs, now}
+	}
+}
+
+// getLowerBound returns 0 before the first sample.
+func (clock *controlClock) getLowerBound(now time.Time) (clockNs int64) {
+	for _, sample := range clock {
+		if sample.clockNs != 0 {
+			clockNs = max(clockNs, sample.clockNs+now.Sub(sample.receivedAt).Nanoseconds())
+		}
+	}
+	return clockNs
 }

@@ -310,6 +310,9 @@ type ReportGatewayRequest struct {
 	AcceptsConditionalTickets bool `protobuf:"varint,50,opt,name=accepts_conditional_tickets,json=acceptsConditionalTickets,proto3" json:"accepts_conditional_tickets,omitempty"`
 	// The recent number of receipts a second that showed a congested path to a host.
 	CongestionRate uint32 `protobuf:"varint,70,opt,name=congestion_rate,json=congestionRate,proto3" json:"congestion_rate,omitempty"`
+	// The control node's clock showed at least this when the report was built: an earlier response's
+	// clock_ns, plus the time since. Zero if there was none.
+	ControlClockNs int64 `protobuf:"varint,81,opt,name=control_clock_ns,json=controlClockNs,proto3" json:"control_clock_ns,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -484,6 +487,13 @@ func (x *ReportGatewayRequest) GetCongestionRate() uint32 {
 	return 0
 }
 
+func (x *ReportGatewayRequest) GetControlClockNs() int64 {
+	if x != nil {
+		return x.ControlClockNs
+	}
+	return 0
+}
+
 // ReleasedPort is a public port in quarantine.
 type ReleasedPort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -613,8 +623,10 @@ type ReportGatewayResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the heard hosts that this control node holds.
 	HeardHostsVersion uint64 `protobuf:"varint,1,opt,name=heard_hosts_version,json=heardHostsVersion,proto3" json:"heard_hosts_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The control node's monotonic clock.
+	ClockNs       int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportGatewayResponse) Reset() {
@@ -650,6 +662,13 @@ func (*ReportGatewayResponse) Descriptor() ([]byte, []int) {
 func (x *ReportGatewayResponse) GetHeardHostsVersion() uint64 {
 	if x != nil {
 		return x.HeardHostsVersion
+	}
+	return 0
+}
+
+func (x *ReportGatewayResponse) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
 	}
 	return 0
 }
@@ -1329,7 +1348,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xc1\x06\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xeb\x06\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1355,7 +1374,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +
 	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\x12'\n" +
-	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\"\x91\x01\n" +
+	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\x12(\n" +
+	"\x10control_clock_ns\x18Q \x01(\x03R\x0econtrolClockNs\"\x91\x01\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1364,9 +1384,10 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10last_use_unix_ms\x18\x05 \x01(\x03R\rlastUseUnixMs\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"b\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
-	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\"K\n" +
+	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
+	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\"K\n" +
 	"\x16ReportLocationsRequest\x121\n" +
 	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"\x95\x01\n" +
 	"\x17ReportLocationsResponse\x12)\n" +
