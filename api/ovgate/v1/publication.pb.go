@@ -200,14 +200,16 @@ func (x *PublicationRecord) GetBackends() []*Target {
 // ConnectionUpdate carries part of the log of a gateway's public connections to one of its backups.
 type ConnectionUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A greater stream starts from an empty list.
+	// A greater stream starts from an empty list. Stream 0 only asks for an acknowledgment.
 	Stream uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// The number of operations that precede these in the stream.
 	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// 9 bytes each: 1 to add or 0 to remove, the client's address and port, and the public port.
 	Operations []byte `protobuf:"bytes,3,opt,name=operations,proto3" json:"operations,omitempty"`
 	// The sender's backups, in the order in which they take over its address.
-	Backups       []uint64 `protobuf:"fixed64,4,rep,packed,name=backups,proto3" json:"backups,omitempty"`
+	Backups []uint64 `protobuf:"fixed64,4,rep,packed,name=backups,proto3" json:"backups,omitempty"`
+	// The number of operations in the stream's snapshot. The receiver keeps its earlier list until it has them.
+	SnapshotCount uint64 `protobuf:"varint,5,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *ConnectionUpdate) GetBackups() []uint64 {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *ConnectionUpdate) GetSnapshotCount() uint64 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
 }
 
 // ConnectionAck confirms the first offset operations of a stream.
@@ -342,14 +351,15 @@ const file_ovgate_v1_publication_proto_rawDesc = "" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12!\n" +
 	"\fbackend_port\x18\x05 \x01(\rR\vbackendPort\x12-\n" +
-	"\bbackends\x18\x06 \x03(\v2\x11.ovgate.v1.TargetR\bbackends\"|\n" +
+	"\bbackends\x18\x06 \x03(\v2\x11.ovgate.v1.TargetR\bbackends\"\xa3\x01\n" +
 	"\x10ConnectionUpdate\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1e\n" +
 	"\n" +
 	"operations\x18\x03 \x01(\fR\n" +
 	"operations\x12\x18\n" +
-	"\abackups\x18\x04 \x03(\x06R\abackups\"?\n" +
+	"\abackups\x18\x04 \x03(\x06R\abackups\x12%\n" +
+	"\x0esnapshot_count\x18\x05 \x01(\x04R\rsnapshotCount\"?\n" +
 	"\rConnectionAck\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offsetB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"

@@ -93,10 +93,10 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 	defer server.protectedMutex.Unlock()
 	for id, protected := range server.protected {
 		if !protected.isDead && nodes.GetVerdict(id) != nil {
-			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.connections))
-			protected.resetter = &resetter{address: protected.address, connections: protected.connections}
+			protected.resetter = &resetter{address: protected.address, connections: protected.takeConnections()}
+			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.resetter.connections))
 			resetters = append(resetters, protected.resetter)
-			protected.isDead, protected.updatedAt, protected.connections = true, now, nil
+			protected.isDead, protected.updatedAt = true, now
 		}
 		switch age := now - protected.updatedAt; {
 		case !protected.isDead && !nodes.IsHeard(protected.peer):

@@ -2,6 +2,7 @@ package public
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,6 +64,9 @@ type backupStream struct {
 	lastProgress, lastSend time.Duration
 	// hasAnswered ends the retransmission of an empty snapshot, which replaces the backup's earlier stream.
 	hasAnswered bool
+	// isAckDue is set from an update until the next acknowledgment. That update was sent at ackDueSince.
+	isAckDue    bool
+	ackDueSince time.Duration
 }
 
 func (backup *backupStream) appendOperation(isAddition byte, t tuple) {
@@ -134,7 +138,7 @@ func (log *connectionLog) applyAck(peer model.IncarnationID, ack *ovgatev1.Conne
 		if backup.peer != peer || backup.stream != ack.Stream {
 			continue
 		}
-		backup.hasAnswered = true
+		backup.hasAnswered, backup.isAckDue = true, false
 		if count := ack.Offset - backup.acknowledged; ack.Offset > backup.acknowledged && count <= uint64(len(backup.queue)/operationSize) {
 			backup.queue = backup.queue[int(count)*operationSize:]
 			backup.acknowledged, backup.sentCount, backup.lastProgress = ack.Offset, max(0, backup.sentCount-int(count)), now
@@ -167,17 +171,20 @@ func (log *connectionLog) takeUpdates(now time.Duration) (updates []addressedUpd
 			continue
 		}
 		limit := min(len(backup.queue)/operationSize, windowOperationCount)
-		isKeepaliveDue := silence >= keepaliveInterval || !backup.hasAnswered && silence >= retransmissionTimeout
+		isKeepaliveDue := silence >= keepaliveInterval || (!backup.hasAnswered || backup.isAckDue) && silence >= retransmissionTimeout
 		for ; backup.sentCount < limit || isKeepaliveDue; isKeepaliveDue = false {
 			if backup.sentCount == 0 {
 				backup.lastProgress = now
 			}
 			end := min(limit, backup.sentCount+maxUpdateOperationCount)
 			updates = append(updates, addressedUpdate{backup.peer, &ovgatev1.ConnectionUpdate{
-				Stream: backup.stream, Offset: backup.acknowledged + uint64(backup.sentCount), Backups: order,
+				Stream: backup.stream, Offset: backup.acknowledged + uint64(backup.sentCount), Backups: order, SnapshotCount: backup.snapshotCount,
 				Operations: backup.queue[backup.sentCount*operationSize : end*operationSize],
 			}})
 			backup.sentCount, backup.lastSend = end, now
+			if !backup.isAckDue {
+				backup.isAckDue, backup.ackDueSince = true, now
+			}
 		}
 		isRedundant = isRedundant || backup.sentCount*operationSize == len(backup.queue)
 	}
@@ -199,16 +206,26 @@ func (log *connectionLog) computeUpdateInterval(backup *backupStream, isRedundan
 
 // replica is a backup's copy of another gateway's connections.
 type replica struct {
-	connections    map[tuple]struct{}
+	connections map[tuple]struct{}
+	// previous holds the connections of earlier streams while the snapshot is incomplete.
+	previous       map[tuple]struct{}
 	stream, offset uint64
 	backups        []uint64
+}
+
+// takeConnections returns every connection that may be open, and leaves the replica without a list.
+func (r *replica) takeConnections() map[tuple]struct{} {
+	connections := r.connections
+	maps.Copy(connections, r.previous)
+	r.connections, r.previous = nil, nil
+	return connections
 }
 
 // applyUpdate ignores the operations that it has, and an update that follows a gap. It acknowledges
 // stream 0 until it has the start of a stream.
 func (r *replica) applyUpdate(update *ovgatev1.ConnectionUpdate) *ovgatev1.ConnectionAck {
 	if update.Stream > r.stream && update.Offset == 0 {
-		*r = replica{connections: map[tuple]struct{}{}, stream: update.Stream}
+		*r = replica{connections: map[tuple]struct{}{}, previous: r.takeConnections(), stream: update.Stream}
 	}
 	count := uint64(len(update.Operations) / operationSize)
 	if update.Stream == r.stream && r.connections != nil && update.Offset <= r.offset && r.offset-update.Offset <= count {
@@ -221,7 +238,9 @@ func (r *replica) applyUpdate(update *ovgatev1.ConnectionUpdate) *ovgatev1.Conne
 				delete(r.connections, t)
 			}
 		}
-		r.offset = update.Offset + count
+		if r.offset = update.Offset + count; r.offset >= update.SnapshotCount {
+			r.previous = nil
+		}
 	}
 	return &ovgatev1.ConnectionAck{Stream: r.stream, Offset: r.offset}
 }

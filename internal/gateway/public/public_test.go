@@ -210,3 +210,21 @@ func TestBackupThatDroppedItsReplicaGetsASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaKeepsItsListDuringASnapshot(t *testing.T) {
+	const peer, connectionCount = 1, 3 * maxUpdateOperationCount
+	log, backup := connectionLog{connections: map[tuple]int{}}, replica{}
+	for port := range uint16(connectionCount) {
+		log.addConnection(newTuple([4]byte{}, port, 80))
+	}
+	for _, deliveredCount := range []int{3, 1, 2} {
+		log.setBackups(nil, 0)
+		log.setBackups([]model.IncarnationID{peer}, 0)
+		for _, next := range log.takeUpdates(0)[:deliveredCount] {
+			backup.applyUpdate(next.update)
+		}
+	}
+	if count := len(backup.takeConnections()); count != connectionCount {
+		t.Errorf("the replica has %d connections, expected %d", count, connectionCount)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -18,6 +19,10 @@ const (
 	confirmationTimeout = 5 * time.Second
 	// backupLossTimeout outlasts the time from the silence of a dead backup to its verdict.
 	backupLossTimeout = 2 * time.Second
+	// ackTimeout and keepaliveInterval together equal the silence after which a peer is unheard.
+	ackTimeout = liveness.HeardThreshold - keepaliveInterval
+	// backupProbeInterval separates the requests to a former backup that is unresponsive.
+	backupProbeInterval = 250 * time.Millisecond
 )
 
 // replicator gives the connectionLog its lock and its I/O. It holds each SYN until a backup has its
@@ -35,6 +40,9 @@ type replicator struct {
 	isAlone, isClosed bool
 	// lastConfirmable is the last time at which the gateway had a backup or was alone.
 	lastConfirmable time.Duration
+	// unresponsive holds the peers that have not acknowledged an update, which hearing them does not rule out.
+	unresponsive map[model.IncarnationID]bool
+	nextProbe    time.Duration
 }
 
 // waiter is an accepted connection or, if connection is nil, a SYN.
@@ -150,16 +158,43 @@ func (r *replicator) removeConnection(t tuple) {
 }
 
 func (r *replicator) applyAck(peer model.IncarnationID, ack *ovgatev1.ConnectionAck) {
-	r.updateLog(func(now time.Duration) { r.log.applyAck(peer, ack, now) })
+	r.updateLog(func(now time.Duration) {
+		delete(r.unresponsive, peer)
+		r.log.applyAck(peer, ack, now)
+	})
 }
 
-// selectBackups chooses among the heard peers: those of other nodes first, then the present backups,
-// then in an order that differs between gateways. It prefers two nodes to two processes of one.
+// reviewUnresponsive adds the backups whose acknowledgment is overdue to r.unresponsive, and asks
+// the former backups in it for one. The caller holds the mutex.
+func (r *replicator) reviewUnresponsive(now time.Duration) {
+	for _, backup := range r.log.backups {
+		if backup.isAckDue && now-backup.ackDueSince > ackTimeout {
+			r.unresponsive[backup.peer] = true
+		}
+	}
+	if now < r.nextProbe {
+		return
+	}
+	r.nextProbe = now + backupProbeInterval
+	for id := range r.unresponsive {
+		if peer := r.config.Mesh.GetPeer(id); peer == nil {
+			delete(r.unresponsive, id)
+		} else if !slices.Contains(r.log.listBackups(), id) {
+			r.config.Mesh.Send(peer, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_ConnectionUpdate{ConnectionUpdate: &ovgatev1.ConnectionUpdate{}}})
+		}
+	}
+}
+
+// selectBackups chooses among the peers that are heard and not unresponsive: those of other nodes first, then
+// the present backups, then in an order that differs between gateways. It prefers two nodes to two processes
+// of one. Another backup stays until one of those replaces it, since it may still receive the updates.
 // It reports whether new connections can expect a confirmation.
 func (r *replicator) selectBackups(peers []*mesh.Peer) (canConfirm bool) {
 	self := r.config.Registration
 	heard := slices.DeleteFunc(slices.Clone(peers), func(peer *mesh.Peer) bool { return !r.config.Mesh.IsHeard(peer) })
 	r.updateLog(func(now time.Duration) {
+		r.reviewUnresponsive(now)
+		heard = slices.DeleteFunc(heard, func(peer *mesh.Peer) bool { return r.unresponsive[peer.Incarnation] })
 		present, usedNames := r.log.listBackups(), []string{self.Name}
 		getRank := func(peer *mesh.Peer) uint64 {
 			rank := (uint64(peer.Incarnation) ^ self.Incarnation) >> 3
@@ -175,8 +210,16 @@ func (r *replicator) selectBackups(peers []*mesh.Peer) (canConfirm bool) {
 			slices.SortFunc(heard, func(a, b *mesh.Peer) int { return cmp.Compare(getRank(a), getRank(b)) })
 			selected, usedNames = append(selected, heard[0].Incarnation), append(usedNames, heard[0].Name)
 		}
+		hasBackup := slices.ContainsFunc(r.log.backups, func(backup *backupStream) bool {
+			return backup.hasAnswered && slices.Contains(selected, backup.peer)
+		})
+		for _, id := range present {
+			if len(selected) < backupCount && !slices.Contains(selected, id) && slices.ContainsFunc(peers, func(peer *mesh.Peer) bool { return peer.Incarnation == id }) {
+				selected = append(selected, id)
+			}
+		}
 		r.log.setBackups(selected, now)
-		if r.isAlone = len(peers) == 0; r.isAlone || len(selected) > 0 {
+		if r.isAlone = len(peers) == 0; r.isAlone || hasBackup {
 			r.lastConfirmable = now
 		}
 		canConfirm = now-r.lastConfirmable < backupLossTimeout

@@ -110,6 +110,7 @@ func NewServer(config Config) (*Server, error) {
 	server.replicator.config, server.replicator.log.connections = &server.config, map[tuple]int{}
 	server.keeper = addressKeeper{interfaceName: config.Settings.Interface, ownAddress: server.address, owner: newOwnerID(model.IncarnationID(config.Registration.Incarnation))}
 	server.claim.isComplete.Store(config.Settings.Interface == "")
+	server.replicator.unresponsive = map[model.IncarnationID]bool{}
 	server.ports.Store(new([]byte))
 	server.replicator.releaseSYN = server.releaseSYN
 	var err error
