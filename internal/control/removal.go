@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"slices"
 	"time"
 
@@ -18,22 +19,46 @@ import (
 // revocationPollInterval bounds the time for which a removed control node serves after it has learned of that.
 const revocationPollInterval = 100 * time.Millisecond
 
-// checkControlRemoval refuses a removal that would stop the control plane.
-func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.RemoveNodeRequest) error {
+// checkControlRemoval refuses a removal that would stop the control plane. The removal's transaction
+// must begin with the returned check, because another removal can commit in between.
+func (n *node) checkControlRemoval(ctx context.Context, request *ovgatev1.RemoveNodeRequest) (checkMajority func(*directory.State) error, err error) {
 	name := request.Name
+	checkMajority = func(*directory.State) error { return nil }
 	if slices.ContainsFunc(n.storeConfig.Members, func(member store.Member) bool { return member.Name == name }) {
 		if !request.Force {
-			return directory.NewError(connect.CodeFailedPrecondition,
+			return nil, directory.NewError(connect.CodeFailedPrecondition,
 				"control node %q is a member of the store: --force excludes it until a replacement with new credentials starts", name)
 		}
 		source := n.openStore.Load()
 		if source == nil {
-			return directory.NewError(connect.CodeUnavailable, "this control node's store is not open")
+			return nil, directory.NewError(connect.CodeUnavailable, "this control node's store is not open")
 		}
-		if err := source.CheckQuorumWithout(ctx, name); err != nil {
-			return directory.NewError(connect.CodeFailedPrecondition, "%v: start or replace the others first, or replace the CA", err)
+		running := append(source.ListRunningPeers(ctx), n.credentials.GetKeyPair().Leaf)
+		checkMajority = func(state *directory.State) error { return n.checkMajorityWithout(name, running, state) }
+	}
+	if n.mirror.Read(func(state *directory.State) { err = checkMajority(state) }); err != nil {
+		return nil, err
+	}
+	return checkMajority, n.checkRunningControl(ctx, request)
+}
+
+// checkMajorityWithout takes the certificates of the running members.
+func (n *node) checkMajorityWithout(name string, running []*x509.Certificate, state *directory.State) error {
+	remainingCount := 0
+	for _, certificate := range running {
+		if member := certificate.Subject.CommonName; member != name && !state.HasRevocation(member, pki.GetIssueTime(certificate).Unix()+1) {
+			remainingCount++
 		}
 	}
+	if memberCount := len(n.storeConfig.Members); remainingCount <= memberCount/2 {
+		return directory.NewError(connect.CodeFailedPrecondition,
+			"without %q, %d of the store's %d members would run, which is no majority: start or replace the others first, or replace the CA", name, remainingCount, memberCount)
+	}
+	return nil
+}
+
+func (n *node) checkRunningControl(ctx context.Context, request *ovgatev1.RemoveNodeRequest) error {
+	name := request.Name
 	if name != n.credentials.Name {
 		if !request.Force && n.isControlRunning(ctx, name) {
 			return directory.NewError(connect.CodeFailedPrecondition, "control node %q is running: stop it first, or use --force", name)

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"net"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -50,4 +52,45 @@ func TestGatewayWithManyIncarnationsIsRemoved(t *testing.T) {
 	if listed, err := operator.ListGateways(t.Context(), &ovgatev1.ListGatewaysRequest{}); err != nil || len(listed.Gateways) != 0 {
 		t.Errorf("%d incarnations are listed with error %v, expected none", len(listed.GetGateways()), err)
 	}
+}
+
+func removeMember(cluster *testCluster, name string) error {
+	return getError(cluster.newOperator(0).RemoveNode(cluster.t.Context(), &ovgatev1.RemoveNodeRequest{Name: name, Force: true}))
+}
+
+func TestConcurrentRemovalsLeaveAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, nil)
+	results := make(chan error)
+	for _, name := range []string{"control-1", "control-2"} {
+		go func() { results <- removeMember(cluster, name) }()
+	}
+	if first, second := <-results, <-results; first == nil && second == nil {
+		t.Fatal("both removals succeeded")
+	}
+	waitUntil(t, "a write", func() error {
+		return getError(cluster.newOperator(0).CreateToken(t.Context(), &ovgatev1.CreateTokenRequest{Role: "operator"}))
+	})
+}
+
+func TestMemberThatWaitsForItsStartCountsInNoMajority(t *testing.T) {
+	t.Parallel()
+	cluster, other := startCluster(t, 3, nil), startCluster(t, 3, nil)
+	other.stopAll()
+	cluster.stoppers[1]()
+	cluster.configs[1].DataDirectory = other.configs[1].DataDirectory
+	cluster.startNode(1)
+	defer cluster.stoppers[1]()
+	waitUntil(t, "the member's listener", func() error {
+		_, address, _ := strings.Cut(cluster.configs[1].Members[1], "=")
+		socket, err := net.Dial("tcp", address)
+		if err == nil {
+			socket.Close()
+		}
+		return err
+	})
+	waitUntil(t, "a quorum", func() error {
+		return getError(cluster.newOperator(0).ListTenants(t.Context(), &ovgatev1.ListTenantsRequest{}))
+	})
+	requireCode(t, "removal", removeMember(cluster, "control-2"), connect.CodeFailedPrecondition)
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
 // revocationPollInterval also bounds the time for which etcd forgets an exclusion after it has applied a snapshot.
@@ -81,29 +81,34 @@ func (n *node) excludeRevokedPeers(lifetime context.Context) {
 	}
 }
 
-// CheckQuorumWithout fails unless a majority of the embedded members answers without the named one.
-func (s *Store) CheckQuorumWithout(ctx context.Context, name string) error {
+// ListRunningPeers returns the certificates of the other embedded members on which this cluster's etcd runs.
+func (s *Store) ListRunningPeers(ctx context.Context) (certificates []*x509.Certificate) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	config := s.node.config
-	var runningCount atomic.Int64
-	if config.Name != name {
-		runningCount.Add(1)
-	}
+	var mutex sync.Mutex // guards certificates
 	var requests sync.WaitGroup
-	for _, peer := range config.listPeers() {
-		if peer.Name == name {
-			continue
-		}
+	for _, peer := range s.node.config.listPeers() {
 		requests.Go(func() {
-			if status, err := s.node.peerClient.fetchStatus(ctx, peer); err == nil && status.ClusterID != 0 {
-				runningCount.Add(1)
+			if s.node.isPeerRunning(ctx, peer) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				certificates = append(certificates, s.node.certificates.getCertificate(peer.Name))
 			}
 		})
 	}
 	requests.Wait()
-	if count := int(runningCount.Load()); count <= len(config.Members)/2 {
-		return fmt.Errorf("without %q, %d of the store's %d members would run, which is no majority", name, count, len(config.Members))
+	return certificates
+}
+
+// isPeerRunning also needs an answer from etcd itself, because a member that waits for its start has a status too.
+func (n *node) isPeerRunning(ctx context.Context, peer Member) bool {
+	status, err := n.peerClient.fetchStatus(ctx, peer)
+	if err != nil || status.ClusterID != uint64(n.etcd.Load().server.Cluster().ID()) {
+		return false
 	}
-	return nil
+	body, err := n.peerClient.sendRequest(ctx, peer, rafthttp.ProbingPrefix)
+	if err == nil {
+		body.Close()
+	}
+	return err == nil
 }

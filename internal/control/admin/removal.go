@@ -13,7 +13,8 @@ import (
 
 // RemoveNode implements AdminService.
 func (server *Server) RemoveNode(ctx context.Context, request *ovgatev1.RemoveNodeRequest) (*ovgatev1.RemoveNodeResponse, error) {
-	if err := server.CheckControlRemoval(ctx, request); err != nil {
+	checkMajority, err := server.CheckControlRemoval(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	if err := directory.ValidateName("node", request.Name); err != nil {
@@ -23,6 +24,9 @@ func (server *Server) RemoveNode(ctx context.Context, request *ovgatev1.RemoveNo
 	if err := server.writeParts(ctx, func(transaction *directory.Transaction, partIndex int) (records []audit.Record, isLast bool, err error) {
 		drained := server.findDrainedIncarnations(transaction.State, request.Name)
 		if partIndex == 0 {
+			if err := checkMajority(transaction.State); err != nil {
+				return nil, false, err
+			}
 			if !request.Force {
 				if err := transaction.CheckRemoval(request.Name, drained); err != nil {
 					return nil, false, err

@@ -63,8 +63,8 @@ type Server struct {
 	Sign          directory.SignFunc
 	// GetAuthorityPin returns the digest of the CA that new tokens name.
 	GetAuthorityPin func() string
-	// CheckControlRemoval refuses a removal that would stop the control plane.
-	CheckControlRemoval func(context.Context, *ovgatev1.RemoveNodeRequest) error
+	// CheckControlRemoval refuses a removal that would stop the control plane. Its result belongs in the removal's transaction.
+	CheckControlRemoval func(context.Context, *ovgatev1.RemoveNodeRequest) (checkMajority func(*directory.State) error, err error)
 	PublicationPolicy   directory.PublicationPolicy
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
