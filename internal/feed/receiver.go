@@ -17,7 +17,8 @@ type streamReceiver struct {
 	snapshotApplied    bool
 	maxOverlayRevision int64
 	// revocations holds Revocation.IssuedBeforeUnix by node name.
-	revocations map[string]int64
+	revocations  map[string]int64
+	controlNames map[string]bool
 }
 
 func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
@@ -60,6 +61,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.ports.publishLostPorts()
 		if response.Heartbeat != nil {
 			receiver.checkRevocations()
+			callHandler(receiver.handler.ControlNames, receiver.controlNames)
 		}
 	}
 	// A snapshot is not in revision order, so its revisions count only once it is complete.
@@ -94,6 +96,9 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 	case *ovgatev1.FeedRecord_Node:
 		if body.Node.Role == ovgatev1.Role_ROLE_HOST {
 			receiver.hosts[body.Node.Name] = receiver.number
+		}
+		if body.Node.Role == ovgatev1.Role_ROLE_CONTROL {
+			receiver.controlNames[body.Node.Name] = true
 		}
 		callHandler(receiver.handler.Registration, body.Node.Registration)
 	case *ovgatev1.FeedRecord_Verdict:

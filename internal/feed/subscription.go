@@ -44,6 +44,8 @@ type Handler struct {
 	Registration func(*ovgatev1.Signed)
 	Verdict      func(*ovgatev1.Signed)
 	Revocation   func(*ovgatev1.Revocation)
+	// ControlNames receives, at each heartbeat, the control nodes that the stream has had. It must not retain them.
+	ControlNames func(map[string]bool)
 	// SnapshotApplied does not wait for location records that the Interceptor holds.
 	SnapshotApplied func()
 
@@ -168,7 +170,7 @@ func (subscription *Subscription) Run(ctx context.Context) {
 	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		conn := connections[(firstIndex+number)%uint64(len(connections))]
-		receiver := &streamReceiver{Subscription: subscription, number: number, startTime: time.Now(), gaps: newGapTracker(), revocations: map[string]int64{}}
+		receiver := &streamReceiver{Subscription: subscription, number: number, startTime: time.Now(), gaps: newGapTracker(), revocations: map[string]int64{}, controlNames: map[string]bool{}}
 		err := receiver.followStream(ctx, conn)
 		subscription.ports.endStream(time.Unix(0, subscription.controlOrigin.Load()+subscription.confirmedAt.Load()))
 		if receiver.snapshotApplied {

@@ -33,6 +33,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 			}
 		},
 		Location:               func(location model.Location) { inc.locations.applyLocation(location) },
+		ControlNames:           func(names map[string]bool) { inc.mesh.RemoveUnlistedControls(names) },
 		Existence:              inc.locations.undoDeletion,
 		Overlay:                inc.gate.applyOverlay,
 		OverlayRevisionChanged: inc.reporter.Trigger,

@@ -128,6 +128,7 @@ func (agent *Agent) newFeedHandler() feed.Handler {
 			agent.addGateways(&ovgatev1.GatewayDocuments{Verdicts: []*ovgatev1.Signed{signed}})
 		},
 		Revocation:      agent.handleRevocation,
+		ControlNames:    agent.mesh.RemoveUnlistedControls,
 		SnapshotApplied: agent.handleSnapshot,
 	}
 }

@@ -2,16 +2,20 @@ package mirror
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/store"
 )
 
-// ReviseBackup is store.Config.ReviseBackup. It applies directory.Transaction.RecordRestore to values.
-func ReviseBackup(values map[string][]byte) error {
+// ReviseBackup is store.Config.ReviseBackup. It applies directory.Transaction.RecordRestore to values,
+// and deletes the control nodes other than members, which would count in verdict quorums.
+func ReviseBackup(values map[string][]byte, members []store.Member) error {
 	state := directory.NewState()
 	for storeKey, value := range values {
 		key, isRecord := strings.CutPrefix(storeKey, keyPrefix)
@@ -21,6 +25,11 @@ func ReviseBackup(values map[string][]byte) error {
 		record, err := directory.DecodeRecord(key, value)
 		if err != nil {
 			return err
+		}
+		node := record.GetNode().GetRegistration()
+		if node.GetRole() == ovgatev1.Role_ROLE_CONTROL && !slices.ContainsFunc(members, func(member store.Member) bool { return member.Name == node.Name }) {
+			delete(values, storeKey)
+			continue
 		}
 		state.SetEntry(key, directory.Entry{Record: record})
 	}
