@@ -14,13 +14,13 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// waitUntilWithdrawn waits until endpoint is not in the DNS answer of a service with at most three gateways.
-func waitUntilWithdrawn(t *testing.T, c *harness.Cluster, service publication, endpoint netip.AddrPort) {
+// waitForDNSAnswer waits until isOffered tells whether endpoint is in the answer of a service with at most three gateways.
+func waitForDNSAnswer(t *testing.T, c *harness.Cluster, service publication, endpoint netip.AddrPort, isOffered bool) {
 	t.Helper()
 	nameServer := c.GetNode("control-0").Address
 	harness.WaitUntil(t, waitTimeout, func() error {
-		if answer, err := resolveEndpoints(nameServer, service); err != nil || slices.Contains(answer, endpoint) {
-			return errors.Join(err, fmt.Errorf("the DNS answer is %v, expected one without %s", answer, endpoint))
+		if answer, err := resolveEndpoints(nameServer, service); err != nil || slices.Contains(answer, endpoint) != isOffered {
+			return errors.Join(err, fmt.Errorf("the DNS answer is %v, expected the presence of %s to be %t", answer, endpoint, isOffered))
 		}
 		return nil
 	})
@@ -52,7 +52,7 @@ func TestGatewayThatReachesNoBackupRefuses(t *testing.T) {
 	c, service, endpoints := startSimulatedFleet(t, 3)
 	conn := waitForSession(t, endpoints[0])
 	c.RunSim("fault", "partition", "gateway-0", "gateway-1,gateway-2", "--one-way")
-	waitUntilWithdrawn(t, c, service, endpoints[0])
+	waitForDNSAnswer(t, c, service, endpoints[0], false)
 	if err := checkRefusal(net.Dialer{}, endpoints[0]); err != nil {
 		t.Error(err)
 	}
@@ -75,7 +75,7 @@ func TestUnheardBackupsKeepTheirLists(t *testing.T) {
 	c, service, endpoints := startSimulatedFleet(t, 3)
 	conn := waitForSession(t, endpoints[0])
 	c.RunSim("fault", "partition", "gateway-1,gateway-2", "gateway-0", "--one-way")
-	waitUntilWithdrawn(t, c, service, endpoints[0])
+	waitForDNSAnswer(t, c, service, endpoints[0], false)
 	time.Sleep(15 * time.Second) // A backup discards a list that has had no update for this long.
 	harness.RequireEcho(t, conn)
 	pid, deadline := c.GetNode("gateway-0").PID, time.Now().Add(resetTimeout)

@@ -64,12 +64,13 @@ func startGatewayMachine(t *testing.T, c *harness.Cluster, index int) gatewayMac
 	return m
 }
 
-func (m *gatewayMachine) startProcess(t *testing.T, c *harness.Cluster, name, address string) {
+func (m *gatewayMachine) startProcess(t *testing.T, c *harness.Cluster, name, address string, flags ...string) {
 	t.Helper()
 	command := c.NewCommand("nsenter", "-n", "-t", m.namespacePID, "sh", "-c", `echo $$; exec "$@"`, "sh", harness.GetBinary(t, "ovgated"), "gateway",
 		"--credentials", filepath.Join(c.Directory, "credentials", "nodes", name), "--controls", fmt.Sprint(c.GetNode("control-0").Address, ":", controlClusterPort),
 		"--listen", address+":7450", "--cluster-listen", address+":7460", "--metrics-listen", address+":7440", "--loops", "1",
 		"--public-address", m.publicAddress, "--public-interface", "eth0")
+	command.Args = append(command.Args, flags...)
 	pid, _ := strconv.Atoi(harness.StartProcess(t, command))
 	m.process, _ = os.FindProcess(pid)
 }

@@ -17,6 +17,10 @@ import (
 // time of its verdict, so that the machine no longer answers ARP requests for them.
 const addressLifetimeSeconds = 3
 
+// routeKeepingAddress stays on an interface that has no permanent address, because Linux deletes an
+// interface's routes with its last address. A loopback address is never used on the link.
+var routeKeepingAddress = &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(127, 111, 118, 1)), Scope: unix.RT_SCOPE_HOST}
+
 // addressKeeper holds public addresses on a network interface. With an empty interfaceName it does
 // nothing, since every loopback address is local. It keeps its sockets, so that it needs no free descriptor.
 type addressKeeper struct {
@@ -80,6 +84,10 @@ func (keeper *addressKeeper) holdAddresses(addresses map[netip.Addr]bool) error 
 	keeper.held = addresses
 	if err := keeper.findLink(); err != nil {
 		return err
+	}
+	if present, err := keeper.netlink.AddrList(keeper.link, netlink.FAMILY_V4); err == nil &&
+		!slices.ContainsFunc(present, func(address netlink.Addr) bool { return address.Flags&unix.IFA_F_PERMANENT != 0 }) {
+		_ = keeper.netlink.AddrReplace(keeper.link, routeKeepingAddress) // The renewal below fails for the same causes.
 	}
 	for address := range previous {
 		if !addresses[address] {

@@ -72,6 +72,10 @@ func openARPSocket() (arpSocket, error) {
 
 // sendRequest broadcasts an announcement if source is target, and a probe if source is 0.0.0.0.
 func (socket arpSocket) sendRequest(link *netlink.LinkAttrs, source, target netip.Addr, owner ownerID) error {
+	// Without a carrier the kernel discards the frame and reports no error.
+	if link.RawFlags&unix.IFF_LOWER_UP == 0 {
+		return unix.ENETDOWN
+	}
 	request := header.ARP(make([]byte, header.ARPSize))
 	request.SetIPv4OverEthernet()
 	request.SetOp(header.ARPRequest)

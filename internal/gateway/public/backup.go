@@ -21,6 +21,8 @@ const (
 	replicaTimeout = 15 * time.Second
 	// addressRenewalInterval leaves the address in place through a freeze that causes no verdict.
 	addressRenewalInterval = 500 * time.Millisecond
+	// addressLossTimeout keeps the listeners open through one failed renewal.
+	addressLossTimeout = 2 * addressRenewalInterval
 )
 
 // protectedGateway is a gateway for which this one is a backup.
@@ -130,7 +132,8 @@ func (server *Server) hasSuccessor(dead *mesh.Peer, peers []*mesh.Peer) bool {
 
 // runTakeovers holds this gateway's address and those of dead gateways until ctx ends, and then gives them up.
 func (server *Server) runTakeovers(ctx context.Context) {
-	var nextRenewal time.Duration
+	var nextRenewal, renewedAt time.Duration
+	var renewalErr error
 	for ticks := time.Tick(tickInterval); ctx.Err() == nil && !server.config.Gateway.IsFenced(server.config.GetTime()); <-ticks {
 		now := server.config.GetTime()
 		messages := server.keeper.readMessages()
@@ -143,13 +146,20 @@ func (server *Server) runTakeovers(ctx context.Context) {
 			if server.config.GetTime() < nextRenewal {
 				err = errors.Join(err, server.keeper.announceAddresses())
 			}
-			if err != nil {
+			if err == nil {
+				renewedAt = now
+			} else if renewalErr == nil {
 				slog.Error("public address not held", "error", err)
 			}
+			renewalErr = err
 		} else if !server.claim.isComplete.Load() {
 			_ = server.keeper.announceAddresses() // The next renewal reports an error.
 		}
-		server.advanceClaim(messages, now)
+		if renewalErr == nil {
+			server.advanceClaim(messages, now)
+		} else if now-renewedAt >= addressLossTimeout {
+			server.withdrawClaim(renewalErr)
+		}
 		for _, next := range resetters {
 			server.workers.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, server.config.ClientTimeout)

@@ -20,7 +20,7 @@ const (
 )
 
 // addressClaim keeps a new incarnation from listening while the backup of its predecessor may still
-// have the address, since that backup's kernel would reset the clients.
+// have the address, since that backup's kernel would reset the clients. It starts again after the loss of the link.
 type addressClaim struct {
 	// hasPeerList is set once the mesh lists every registered gateway.
 	hasPeerList atomic.Bool
@@ -34,6 +34,15 @@ type addressClaim struct {
 func (server *Server) ClaimAddress() bool {
 	server.claim.hasPeerList.Store(true)
 	return server.claim.isComplete.Load()
+}
+
+// withdrawClaim closes the listeners, which takes the gateway out of the DNS answers.
+func (server *Server) withdrawClaim(cause error) {
+	server.claim.unansweredCount = 0
+	if server.claim.isComplete.Swap(false) {
+		slog.Error("published services not served: the public address is unreachable", "address", server.address, "error", cause)
+		server.RequestReview()
+	}
 }
 
 // advanceClaim takes the messages that followed the last probe, and sends the next one.
