@@ -83,6 +83,9 @@ type limitedConn struct {
 	remove func()
 }
 
+// NetConn returns the accepted connection, like the method of tls.Conn.
+func (conn *limitedConn) NetConn() net.Conn { return conn.Conn }
+
 func (conn *limitedConn) Close() error {
 	conn.remove()
 	return conn.Conn.Close()

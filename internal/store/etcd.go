@@ -69,11 +69,7 @@ type etcdMember struct {
 }
 
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
-func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMember, error) {
-	log, err := readRaftLog(replicaPath)
-	if err != nil {
-		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
-	}
+func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(error)) (*etcdMember, error) {
 	logger := newEtcdLogger(config.Logger)
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                        config.Name,
@@ -104,7 +100,7 @@ func startEtcd(config Config, replicaPath string, onStop func(error)) (*etcdMemb
 	}
 	recorder, err := newChecksumRecorder(server, replicaPath)
 	if err == nil {
-		getRaftTransport(server).Raft = fencedRaft{server, log.CurrentTerm, config.getOmissionShift(config.Name), onStop}
+		getRaftTransport(server).Raft = fencedRaft{server, startTerm, config.getOmissionShift(config.Name), onStop}
 		err = restartRaftTransport(server, config)
 	}
 	if err != nil {

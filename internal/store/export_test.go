@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"io"
 	"time"
 )
@@ -10,6 +11,11 @@ func (c *Config) SetCompactionRetention(retention time.Duration) { c.compactionR
 
 // IsLeader reports whether the embedded member is the Raft leader.
 func (s *Store) IsLeader() bool { return s.node.etcd.Load().isLeader() }
+
+// FetchDatabase passes the database of the first other member to read.
+func (s *Store) FetchDatabase(ctx context.Context, read func(io.Reader) error) error {
+	return s.node.peerClient.fetchReplica(ctx, s.node.config.listPeers()[0], plainReplicaPath, func(_ raftLog, database io.Reader) error { return read(database) })
+}
 
 // VerifyBackup reads input to its end and reports whether it is a complete backup.
 func VerifyBackup(input io.Reader) error {

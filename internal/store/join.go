@@ -35,7 +35,7 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 	if err := n.directory.removeOldReplicas(2); err != nil {
 		return nil, err
 	}
-	etcd, err := startEtcd(n.config, n.directory.currentPath(), n.terminate)
+	etcd, err := startEtcd(n.config, n.directory.currentPath(), n.copiedTerm, n.terminate)
 	if err != nil {
 		return nil, err
 	}
@@ -56,6 +56,7 @@ func (n *node) executePlan(ctx context.Context, plan startPlan) error {
 				log.ClusterID, lastEntry, plan.source.ClusterID, plan.source.LastEntry)
 		}
 		log.CurrentTerm = max(log.CurrentTerm, plan.minimumTerm)
+		n.copiedTerm = log.CurrentTerm
 		return n.directory.installCopy(log, database)
 	})
 	if err != nil {

@@ -40,8 +40,10 @@ type node struct {
 	storedStatus memberStatus
 
 	directory *dataDirectory // used only by Open and Close
-	etcd      atomic.Pointer[etcdMember]
-	serving   sync.WaitGroup
+	// copiedTerm is the Raft term of the replica that Open has copied, or 0 for a new cluster.
+	copiedTerm uint64
+	etcd       atomic.Pointer[etcdMember]
+	serving    sync.WaitGroup
 
 	// closeMutex is read-locked by each recovery request, so that etcd and the
 	// files outlive it.
@@ -87,6 +89,7 @@ func startNode(config Config, terminate func(error)) (_ *node, err error) {
 	n.httpServer = &http.Server{
 		MaxHeaderBytes:    maximumMessageBytes,
 		Handler:           n,
+		ConnContext:       addConnectionToContext,
 		ReadHeaderTimeout: peerIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
@@ -162,7 +165,9 @@ func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var err error
 	switch etcd := n.etcd.Load(); {
 	case slices.Contains([]string{statusPath, plainReplicaPath, barrierReplicaPath, verificationPath}, request.URL.Path):
-		err = n.serveRecovery(writer, request, etcd)
+		if err = setTransferTimeout(request); err == nil {
+			err = n.serveRecovery(writer, request, etcd)
+		}
 	case etcd != nil:
 		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
 			request = request.Clone(request.Context())

@@ -47,6 +47,9 @@ var errUnknownPath = errors.New("the member does not serve this path")
 type peerClient struct {
 	config Config
 	client *http.Client
+	// idleTimeout doubles whenever it ends a transfer, because the sender first verifies and
+	// encodes a replica of any size. Only fetchReplica uses it.
+	idleTimeout time.Duration
 }
 
 func newPeerClient(config Config) (*peerClient, error) {
@@ -58,7 +61,7 @@ func newPeerClient(config Config) (*peerClient, error) {
 		return nil, err
 	}
 	roundTripper.DisableKeepAlives = true
-	return &peerClient{config: config, client: &http.Client{Transport: roundTripper}}, nil
+	return &peerClient{config: config, idleTimeout: peerIdleTimeout, client: &http.Client{Transport: roundTripper}}, nil
 }
 
 func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) (io.ReadCloser, error) {
@@ -134,28 +137,37 @@ func (c *peerClient) fetchStatus(ctx context.Context, peer Member) (status membe
 func (c *peerClient) fetchReplica(ctx context.Context, peer Member, path string, install func(raftLog, io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	idleTimer := time.AfterFunc(peerIdleTimeout, func() { cancel(fmt.Errorf("no data for %v", peerIdleTimeout)) })
+	timeout := c.idleTimeout
+	timeoutErr := fmt.Errorf("no data for %v", timeout)
+	defer func() {
+		if errors.Is(context.Cause(ctx), timeoutErr) {
+			c.idleTimeout = min(2*timeout, transferAcknowledgmentTimeout)
+		}
+	}()
+	idleTimer := time.AfterFunc(timeout, func() { cancel(timeoutErr) })
 	defer idleTimer.Stop()
 	body, err := c.sendRequest(ctx, peer, path)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	log, database, err := decodeReplica(idleReader{reader: io.LimitReader(body, maximumReplicaBytes), timer: idleTimer})
+	log, database, err := decodeReplica(idleReader{reader: io.LimitReader(body, maximumReplicaBytes), timer: idleTimer, timeout: timeout})
 	if err != nil {
 		return err
 	}
 	return install(log, database)
 }
 
-// idleReader restarts timer at each read.
+// idleReader runs timer during each read, so that the receiver's own work does not count.
 type idleReader struct {
-	reader io.Reader
-	timer  *time.Timer
+	reader  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r idleReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(peerIdleTimeout)
+	r.timer.Reset(r.timeout)
+	defer r.timer.Stop()
 	return r.reader.Read(buffer)
 }
 

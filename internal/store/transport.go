@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -21,10 +22,41 @@ const peerAcknowledgmentTimeout = 3 * time.Second
 // peerKeepAlive applies peerAcknowledgmentTimeout to the reader of a Raft stream, which sends no data.
 var peerKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
 
+// transferAcknowledgmentTimeout applies while a member sends its replica. The kernel also counts the
+// time with a zero window, and the receiver reads nothing while it decodes and writes the log.
+const transferAcknowledgmentTimeout = 2 * time.Minute
+
+type connectionKey struct{}
+
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// setTransferTimeout applies transferAcknowledgmentTimeout to the connection of request, which serves no other request.
+func setTransferTimeout(request *http.Request) error {
+	connection := request.Context().Value(connectionKey{}).(net.Conn)
+	for {
+		wrapper, isWrapper := connection.(interface{ NetConn() net.Conn })
+		if !isWrapper {
+			break
+		}
+		connection = wrapper.NetConn()
+	}
+	socket, err := connection.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	return setUserTimeout(socket, transferAcknowledgmentTimeout)
+}
+
 func setAcknowledgmentTimeout(_, _ string, socket syscall.RawConn) error {
+	return setUserTimeout(socket, peerAcknowledgmentTimeout)
+}
+
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 	var optionErr error
 	err := socket.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerAcknowledgmentTimeout.Milliseconds()))
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
 }

@@ -2,10 +2,13 @@ package store_test
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/store/storetest"
 )
@@ -34,4 +37,21 @@ func TestMembersIgnoreTheProxy(t *testing.T) {
 	c.stop(2)
 	c.writeRecords(1, 5)
 	c.verifyRecords(0)
+}
+
+// The receiver of a large log reads nothing while it decodes that.
+func TestReplicaTransferOutlastsABusyReceiver(t *testing.T) {
+	c := newCluster(t, 3)
+	// The database exceeds the socket buffers.
+	for index := range 40 {
+		waitUntil(t, "a write is confirmed", func() bool {
+			_, err := c.store(1).Client().Put(t.Context(), fmt.Sprint("large/", index), strings.Repeat("a", 1<<20))
+			return err == nil
+		})
+	}
+	requireSuccess(t, c.store(0).FetchDatabase(t.Context(), func(database io.Reader) error {
+		time.Sleep(11 * time.Second)
+		_, err := io.Copy(io.Discard, database)
+		return err
+	}))
 }
