@@ -107,10 +107,16 @@ func (gateway *Gateway) checkCoverage(overlayRevision int64, vm *ovgatev1.Stored
 		return ReasonOverloaded
 	case gateway.Report.OverlayRevision < overlayRevision, gateway.revisionLimit != 0 && gateway.revisionLimit < overlayRevision:
 		return ReasonOverlayPending
-	case !gateway.HeardHosts[vm.Location.Host]:
+	case !gateway.hearsHosts(vm.Location):
 		return ReasonHostUnheard
 	}
 	return ""
+}
+
+// hearsHosts includes the source of a paused VM, where it resumes if the migration is aborted.
+func (gateway *Gateway) hearsHosts(location *ovgatev1.Location) bool {
+	needsSource := location.State == ovgatev1.State_STATE_PAUSED && location.Source != ""
+	return gateway.HeardHosts[location.Host] && (!needsSource || gateway.HeardHosts[location.Source])
 }
 
 // computeTicketExpiry returns the gateway's uptime at which a ticket issued now must expire. The

@@ -124,7 +124,7 @@ func planOffers(target destination, user string, gateways []Gateway, now time.Ti
 			Tenant: target.vms[0].Tenant, User: user, Port: target.port, Service: target.service,
 		}
 		for _, vm := range target.vms {
-			if len(ticket.Targets) < maxTargetCount && gateway.HeardHosts[vm.Location.Host] {
+			if len(ticket.Targets) < maxTargetCount && gateway.hearsHosts(vm.Location) {
 				ticket.Targets = append(ticket.Targets, &ovgatev1.Target{Name: vm.Name, Vni: vm.Vni, Address: vm.Address, Location: vm.Location})
 			}
 		}

@@ -176,8 +176,16 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 	return loop.Request{ID: ticket.Id, Tenant: ticket.Tenant, User: ticket.User, Service: ticket.Service, Port: uint16(ticket.Port), Targets: targets}, nil
 }
 
-// selectTargets returns the ticket's VMs that exist, and are paused or on a host that answers the gateway.
-// No broker has checked the host for a conditional ticket, so that of a paused VM must then answer too.
+// findSilentHost returns a host that may run the VM at location and does not answer the gateway, if there is one.
+// A paused VM resumes on its source if the migration is aborted.
+func (inc *incarnation) findSilentHost(location model.Location) (name string, isFound bool) {
+	if owner := location.GetOwner(); location.State == model.StatePaused && owner != "" && !inc.isHostAnswering(owner) {
+		return owner, true
+	}
+	return location.Host.Name, !inc.isHostAnswering(location.Host.Name)
+}
+
+// selectTargets returns the ticket's VMs that exist, and whose hosts answer the gateway.
 func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.Target, failure *ovgatev1.Failure) {
 	failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, errors.New("the ticket has no valid target"))
 	for _, target := range ticket.Targets {
@@ -186,11 +194,12 @@ func (inc *incarnation) selectTargets(ticket *ovgatev1.Ticket) (targets []loop.T
 		if locationErr != nil || addressErr != nil || !address.Is4() || ticket.Port > math.MaxUint16 {
 			continue
 		}
-		switch location = inc.locations.applyLocation(location); {
+		location = inc.locations.applyLocation(location)
+		switch silentHost, hasSilentHost := inc.findSilentHost(location); {
 		case location.State == model.StateDeleted:
 			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_VM_GONE, fmt.Errorf("VM %s was stopped, deleted or lost", target.Name))
-		case (location.State == model.StateRunning || ticket.Conditions != nil) && !inc.isHostAnswering(location.Host.Name):
-			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("host %s does not answer on the gateway's data ports", location.Host.Name))
+		case hasSilentHost:
+			failure = newFailure(ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, fmt.Errorf("host %s does not answer on the gateway's data ports", silentHost))
 			failure.Cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
 		default:
 			targets = append(targets, loop.Target{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location})

@@ -56,7 +56,8 @@ func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
 	inc.locations.mutex.Lock()
 	location := inc.locations.table.GetLocation(vm)
 	inc.locations.mutex.Unlock()
-	return location, location.State == model.StatePaused || location.State == model.StateRunning && inc.isHostAnswering(location.Host.Name)
+	_, hasSilentHost := inc.findSilentHost(location)
+	return location, (location.State == model.StatePaused || location.State == model.StateRunning) && !hasSilentHost
 }
 
 // AdmitPublicSession implements public.Gateway.
