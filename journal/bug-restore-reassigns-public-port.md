@@ -10,7 +10,7 @@
 
 **Rejected.** Reporting every change of owner: a gateway that was cut off for a whole quarantine would evict the rightful owner.
 
-**Cost.** A restore no longer returns exactly to its backup for such a port; P2 ranks higher. The order of uses relies on the control nodes' clocks. A gateway's report can now unpublish a service, where it could only quarantine free ports. A quarantine that ends while a gateway has no stream is repeated.
+**Cost.** A restore no longer returns exactly to its backup for such a port; P2 ranks higher. The order of uses relies on the control nodes' clocks. A gateway's report can now unpublish a service, where it could only quarantine free ports.
 
 **Left.** Gateways keep this in memory. If none outlives the rollback, nobody knows the later use. One that started during the outage serves the backup's publication until another's report is stored.
 

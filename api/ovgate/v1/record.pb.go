@@ -39,6 +39,7 @@ type Record struct {
 	//	*Record_ReleasedPort
 	//	*Record_RestoredUnixUs
 	//	*Record_Authorities
+	//	*Record_ExpiredPortUseUnixMs
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -200,6 +201,15 @@ func (x *Record) GetAuthorities() *Signed {
 	return nil
 }
 
+func (x *Record) GetExpiredPortUseUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Record_ExpiredPortUseUnixMs); ok {
+			return x.ExpiredPortUseUnixMs
+		}
+	}
+	return 0
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -267,6 +277,11 @@ type Record_Authorities struct {
 	Authorities *Signed `protobuf:"bytes,31,opt,name=authorities,proto3,oneof"`
 }
 
+type Record_ExpiredPortUseUnixMs struct {
+	// The latest ReleasedPort.last_use_unix_ms of the quarantines that have ended.
+	ExpiredPortUseUnixMs int64 `protobuf:"varint,40,opt,name=expired_port_use_unix_ms,json=expiredPortUseUnixMs,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -292,6 +307,8 @@ func (*Record_ReleasedPort) isRecord_Body() {}
 func (*Record_RestoredUnixUs) isRecord_Body() {}
 
 func (*Record_Authorities) isRecord_Body() {}
+
+func (*Record_ExpiredPortUseUnixMs) isRecord_Body() {}
 
 type StoredToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -621,7 +638,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb9\x05\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xf3\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -637,7 +654,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"revocation\x12>\n" +
 	"\rreleased_port\x18\v \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12*\n" +
 	"\x10restored_unix_us\x18\x1e \x01(\x03H\x00R\x0erestoredUnixUs\x125\n" +
-	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x12%\n" +
+	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x128\n" +
+	"\x18expired_port_use_unix_ms\x18( \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"Z\n" +
@@ -753,6 +771,7 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_ReleasedPort)(nil),
 		(*Record_RestoredUnixUs)(nil),
 		(*Record_Authorities)(nil),
+		(*Record_ExpiredPortUseUnixMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -22,6 +22,8 @@ import (
 
 const (
 	releasedPortKey = "released-ports/"
+	// expiredPortUseKey holds a time up to which every use of a port has had its quarantine, whatever the setting is now.
+	expiredPortUseKey = "expired-port-use"
 	// publicationFeedKey names records that only the feed has.
 	publicationFeedKey    = "publications/"
 	maxAllowedSourceCount = 256
@@ -112,7 +114,7 @@ func (transaction *Transaction) PublishService(tenant, name string, request *ovg
 		if publication.PublicPort, err = transaction.selectPublicPort(service, publication.PublicPort, policy); err != nil {
 			return nil, err
 		}
-		publication.PreviousUseUnixMs = time.Now().Add(-policy.Quarantine).UnixMilli()
+		publication.PreviousUseUnixMs = max(time.Now().Add(-policy.Quarantine).UnixMilli(), transaction.GetEntry(expiredPortUseKey).Record.GetExpiredPortUseUnixMs())
 		if released := transaction.publications.released[publication.PublicPort]; released != nil {
 			publication.PreviousUseUnixMs = released.LastUseUnixMs
 			transaction.setRecord(formatPortKey(releasedPortKey, publication.PublicPort), nil)
@@ -240,8 +242,12 @@ func (state *State) HasLostPortUse(use *ovgatev1.ReleasedPort) bool {
 	if service := state.publications.byPort[use.Port]; service != nil {
 		return feed.ViolatesQuarantine(service.Tenant, service.Name, service.Publication, use)
 	}
-	released := state.publications.released[use.Port]
-	return released == nil || released.LastUseUnixMs < use.LastUseUnixMs
+	if released := state.publications.released[use.Port]; released != nil {
+		return released.LastUseUnixMs < use.LastUseUnixMs
+	}
+	// A gateway that predates the time of use reports only ports that it was serving.
+	expired := state.GetEntry(expiredPortUseKey).Record
+	return expired == nil || use.LastUseUnixMs > expired.GetExpiredPortUseUnixMs() || (use.Lost && use.LastUseUnixMs == 0)
 }
 
 // NewPortQuarantine returns a mutation that starts the quarantine of a port whose use the store has
@@ -315,9 +321,20 @@ func (janitor *PortJanitor) FindExpired(state *State, quarantine time.Duration, 
 	for port, released := range state.publications.released {
 		releasedSince[released] = getFirstObservation(janitor.releasedSince, released, now)
 		if now.Sub(releasedSince[released]) >= quarantine {
-			mutations = append(mutations, newDeletion(state, formatPortKey(releasedPortKey, port)))
+			// The limit keeps the time from a clock that was ahead from hiding later uses.
+			lastUseUnixMs := min(released.LastUseUnixMs, now.Add(-quarantine).UnixMilli())
+			mutations = append(mutations, newPortUseExpiry(lastUseUnixMs), newDeletion(state, formatPortKey(releasedPortKey, port)))
 		}
 	}
 	janitor.releasedSince = releasedSince
 	return mutations
+}
+
+func newPortUseExpiry(lastUseUnixMs int64) Mutation {
+	return func(transaction *Transaction) error {
+		if expired := transaction.GetEntry(expiredPortUseKey).Record; expired == nil || expired.GetExpiredPortUseUnixMs() < lastUseUnixMs {
+			transaction.setRecord(expiredPortUseKey, &ovgatev1.Record{Body: &ovgatev1.Record_ExpiredPortUseUnixMs{ExpiredPortUseUnixMs: lastUseUnixMs}})
+		}
+		return nil
+	}
 }

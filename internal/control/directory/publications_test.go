@@ -45,3 +45,31 @@ func TestPublicPortLifecycle(t *testing.T) {
 	requirePublish("another port", "db", &ovgatev1.Publication{PublicPort: 101}, success)
 	requirePublish("beyond the tenant's limit", "WEB", nil, connect.CodeResourceExhausted)
 }
+
+func TestGatewayThatMissedTheEndOfAQuarantineDoesNotRepeatIt(t *testing.T) {
+	transaction := newTenantTransaction(t, "10.0.0.0/24")
+	_, err := transaction.CreateService("red", &ovgatev1.Service{Name: "new", Overlay: "net", Port: 80})
+	requireCode(t, "create service", err, success)
+	now := time.Now()
+	use := &ovgatev1.ReleasedPort{Port: 100, Tenant: "red", Service: "old", LastUseUnixMs: now.Add(-time.Minute).UnixMilli()}
+	transaction.setReleasedPort(use)
+	var janitor PortJanitor
+	for _, age := range []time.Duration{time.Minute, 0} {
+		for _, mutation := range janitor.FindExpired(transaction.State, time.Minute, now.Add(-age)) {
+			requireCode(t, "end quarantine", transaction.Apply(mutation), success)
+		}
+	}
+	if transaction.HasLostPortUse(use) {
+		t.Error("the use counts as lost after its quarantine")
+	}
+	laterUse := &ovgatev1.ReleasedPort{Port: 100, Tenant: "red", Service: "other", LastUseUnixMs: use.LastUseUnixMs + 1}
+	if !transaction.HasLostPortUse(laterUse) {
+		t.Error("a later use does not count as lost")
+	}
+	raisedPolicy := PublicationPolicy{Zone: "example.com", FirstPort: 100, LastPort: 100, TenantPortLimit: 2, Quarantine: time.Hour}
+	_, err = transaction.PublishService("red", "new", nil, raisedPolicy)
+	requireCode(t, "publish", err, success)
+	if transaction.HasLostPortUse(use) || !transaction.HasLostPortUse(laterUse) {
+		t.Error("beside the new service, expected only the later use to count as lost")
+	}
+}
