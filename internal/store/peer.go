@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ const (
 
 const (
 	statusTimeout = 3 * time.Second
+	// logReadTimeout replaces statusTimeout once a member has completed its handshake. A running one reads its whole log.
+	logReadTimeout = 30 * time.Second
 	// peerIdleTimeout ends a transfer that makes no progress.
 	peerIdleTimeout = 10 * time.Second
 
@@ -88,7 +91,7 @@ func (c *peerClient) sendRequest(ctx context.Context, peer Member, path string) 
 // collectStatuses asks all peers concurrently. It returns the answers by name
 // and the failures of the rest, as soon as a leader or every peer has answered.
 func (c *peerClient) collectStatuses(ctx context.Context) (map[string]memberStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests sync.WaitGroup
 	var mutex sync.Mutex // guards statuses and failures
@@ -96,7 +99,12 @@ func (c *peerClient) collectStatuses(ctx context.Context) (map[string]memberStat
 	var failures error
 	for _, peer := range c.config.listPeers() {
 		requests.Go(func() {
-			status, err := c.fetchStatus(ctx, peer)
+			requestCtx, cancelRequest := context.WithCancel(ctx)
+			defer cancelRequest()
+			timer := time.AfterFunc(statusTimeout, cancelRequest)
+			defer timer.Stop()
+			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(logReadTimeout) }}
+			status, err := c.fetchStatus(httptrace.WithClientTrace(requestCtx, trace), peer)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

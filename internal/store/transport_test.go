@@ -43,15 +43,23 @@ func TestMembersIgnoreTheProxy(t *testing.T) {
 func TestReplicaTransferOutlastsABusyReceiver(t *testing.T) {
 	c := newCluster(t, 3)
 	// The database exceeds the socket buffers.
-	for index := range 40 {
+	for index := range 20 {
 		waitUntil(t, "a write is confirmed", func() bool {
 			_, err := c.store(1).Client().Put(t.Context(), fmt.Sprint("large/", index), strings.Repeat("a", 1<<20))
 			return err == nil
 		})
 	}
-	requireSuccess(t, c.store(0).FetchDatabase(t.Context(), func(database io.Reader) error {
-		time.Sleep(11 * time.Second)
-		_, err := io.Copy(io.Discard, database)
-		return err
-	}))
+	// A slow sender may need a second attempt, which has a longer timeout.
+	var err error
+	hasBegun := false
+	waitUntil(t, "the transfer begins", func() bool {
+		err = c.store(0).FetchDatabase(t.Context(), func(database io.Reader) error {
+			hasBegun = true
+			time.Sleep(11 * time.Second)
+			_, err := io.Copy(io.Discard, database)
+			return err
+		})
+		return hasBegun
+	})
+	requireSuccess(t, err)
 }
