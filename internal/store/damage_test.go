@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -188,6 +189,25 @@ func TestSingleMemberRefusesALogThatEndsEarly(t *testing.T) {
 	c.stop(0)
 	damageFile(t, c.findFile(0, logPattern), func(content []byte) {
 		clear(content[bytes.Index(content, damagedValue)/sectorBytes*sectorBytes:])
+	})
+	c.start(0)
+	c.requireWaiting("is damaged; restore a backup", 0)
+}
+
+func TestSingleMemberRefusesALogThatEndsEarlyAfterItsDatabase(t *testing.T) {
+	c := newCluster(t, 1)
+	c.stop(0)
+	// After a SIGKILL, the database lacks the last writes.
+	earlierDatabase, err := os.ReadFile(c.findFile(0, databasePattern))
+	requireSuccess(t, err)
+	c.startAndWait(0)
+	putKey(t, c.store(0), "key", strings.Repeat("a", 2*sectorBytes)+"first lost write")
+	c.writeRecords(0, 10)
+	requireSuccess(t, c.store(0).Backup(t.Context(), io.Discard)) // It waits for the last checksum.
+	c.stop(0)
+	requireSuccess(t, os.WriteFile(c.findFile(0, databasePattern), earlierDatabase, 0o600))
+	damageFile(t, c.findFile(0, logPattern), func(content []byte) {
+		clear(content[bytes.Index(content, []byte("first lost write"))/sectorBytes*sectorBytes:][:sectorBytes])
 	})
 	c.start(0)
 	c.requireWaiting("is damaged; restore a backup", 0)

@@ -113,6 +113,11 @@ func (d *dataDirectory) readReplica() (*storedReplica, error) {
 	if log.Checksums, err = readChecksums(path); err != nil {
 		return nil, err
 	}
+	// The database lags behind the log, so only the checksums show that a zeroed sector hides the last
+	// entries. A single member applies an entry after it has synced it, and has no copy of another's checksums.
+	if count := len(log.Checksums); len(d.config.Members) == 1 && count > 0 && log.Checksums[count-1].MinimumIndex > log.lastEntry().Index {
+		return nil, fmt.Errorf("log ends at index %d, but the member has applied index %d", log.lastEntry().Index, log.Checksums[count-1].MinimumIndex)
+	}
 	databasePath := datadir.ToBackendFileName(path)
 	// A snapshot from the leader keeps this name until etcd has installed it.
 	if pendingPath, err := snap.New(zap.NewNop(), datadir.ToSnapDir(path)).DBFilePath(log.Snapshot.Index); err == nil {
