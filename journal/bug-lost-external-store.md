@@ -6,6 +6,6 @@
 
 **Cause.** Only the opening checked for a lost store, and the bumped revision hid the rollback.
 
-**Fix.** Each quorum confirmation and each listing requires the schema version's key. Without it the node opens the store again, and waits like a restarted one. It costs one read for each listing.
+**Fix.** Each quorum confirmation and each listing requires the schema version's key. Without it the node opens the store again, and waits like a restarted one. So does a watch before it applies a deletion, or `etcdctl del --prefix` would reach the gateways as the deletion of every overlay and port. It costs one read for each listing and each such deletion.
 
-**Test.** `TestLossOfExternalRecordsEndsTheStore`.
+**Tests.** `TestLossOfExternalRecordsEndsTheStore`, `TestDeletionOfAnExternalStoreIsNoChangeOfItsRecords`.

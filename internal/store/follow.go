@@ -151,11 +151,25 @@ func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, 
 				return fmt.Errorf("watch from revision %d: %w", revision+1, err)
 			}
 			if update := convertWatchResponse(response); update.Revision >= revision {
+				if err := s.checkDeletions(ctx, update); err != nil {
+					return err
+				}
 				revision = update.Revision
 				apply(update)
 			}
 		}
 	}
+}
+
+// checkDeletions keeps the deletion of an external store from reading as that of its records.
+func (s *Store) checkDeletions(ctx context.Context, update Update) error {
+	if s.node != nil || !slices.ContainsFunc(update.Changes, func(change Change) bool { return change.Deleted }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := s.ConfirmQuorum(ctx)
+	return err
 }
 
 func convertWatchResponse(response clientv3.WatchResponse) Update {
