@@ -128,6 +128,9 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 }
 
 func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end context.CancelCauseFunc) (*incarnation, error) {
+	if err := p.config.Public.CheckMachine(); err != nil {
+		return nil, err
+	}
 	identity, err := mesh.NewIdentity()
 	if err != nil {
 		return nil, err
@@ -160,10 +163,15 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 	if err != nil {
 		return nil, err
 	}
-	if err := inc.createPublicServer(); err != nil {
+	if err = inc.createPublicServer(); err == nil {
+		err = inc.createLoops(listeners.data, ingressAddress, limits)
+	}
+	if err != nil {
+		// Otherwise the other gateways would wait for it as for a live backup.
+		inc.issueOwnVerdict(true)
 		return nil, err
 	}
-	return inc, inc.createLoops(listeners.data, ingressAddress, limits)
+	return inc, nil
 }
 
 // createLoops creates one loop for each socket, or none.

@@ -71,6 +71,17 @@ func (keeper *addressKeeper) findLink() error {
 	return nil
 }
 
+// checkPermission removes an address that no interface has.
+func (keeper *addressKeeper) checkPermission() error {
+	if keeper.interfaceName == "" {
+		return nil
+	}
+	if err := keeper.netlink.AddrDel(keeper.link, newLinkAddress(netip.AddrFrom4([4]byte{0, 0, 0, 1}))); errors.Is(err, unix.EPERM) {
+		return fmt.Errorf("change the addresses of public-interface %q, which needs CAP_NET_ADMIN: %w", keeper.interfaceName, err)
+	}
+	return nil
+}
+
 func newLinkAddress(address netip.Addr) *netlink.Addr {
 	return &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), ValidLft: addressLifetimeSeconds, PreferedLft: addressLifetimeSeconds}
 }

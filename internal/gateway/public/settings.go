@@ -46,3 +46,22 @@ func (settings *Settings) CountDescriptors() int {
 	}
 	return settings.MaxListenerCount
 }
+
+// CheckMachine fails if a Server would lack a capability or a suitable interface. It changes nothing, so it
+// can precede the registration, from which on other gateways count this one as their backup.
+func (settings *Settings) CheckMachine() error {
+	if settings.Address == "" {
+		return nil
+	}
+	socket, err := openRawSocket(netip.MustParseAddr(settings.Address))
+	if err != nil {
+		return err
+	}
+	socket.Close()
+	keeper := addressKeeper{interfaceName: settings.Interface}
+	if err := keeper.openSockets(); err != nil {
+		return err
+	}
+	defer keeper.closeSockets()
+	return keeper.checkPermission()
+}

@@ -1,0 +1,36 @@
+package published
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// The other gateway would count a registered one as its backup, and close its ports for the lack of an answer.
+func TestGatewayWithoutCapabilitiesDoesNotRegister(t *testing.T) {
+	testenv.RequireProgram(t, "setpriv")
+	if !runInNamespace(t) {
+		return
+	}
+	createBridge(t)
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "2")
+	c.RunSim("node", "stop", "gateway-1")
+	addresses := map[string]bool{}
+	for _, gateway := range c.ListGateways() {
+		addresses[gateway.IngressAddress] = true
+	}
+	for _, capability := range []string{"net_raw", "net_admin"} {
+		arguments := append([]string{"--bounding-set=-" + capability, harness.GetBinary(t, "ovgated"), "gateway"}, c.ListNodeFlags("gateway-1")...)
+		_, err := harness.Run(c.NewCommand("setpriv", append(arguments, "--public-address=10.88.0.101", "--public-interface=bridge0")...))
+		if name := "CAP_" + strings.ToUpper(capability); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("the start returned %v, expected an error that names %s", err, name)
+		}
+	}
+	for _, gateway := range c.ListGateways() {
+		if !addresses[gateway.IngressAddress] {
+			t.Errorf("%s has leased %s", gateway.Name, gateway.IngressAddress)
+		}
+	}
+}
