@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"golang.org/x/net/nettest"
@@ -249,6 +250,23 @@ func TestAbortResetsTheSocket(t *testing.T) {
 	}
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("got error %v, expected net.ErrClosed", err)
+	}
+}
+
+// Abort interrupts a Write before it ends the session.
+func TestCloseWriteDuringAbortSendsNoFin(t *testing.T) {
+	conn, _ := openSession(t)
+	conn.markClosed()
+	if err := conn.CloseWrite(); !errors.Is(err, net.ErrClosed) || conn.finSent {
+		t.Errorf("CloseWrite returned %v and sent Fin: %t, expected net.ErrClosed and no Fin", err, conn.finSent)
+	}
+}
+
+func TestReadFromReportsAWrappedEOF(t *testing.T) {
+	conn, _ := openSession(t)
+	truncation := &net.OpError{Op: "read", Err: io.EOF}
+	if _, err := conn.ReadFrom(iotest.ErrReader(truncation)); !errors.Is(err, truncation) {
+		t.Errorf("ReadFrom returned %v, expected %v", err, truncation)
 	}
 }
 

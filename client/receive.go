@@ -168,6 +168,8 @@ func (conn *Conn) handleFrames(input []byte) error {
 			conn.handleHeartbeat()
 		case frame.TypeReclaim:
 			err = conn.releaseCredit(received.Payload)
+		case frame.TypeRemainder:
+			err = conn.grantRemainder(received.Payload)
 		case frame.TypePaused:
 			conn.recordPause()
 		case frame.TypeReset:
@@ -228,6 +230,18 @@ func (conn *Conn) handleStreamFrame(received frame.Frame) error {
 	}
 	conn.readable.Broadcast()
 	return nil
+}
+
+// grantRemainder answers a Remainder frame.
+func (conn *Conn) grantRemainder(payload []byte) error {
+	size, err := frame.ParseCredit(payload)
+	if err == nil {
+		conn.mutex.Lock()
+		increment := conn.window.Extend(size)
+		conn.mutex.Unlock()
+		conn.queueFrame(frame.AppendCredit(nil, increment))
+	}
+	return err
 }
 
 // waitForData returns nil once bytes are queued. The caller holds the mutex.

@@ -245,6 +245,12 @@ func (conn *Conn) queueData(data []byte) {
 func (conn *Conn) CloseWrite() error {
 	conn.writeMutex.Lock()
 	defer conn.writeMutex.Unlock()
+	conn.mutex.Lock()
+	isClosed := conn.isClosed
+	conn.mutex.Unlock()
+	if isClosed {
+		return net.ErrClosed // Abort may have interrupted a Write, and not yet have ended the session.
+	}
 	return conn.sendFin()
 }
 
@@ -271,7 +277,8 @@ func (conn *Conn) ReadFrom(reader io.Reader) (total int64, err error) {
 		count, readErr := reader.Read(buffer)
 		written, err := conn.Write(buffer[:count])
 		total += int64(written)
-		if err != nil || errors.Is(readErr, io.EOF) {
+		// An error that wraps io.EOF reports a truncated source.
+		if err != nil || readErr == io.EOF {
 			return total, err
 		}
 		if readErr != nil {

@@ -145,7 +145,9 @@ func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 	output, outputErr := newSharedFile(outputFile)
 	timed := &timedWriter{Writer: output}
 	local.reader, local.writer, local.getOutputProgress = input, timed, timed.getStartTime
+	local.enlargeOutput = func() { enlargeOutput(output.raw) }
 	if outputErr == nil && output.isTCP() {
+		local.enlargeOutput = nil // The reset at this process's exit would discard the queue.
 		// Until the end of the guest's stream, every exit of this process sends a reset.
 		outputErr = output.SetLinger(0)
 		local.flushOutput = func() { waitUntilAcknowledged(output.raw) }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/rawsocket"
 )
 
@@ -45,6 +46,21 @@ func resetIfAcknowledged(raw syscall.RawConn) {
 		// An error means that the socket is closed.
 		_ = sharedFile{raw: raw}.SetLinger(0)
 	}
+}
+
+// enlargeOutput raises the capacity of a pipe or a Unix socket as far as this process may, which wakes a blocked write.
+func enlargeOutput(raw syscall.RawConn) {
+	// Other kinds of file keep their capacity.
+	_ = raw.Control(func(descriptor uintptr) {
+		const maxSize = 2 * frame.MaxWindow
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, maxSize)
+		current, err := unix.FcntlInt(descriptor, unix.F_GETPIPE_SZ, 0)
+		for size := maxSize; err == nil && size > current; size /= 2 {
+			if _, err := unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, size); err == nil {
+				return
+			}
+		}
+	})
 }
 
 // getLastSendTime returns the zero time if the socket is closed.

@@ -12,6 +12,7 @@ import (
 const canFindFin = false
 
 func hasReceivedFin(syscall.RawConn) bool       { return false }
+func enlargeOutput(syscall.RawConn)             {}
 func waitUntilAcknowledged(syscall.RawConn)     {}
 func resetIfAcknowledged(syscall.RawConn)       {}
 func getLastSendTime(syscall.RawConn) time.Time { return time.Time{} }

@@ -30,6 +30,8 @@ type localEnd struct {
 	closeWrite func() error
 	// flushOutput returns once a reset would discard no output. It may be nil.
 	flushOutput func()
+	// enlargeOutput lets the kernel hold more output that outlasts this process. It may be nil.
+	enlargeOutput func()
 	// getOutputProgress returns the time at which writer last passed on bytes. It may be nil.
 	getOutputProgress func() time.Time
 	// isInputComplete reports whether the source of reader has ended its stream in order. It may be nil.
@@ -132,6 +134,10 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 // it progresses after a guest's reset, and otherwise only briefly. uploading is nil if the upload has ended.
 func finishDownload(conn *client.Conn, local localEnd, uploading, downloading <-chan error) {
 	isComplete := conn.HasReceivedFin()
+	isDeliverable := isComplete || client.GetCode(conn.Err()) == client.CodeConnectionReset
+	if isDeliverable && local.enlargeOutput != nil {
+		local.enlargeOutput()
+	}
 	if isComplete {
 		// A program that is blocked in a write may never read.
 		mayBeBlocked := make(chan struct{})
@@ -149,7 +155,7 @@ func finishDownload(conn *client.Conn, local localEnd, uploading, downloading <-
 		case <-mayBeBlocked:
 		}
 	}
-	awaitsProgress := local.getOutputProgress != nil && (isComplete || client.GetCode(conn.Err()) == client.CodeConnectionReset)
+	awaitsProgress := local.getOutputProgress != nil && isDeliverable
 	for {
 		select {
 		case <-downloading: //nolint:errcheck // It repeats the session's error.

@@ -10,6 +10,7 @@
 // granted, both always read their socket and see Heartbeat, Credit and Reset without delay.
 // A gateway that is short of memory asks for unused credit with Reclaim. A client that has that much
 // credit gives it up, and answers Release with the same size. Subscribe moves the heartbeats to UDP.
+// Remainder asks for credit for the last bytes of a lost guest, so that Reset need not wait for a reader.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
@@ -47,7 +48,7 @@ const (
 type Type uint8
 
 // The frame types. Open, Opened, Reset and Witnesses carry the protobuf messages Open, Opened,
-// Failure and Witnesses. Credit, Reclaim and Release carry a 32-bit big-endian number of bytes.
+// Failure and Witnesses. Credit, Reclaim, Release and Remainder carry a 32-bit big-endian number of bytes.
 const (
 	TypeOpen Type = iota + 1
 	TypeOpened
@@ -61,6 +62,7 @@ const (
 	TypeReclaim
 	TypeRelease
 	TypeSubscribe
+	TypeRemainder
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
@@ -73,7 +75,7 @@ func AppendCredit(buffer []byte, increment int) []byte {
 	return AppendSize(buffer, TypeCredit, increment)
 }
 
-// AppendSize appends a Credit, Reclaim or Release frame.
+// AppendSize appends a Credit, Reclaim, Release or Remainder frame.
 func AppendSize(buffer []byte, frameType Type, size int) []byte {
 	return binary.BigEndian.AppendUint32(AppendHeader(buffer, frameType, 4), uint32(size))
 }
@@ -90,7 +92,7 @@ func AppendMessage(buffer []byte, frameType Type, message proto.Message) ([]byte
 	return append(AppendHeader(buffer, frameType, len(payload)), payload...), nil
 }
 
-// ParseCredit returns the number in the payload of a Credit, Reclaim or Release frame.
+// ParseCredit returns the number in the payload of a frame of AppendSize.
 func ParseCredit(payload []byte) (int, error) {
 	if len(payload) != 4 || payload[0] >= 0x80 {
 		return 0, fmt.Errorf("credit frame has payload %x, expected a 31-bit number", payload)

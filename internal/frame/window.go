@@ -70,6 +70,13 @@ func (window *Window) TakeIncrement() int {
 	return increment
 }
 
+// Extend grows the window by size bytes, up to MaxWindow, and returns the increment to send in a Credit frame.
+func (window *Window) Extend(size int) int {
+	extra := min(size, MaxWindow-window.Size())
+	window.growth += int32(extra)
+	return extra + window.TakeIncrement()
+}
+
 // MayGrow reports whether Consume with size decides on the window's growth.
 func (window *Window) MayGrow(size int) bool { return int(window.periodBytes)+size >= window.Size() }
 

@@ -57,6 +57,13 @@ func (c *Conn) handleReset(in *incoming) {
 	receive := &c.receive
 	switch {
 	case c.state == stateTimeWait:
+	case in.sequence == receive.next && receive.hasFin && c.send.queue.Len() == 0 && !in.flags.Contains(header.TCPFlagAck):
+		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
+		// answers the ACK of a resume, which changes nothing, or the FIN, which completes the connection.
+		receive.repeatsLeft = 0
+		if c.send.isFinQueued {
+			c.finishConnection(stateClosed, nil)
+		}
 	case in.sequence == receive.next:
 		c.finishConnection(stateClosed, ErrReset)
 	case in.sequence.InRange(receive.next-1, receive.edge+1):

@@ -26,7 +26,7 @@ func requireSocketReset(t *testing.T, socket io.Reader) {
 	}
 }
 
-func abortAfterAcknowledgment(t *testing.T, server *net.TCPConn) {
+func waitUntilAcknowledged(t *testing.T, server *net.TCPConn) {
 	harness.WaitUntil(t, harness.IOTimeout, func() (pendingErr error) {
 		controlSocket(t, server, func(descriptor int) error {
 			size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
@@ -37,6 +37,10 @@ func abortAfterAcknowledgment(t *testing.T, server *net.TCPConn) {
 		})
 		return pendingErr
 	})
+}
+
+func abortAfterAcknowledgment(t *testing.T, server *net.TCPConn) {
+	waitUntilAcknowledged(t, server)
 	require(t, errors.Join(server.SetLinger(0), server.Close()))
 }
 

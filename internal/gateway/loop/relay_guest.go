@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 )
 
@@ -80,6 +81,10 @@ func (s *relay) AbortGuest() {
 		s.guest.abort()
 		s.guest = nil
 	}
+}
+
+func (s *relay) RequestCredit(size int) {
+	s.client.SendControl(frame.AppendSize(nil, frame.TypeRemainder, size))
 }
 
 func (s *relay) handleGuestConnected() {

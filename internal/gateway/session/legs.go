@@ -54,6 +54,8 @@ type Owner interface {
 	// AdmitOutput returns how many of size bytes the next Client.SendData may have. If that is
 	// zero, the owner calls Session.Flush once the client leg takes more.
 	AdmitOutput(size int) int
+	// RequestCredit asks a client that has frames to take size more bytes, whether or not they are read.
+	RequestCredit(size int)
 	// ScheduleTimer requests a call of Session.OnTimer at due or earlier.
 	ScheduleTimer(due time.Duration)
 	// RecordSummary is called once, before the session gives up its guest leg and its buffered bytes.

@@ -69,6 +69,7 @@ type Session struct {
 	// isClientUnreachable is set while an idle or failed session waits beyond its usual timeout.
 	isClientUnreachable bool
 	isEvicted           bool
+	hasRequestedCredit  bool
 }
 
 // Start enters Connecting, for at most timeout. The owner then connects to the first target.
@@ -184,10 +185,14 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 		s.finishGuestClosing(now)
 	case !s.isRelaying():
 	case isReset && !s.ToClient.HasEnded && !s.isDiscarding:
+		s.guestFailure = NewReset(guestResetMessage)
 		s.enterState(GuestReset, now)
 	default:
-		// A guest that has closed and forgotten its socket answers any segment with a RST, also the
-		// client's FIN or the ACK of a resume. That only means that it takes no more bytes.
+		// A client that has closed only waits for the acknowledgment of its bytes.
+		if isReset && (s.state == Open || !s.ToGuest.HasEnded || s.ToGuest.Queued() > 0) {
+			s.guestFailure = NewReset(guestResetMessage)
+		}
+		s.isDelivered = s.guestFailure == nil
 		s.enterState(Flushing, now)
 	}
 	s.checkCompletion(now)
@@ -269,7 +274,7 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
 	case s.state == Failed:
 		s.release()
-	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
+	case loss == LossTimeout && isInputKept:
 		s.reason = reasonClientTimeout
 		s.continueWithoutClient(now)
 		if s.state == Orphaned && s.account.limits.IsDraining() {
@@ -309,26 +314,25 @@ func (s *Session) isRelaying() bool { return s.state >= Open && s.state <= Orpha
 
 // checkCompletion gives the client its result if the present state has nothing more to wait for.
 func (s *Session) checkCompletion(now time.Duration) {
-	if s.state == Flushing {
-		s.isDelivered = s.ToGuest.HasEnded && s.ToGuest.Queued() == 0
-		if s.mayBlockClient() {
-			// A client that reads only after its write would wait forever.
-			s.enterState(GuestReset, now)
-		}
+	if s.state == Flushing && s.mayBlockClient() {
+		// A client that reads only after its write would wait forever.
+		s.enterState(GuestReset, now)
 	}
 	switch {
-	case s.state <= Open || s.state >= GuestClosing || !s.IsFlushed():
+	case s.state <= Open || s.state >= GuestClosing:
+	case !s.IsFlushed():
+		if s.guestFailure != nil && !s.hasRequestedCredit {
+			// The failure then waits for the client's process, and not for its reader.
+			s.hasRequestedCredit = true
+			s.owner.RequestCredit(s.backlog.Len())
+		}
 	case !s.client.CanEnd():
 		s.schedulePoll(now)
-	case s.state == GuestReset || s.guestFailure != nil || (s.state == Flushing && s.ToGuest.Queued() > 0):
-		s.reportGuestFailure(now)
+	case s.guestFailure != nil:
+		s.Fail(s.guestFailure, now)
 	case s.isDelivered:
 		s.reportSuccess(now)
 	}
-}
-
-func (s *Session) reportGuestFailure(now time.Duration) {
-	s.Fail(cmp.Or(s.guestFailure, NewReset(guestResetMessage)), now)
 }
 
 // reportSuccess requires that the guest has acknowledged the client's whole stream, and that the

@@ -35,6 +35,7 @@ type script struct {
 	unreachableSince time.Duration
 	queuedSize       int
 	summaryCount     int
+	requestCount     int
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
@@ -57,6 +58,7 @@ func (s *script) recordUnless(isClosed bool, action string) {
 func (s *script) SendData([]byte)      { s.recordUnless(s.isClientClosed, "data") }
 func (s *script) SendFin()             { s.recordUnless(s.isClientClosed, "fin") }
 func (*script) SendCredit(int, int)    {}
+func (s *script) RequestCredit(int)    { s.requestCount++ }
 func (*script) ReclaimCredit(int) bool { return false }
 func (s *script) GetQueuedSize() int   { return s.queuedSize }
 func (s *script) CanEnd() bool         { return !s.isPlain || s.queuedSize == 0 }
@@ -164,6 +166,14 @@ var events = map[string]func(*script){
 		s.OnClientCredit(1, s.now)
 	},
 
+	// The client answers a request for credit, although it does not read.
+	"remainder": func(s *script) {
+		if s.requestCount == 1 {
+			s.isBlocked = false
+			s.OnClientCredit(1, s.now)
+		}
+	},
+
 	"plain":       func(s *script) { s.isPlain = true },
 	"unread-fin":  func(s *script) { s.hasUnreadFin = true },
 	"queued-more": func(s *script) { s.queuedSize = 2 },
@@ -229,7 +239,7 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
-			"eof": "Orphaned", "rst abort": reset, "timed-out": "Orphaned", "fail evict": failed, "stop": stopped,
+			"eof": "Orphaned", "rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
 		}},
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
 			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
@@ -310,11 +320,14 @@ func TestScripts(t *testing.T) {
 		"an orphan does not wait for a guest that only writes": {
 			"connected data fin eof 1h guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
 		},
-		"a complete upload outlasts its client's timeout": {
-			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
+		"an unconfirmed upload ends at its client's timeout": {
+			"connected data fin close unreachable 119s => guest-data guest-fin Delivering", "1s => guest-rst release:client_timeout Closed",
+		},
+		"a complete upload outlasts its plain client's timeout": {
+			"plain connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
 		},
 		"a complete upload of a vanished client holds up a drain for one client timeout": {
-			"connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
+			"plain connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
 		},
 		"a complete upload outlasts a plain client's RST": {
 			"plain connected data unread-fin rst 24h => guest-data Orphaned",
@@ -324,9 +337,17 @@ func TestScripts(t *testing.T) {
 			"plain paused unread-fin rst 4m =>", "running connected data fin ack-all => guest-data guest-fin GuestClosing",
 		},
 		"a complete download outlasts the guest's RST": {
-			"connected blocked guest-data guest-fin guest-rst 24h => Flushing", "credit 24h => data fin", "fin => success ClientClosing",
+			"connected blocked guest-data guest-fin guest-rst 24h => Flushing", "credit => data fin connection_reset Failed",
 		},
-		"a RST may acknowledge the FIN that follows the guest's": {"connected guest-fin fin guest-rst => fin guest-fin success ClientClosing"},
+		"a RST after the guest's FIN reaches an idle client": {"connected guest-fin guest-rst => fin connection_reset Failed"},
+		"a RST after both FINs is no success": {
+			"connected data ack-data guest-fin fin guest-rst => guest-data fin guest-fin connection_reset Failed",
+		},
+		"a guest's RST does not wait for a reader": {"connected blocked guest-data guest-rst remainder => data connection_reset Failed"},
+		"a lost VM does not wait for a reader": {
+			"connected blocked guest-data guest-fin fail remainder => guest-rst data fin vm_gone Failed",
+		},
+		"an orderly end waits for the reader": {"connected blocked guest-data guest-fin fin ack-all guest-closed remainder => guest-fin Flushing"},
 		"undeliverable bytes fail the session after the complete download": {
 			"connected blocked guest-data guest-fin guest-rst data 24h => Flushing", "credit => data fin connection_reset Failed",
 		},

@@ -96,7 +96,7 @@ func (s *Session) handleTimeout(now time.Duration) {
 	case Orphaned:
 		s.checkProgress(now)
 	case GuestReset:
-		s.reportGuestFailure(now)
+		s.Fail(s.guestFailure, now)
 	case GuestClosing:
 		s.finishGuestClosing(now)
 	case ClientClosing:

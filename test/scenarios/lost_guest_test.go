@@ -1,0 +1,81 @@
+package scenarios
+
+import (
+	"net"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// Each client reads only after it has learned of the failure, and must still get every acknowledged byte.
+func TestGuestsLossReachesAClientThatDoesNotRead(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	shared := startCluster(t)
+	for name, test := range map[string]struct {
+		hasFin, isForgotten bool
+		code                client.Code
+	}{
+		"abort":            {false, false, client.CodeConnectionReset},
+		"abort-after-fin":  {true, false, client.CodeConnectionReset},
+		"delete-after-fin": {true, false, client.CodeVMGone},
+		"delete-forgotten": {true, true, client.CodeVMGone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := shared.WithTest(t)
+			g := createGuest(t, c, name)
+			library := openWithLibrary(t, c.NewClient(client.Options{}), name)
+			libraryServer := g.accept(t)
+			conn := library.endpoint.(*client.Conn)
+			library.wait = func() error {
+				<-conn.Done()
+				return conn.Err()
+			}
+			connect := startConnect(t, c.NewOvgateCommand("connect", "--half-close-timeout=0", name, strconv.Itoa(guestPort)))
+			sessions := []struct {
+				user   clientEnd
+				server *net.TCPConn
+				// size exceeds the client's buffers, so the gateway holds a part.
+				size     int64
+				download *transfer
+			}{{library, libraryServer, 80_000, nil}, {connect, g.accept(t), 140_000, nil}}
+			for index := range sessions {
+				session := &sessions[index]
+				_, session.download = newTransfers(session.user, session.server)
+				require(t, session.download.send(session.size))
+				if test.hasFin {
+					require(t, session.server.CloseWrite())
+				}
+				waitUntilAcknowledged(t, session.server)
+				if test.isForgotten {
+					require(t, closeSender(session.server))
+				} else if test.code == client.CodeConnectionReset {
+					abortAfterAcknowledgment(t, session.server)
+				}
+			}
+			if test.isForgotten {
+				time.Sleep(3 * time.Second) // The guest forgets its sockets, and answers the resume with a RST.
+				c.RequireMigration(name, shortBlackout)
+			}
+			if test.code == client.CodeVMGone {
+				c.RunSim("vm", "delete", name)
+			}
+			for _, session := range sessions {
+				if err := waitForResult(t, harness.IOTimeout, session.user.wait); err == nil || !strings.Contains(err.Error(), string(test.code)) {
+					t.Errorf("the session ended with %v, expected %s", err, test.code)
+				}
+				if test.hasFin {
+					require(t, session.download.receiveRest(session.size))
+				} else {
+					require(t, session.download.receive(session.size))
+				}
+			}
+		})
+	}
+}
