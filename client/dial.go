@@ -342,6 +342,10 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 		conn.failSession(CodeGatewayLost, "send ticket to gateway %s: %v", conn.info.Gateway, err)
 	}
 	conn.transport.stream = rawsocket.Wrap(conn.transport.Conn)
+	if conn.monitor.options.ClientTimeout < 2*frame.SuspectedInterval {
+		// Withheld heartbeats must not use up the timeout.
+		conn.queueFrame(frame.AppendHeader(nil, frame.TypeSuspected, 0))
+	}
 	go conn.receiveFrames()
 
 	failAsCancelled := func() { conn.failSession(CodeConnectionReset, "cancelled while waiting for the guest") }

@@ -101,8 +101,9 @@ func (monitor *monitor) getRotationAuthorities() *rotationAuthorities {
 	return nil
 }
 
-// add is called by conn's receiving goroutine after silenceThreshold without a frame.
-func (monitor *monitor) add(conn *Conn) {
+// add is called by conn's receiving goroutine after silenceThreshold without a frame, or after a
+// Suspected frame. heardAt is the time of the last frame.
+func (monitor *monitor) add(conn *Conn, heardAt time.Duration) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	current := monitor.watches[conn.info.Incarnation]
@@ -111,7 +112,7 @@ func (monitor *monitor) add(conn *Conn) {
 		monitor.watches[current.incarnation] = current
 		go monitor.runWatch(current)
 	}
-	start := readClock() - silenceThreshold
+	start := max(readClock()-silenceThreshold, heardAt)
 	current.sessions[conn] = &silence{
 		start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn),
 		readTCPState: func() (tcpState, bool) { return readTCPState(conn.transport.Conn) },

@@ -92,7 +92,7 @@ func TestUnopenedSessionKeepsTheWitnessesOfOthers(t *testing.T) {
 	check(t, err)
 	unopened := newConn(socket, client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY), client.monitor, conn.Info())
 	unopened.brokerWitnesses, unopened.gatewayWitnesses = internEndpoints(nil), internEndpoints(nil)
-	client.monitor.add(unopened)
+	client.monitor.add(unopened, 0)
 	defer client.monitor.remove(unopened)
 	// A query that is in progress must not deliver the verdict.
 	time.Sleep(2 * queryInterval)

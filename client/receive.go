@@ -75,7 +75,7 @@ func (conn *Conn) receiveFrames() {
 			conn.setSocketReadDeadline(readClock() + recheckDuration)
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			if !isSilent {
-				conn.monitor.add(conn)
+				conn.monitor.add(conn, armedAt)
 			}
 			isSilent = true
 			err = conn.transport.SetReadDeadline(time.Time{})
@@ -166,6 +166,8 @@ func (conn *Conn) handleFrames(input []byte) error {
 			err = conn.handleStreamFrame(received)
 		case frame.TypeHeartbeat:
 			conn.handleHeartbeat()
+		case frame.TypeSuspected:
+			conn.setSocketReadDeadline(readClock()) // The next silence starts at once.
 		case frame.TypeReclaim:
 			err = conn.releaseCredit(received.Payload)
 		case frame.TypeRemainder:

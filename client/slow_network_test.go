@@ -63,3 +63,15 @@ func TestSlowLookupDoesNotPreventDatagramQueries(t *testing.T) {
 	receive(t, conn.Done())
 	expectCode(t, conn.Err(), CodeGatewayLost)
 }
+
+func TestSuspectedFramesDoNotDelayAVerdict(t *testing.T) {
+	t.Parallel()
+	cluster, witness := newFakeCluster(t), startWitness(t)
+	witness.verdict.Store(signVerdict(t, cluster.control, testIncarnation))
+	conn, leg := cluster.openSession(cluster.newClient(Options{ClientTimeout: frame.SuspectedInterval}))
+	leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
+	for end := time.Now().Add(testTimeout / 3); conn.Err() == nil && time.Now().Before(end); time.Sleep(silenceThreshold / 4) {
+		_, _ = leg.Write(encodeFrame(frame.TypeSuspected, nil)) // The verdict resets the leg.
+	}
+	expectCode(t, conn.Err(), CodeGatewayLost)
+}

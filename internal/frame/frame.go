@@ -11,6 +11,8 @@
 // A gateway that is short of memory asks for unused credit with Reclaim. A client that has that much
 // credit gives it up, and answers Release with the same size. Subscribe moves the heartbeats to UDP.
 // Remainder asks for credit for the last bytes of a lost guest, so that Reset need not wait for a reader.
+// A gateway that may be suspected sends Heartbeat only after SuspectedInterval. If the client has
+// sent Suspected, it sends that instead at the usual interval, and the client still asks the witnesses.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
@@ -42,6 +44,8 @@ const (
 	InitialCredit = 64 << 10
 	// HeartbeatInterval is the longest time for which a gateway sends nothing in a session without a subscription.
 	HeartbeatInterval = 2 * time.Second
+	// SuspectedInterval makes clients ask the witnesses, for longer than a verdict takes.
+	SuspectedInterval = 8 * time.Second
 )
 
 // Type identifies the meaning of a frame's payload.
@@ -63,6 +67,7 @@ const (
 	TypeRelease
 	TypeSubscribe
 	TypeRemainder
+	TypeSuspected
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.

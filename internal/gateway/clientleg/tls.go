@@ -25,6 +25,8 @@ type tlsLeg struct {
 	lastSend  time.Duration
 	// subscribedInterval is zero unless the client has a subscription.
 	subscribedInterval time.Duration
+	// acceptsSuspected is set once the client has sent a Suspected frame.
+	acceptsSuspected bool
 }
 
 // NewTLS takes over a connection whose Open frame has been read, or closes it. Any goroutine may call it.
@@ -137,6 +139,8 @@ func (leg *tlsLeg) handleFrame(received frame.Frame) error {
 			leg.subscribedInterval, leg.lastSend = 0, leg.group.getTime()
 			leg.handler.OnClientUnsubscribe()
 		}
+	case frame.TypeSuspected:
+		leg.acceptsSuspected = true
 	case frame.TypeReset:
 		leg.handler.OnClientLoss(session.LossAbort)
 	case frame.TypeOpen, frame.TypeOpened:
@@ -164,12 +168,15 @@ func (leg *tlsLeg) ReclaimCredit(size int) bool {
 }
 
 func (leg *tlsLeg) SendHeartbeat(interval time.Duration) time.Duration {
-	now := leg.group.getTime()
+	now, frameType := leg.group.getTime(), frame.TypeHeartbeat
+	if interval == frame.SuspectedInterval && leg.acceptsSuspected {
+		interval, frameType = frame.HeartbeatInterval, frame.TypeSuspected
+	}
 	interval += max(0, leg.subscribedInterval-frame.HeartbeatInterval)
 	if due := leg.lastSend + interval; now < due {
 		return due
 	}
-	leg.sendEmptyFrame(frame.TypeHeartbeat)
+	leg.sendEmptyFrame(frameType)
 	return now + interval
 }
 

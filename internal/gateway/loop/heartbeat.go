@@ -9,9 +9,6 @@ import (
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-// suspectHeartbeatInterval makes clients ask the witnesses, for longer than a verdict takes.
-const suspectHeartbeatInterval = 8 * time.Second
-
 var (
 	pausedFrame    = frame.AppendHeader(nil, frame.TypePaused, 0)
 	heartbeatFrame = frame.AppendHeader(nil, frame.TypeHeartbeat, 0)
@@ -108,7 +105,7 @@ func (s *relay) releaseSubscriber() {
 func (s *relay) sendHeartbeat() time.Duration {
 	interval := frame.HeartbeatInterval - timerResolution
 	if s.loop.config.Gateway.MayBeSuspected() {
-		interval = suspectHeartbeatInterval
+		interval = frame.SuspectedInterval
 	}
 	if s.machine.IsClientUnreachable() {
 		s.releaseSubscriber()
