@@ -18,8 +18,13 @@ import (
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
-// maxWitnessCount is the number of gateways, and of control nodes, that clients are told to ask for verdicts.
-const maxWitnessCount = 5
+const (
+	// minWitnessCount is the number of gateways, and of control nodes, that clients are told to ask for verdicts.
+	// It grows to a majority of the role's nodes, which overlaps every quorum.
+	minWitnessCount = 5
+	// maxWitnessListSize leaves room in one frame for the other role and for two CA certificates.
+	maxWitnessListSize = frame.MaxControlSize / 3
+)
 
 type heardHosts struct {
 	version uint64
@@ -120,13 +125,15 @@ func (inc *incarnation) refreshWitnesses() {
 	for _, role := range []ovgatev1.Role{ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_CONTROL} {
 		peers := inc.mesh.ListPeers(role)
 		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })
+		var endpoints []string
 		listed := map[string]bool{}
 		for _, peer := range peers {
-			if !listed[peer.Name] && len(listed) < maxWitnessCount {
+			if !listed[peer.Name] {
 				listed[peer.Name] = true
-				witnesses.Endpoints = append(witnesses.Endpoints, peer.Registration.ClientEndpoint)
+				endpoints = append(endpoints, peer.Registration.ClientEndpoint)
 			}
 		}
+		witnesses.Endpoints = append(witnesses.Endpoints, selectWitnesses(endpoints)...)
 	}
 	encoded, err := frame.AppendMessage(nil, frame.TypeWitnesses, witnesses)
 	if err != nil {
@@ -134,6 +141,18 @@ func (inc *incarnation) refreshWitnesses() {
 	} else if previous := inc.peers.witnesses.Load(); !bytes.Equal(encoded, previous.encoded) {
 		inc.peers.witnesses.Store(&witnessFrame{version: previous.version + 1, encoded: encoded})
 	}
+}
+
+// selectWitnesses returns a prefix of the endpoints of one role's other nodes.
+func selectWitnesses(endpoints []string) []string {
+	const encodingOverhead = 3
+	count, size := min(max(minWitnessCount, len(endpoints)/2+1), len(endpoints)), 0
+	for index, endpoint := range endpoints[:count] {
+		if size += len(endpoint) + encodingOverhead; size > maxWitnessListSize {
+			return endpoints[:index]
+		}
+	}
+	return endpoints[:count]
 }
 
 // GetWitnesses implements loop.Gateway.
