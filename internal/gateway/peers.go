@@ -15,6 +15,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
@@ -46,6 +47,8 @@ type peerViews struct {
 	changed wait.Signal
 	// contactVersion is that of the mesh at the last refreshHeardHosts.
 	contactVersion uint64
+	// initialCAPEM has the authorities of the first refreshWitnesses. An offline client may miss a whole rotation.
+	initialCAPEM []byte
 }
 
 func (views *peerViews) initialize() {
@@ -121,7 +124,7 @@ func (inc *incarnation) refreshHeardHosts() {
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is
 // stable, so that the load spreads and the list changes only when a listed node does.
 func (inc *incarnation) refreshWitnesses() {
-	witnesses := &ovgatev1.Witnesses{VerdictCaPem: inc.credentials.GetRotationCAPEM(), LatestRevocationUnix: inc.subscription.GetLatestRevocation()}
+	witnesses := &ovgatev1.Witnesses{VerdictCaPem: inc.peers.getVerdictCAPEM(inc.credentials), LatestRevocationUnix: inc.subscription.GetLatestRevocation()}
 	for _, role := range []ovgatev1.Role{ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_CONTROL} {
 		peers := inc.mesh.ListPeers(role)
 		slices.SortFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.Incarnation^inc.id, b.Incarnation^inc.id) })
@@ -141,6 +144,17 @@ func (inc *incarnation) refreshWitnesses() {
 	} else if previous := inc.peers.witnesses.Load(); !bytes.Equal(encoded, previous.encoded) {
 		inc.peers.witnesses.Store(&witnessFrame{version: previous.version + 1, encoded: encoded})
 	}
+}
+
+// getVerdictCAPEM returns nil if every session trusts the authorities of credentials already.
+func (views *peerViews) getVerdictCAPEM(credentials *pki.Credentials) []byte {
+	if views.initialCAPEM == nil {
+		views.initialCAPEM = credentials.CAPEM()
+	}
+	if caPEM := credentials.CAPEM(); !bytes.Equal(caPEM, views.initialCAPEM) {
+		return caPEM
+	}
+	return credentials.GetRotationCAPEM()
 }
 
 // selectWitnesses returns a prefix of the endpoints of one role's other nodes.

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/pki"
 )
 
 func TestWitnessesOverlapEveryQuorum(t *testing.T) {
@@ -16,5 +19,29 @@ func TestWitnessesOverlapEveryQuorum(t *testing.T) {
 	}
 	if size := len(strings.Join(selectWitnesses(slices.Repeat([]string{strings.Repeat("a", 259)}, 100)), "")); size > maxWitnessListSize {
 		t.Errorf("long names take %d bytes, expected at most %d", size, maxWitnessListSize)
+	}
+}
+
+func TestWitnessesNameAReplacedCA(t *testing.T) {
+	var generations [2]*pki.Credentials
+	for index := range generations {
+		authority, err := pki.NewAuthority()
+		if err != nil {
+			t.Fatal(err)
+		}
+		files, err := authority.Issue(ovgatev1.Role_ROLE_GATEWAY, "gateway-0")
+		if err == nil {
+			generations[index], err = pki.NewCredentials(files)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var views peerViews
+	if caPEM := views.getVerdictCAPEM(generations[0]); caPEM != nil {
+		t.Errorf("the list before a replacement has %q, expected no CA", caPEM)
+	}
+	if caPEM := views.getVerdictCAPEM(generations[1]); !slices.Equal(caPEM, generations[1].CAPEM()) {
+		t.Errorf("the list after a replacement has %q, expected the new CA", caPEM)
 	}
 }
