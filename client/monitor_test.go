@@ -320,20 +320,26 @@ func TestAddressChangeNeedsUnansweredRetransmissions(t *testing.T) {
 	const changeTime, stallTime, testDuration = 10 * time.Second, 30 * time.Second, time.Minute
 	for name, test := range map[string]struct {
 		// timeoutCount applies from stallTime on.
-		timeoutCount      int
+		timeoutCount int
+		// isRetransmitting adds a timeout every 2 s.
+		isRetransmitting  bool
 		isAcknowledged    bool
 		expectedResetTime time.Duration
 	}{
-		"nothing sent":                {0, false, 0},
-		"one lost window probe":       {1, false, 0},
-		"ACKs between the timeouts":   {3, true, 0},
-		"retransmissions without ACK": {2, false, stallTime + addressChangeDelay},
+		"nothing sent":                {0, false, false, 0},
+		"one lost window probe":       {1, false, false, 0},
+		"ACKs between the timeouts":   {3, true, true, 0},
+		"retransmissions without ACK": {2, true, false, stallTime + addressChangeDelay},
+		"backoff after an outage":     {6, false, false, 0},
 	} {
 		var now, resetTime, probeTime time.Duration
 		state := &silence{clientAddress: "192.0.2.1", readTCPState: func() (tcpState, bool) {
 			result := tcpState{readAt: now}
 			if now >= stallTime {
 				result.timeoutCount = test.timeoutCount
+			}
+			if now >= stallTime && test.isRetransmitting {
+				result.timeoutCount += int((now - stallTime) / (2 * time.Second))
 			}
 			if test.isAcknowledged {
 				result.acknowledgedAt = now.Truncate(2 * time.Second)

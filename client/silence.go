@@ -40,7 +40,9 @@ type silence struct {
 	// checkedAt is the time of the last tcpState. stalledAt is 0, or the time of the first one since
 	// changedAt and since the last ACK that had a timeout.
 	checkedAt, stalledAt time.Duration
-	isRTOCapped          bool
+	// stalledCount is the timeoutCount at stalledAt.
+	stalledCount int
+	isRTOCapped  bool
 }
 
 type action uint8
@@ -57,13 +59,16 @@ func (silence *silence) markActive(now time.Duration) {
 	silence.activeAt = cmp.Or(silence.activeAt, now)
 }
 
+func isDifferentAddress(current, original string) bool {
+	return current != "" && original != "" && current != original
+}
+
 // findNewAddress returns the client's address if the network works and that is not the session's.
 func (silence *silence) findNewAddress(now time.Duration, evidence evidence) string {
-	differs := func(current, original string) bool { return current != "" && original != "" && current != original }
 	switch {
-	case now-evidence.gatewayAnsweredAt < 2*queryTimeout && differs(evidence.clientAddress, silence.clientAddress):
+	case now-evidence.gatewayAnsweredAt < 2*queryTimeout && isDifferentAddress(evidence.clientAddress, silence.clientAddress):
 		return evidence.clientAddress
-	case now-evidence.answeredAt < 2*queryTimeout && differs(evidence.localAddress, silence.localAddress):
+	case now-evidence.answeredAt < 2*queryTimeout && isDifferentAddress(evidence.localAddress, silence.localAddress):
 		return evidence.localAddress
 	}
 	return ""
@@ -72,7 +77,8 @@ func (silence *silence) findNewAddress(now time.Duration, evidence evidence) str
 // checkPeerUnreachable reports whether the kernel has retransmitted for addressChangeDelay without an
 // ACK. Another address alone proves nothing, since a NAT with several addresses can give the queries
 // another one than the session. Neither does an old ACK, since a late process may have sent no probe.
-func (silence *silence) checkPeerUnreachable(now time.Duration) bool {
+// Unless the local address has changed too, the timeouts of an earlier outage do not count.
+func (silence *silence) checkPeerUnreachable(now time.Duration, localAddress string) bool {
 	if now-silence.checkedAt < tcpCheckInterval {
 		return false
 	}
@@ -85,7 +91,10 @@ func (silence *silence) checkPeerUnreachable(now time.Duration) bool {
 		silence.stalledAt = 0
 		return false
 	case silence.stalledAt == 0 || state.acknowledgedAt >= silence.stalledAt:
-		silence.stalledAt = state.readAt
+		silence.stalledAt, silence.stalledCount = state.readAt, state.timeoutCount
+	}
+	if !isDifferentAddress(localAddress, silence.localAddress) {
+		state.timeoutCount -= silence.stalledCount
 	}
 	return state.timeoutCount >= minTimeoutCount && state.readAt-silence.stalledAt >= addressChangeDelay
 }
@@ -101,7 +110,7 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, optio
 		return actionResetDead
 	case now-silence.start >= options.idleClientTimeout, silence.activeAt != 0 && now-silence.activeAt >= options.ClientTimeout:
 		return actionResetTimeout
-	case hasNewAddress && silence.checkPeerUnreachable(now) && now-silence.changedAt >= addressChangeDelay:
+	case hasNewAddress && silence.checkPeerUnreachable(now, evidence.localAddress) && now-silence.changedAt >= addressChangeDelay:
 		return actionResetMoved
 	case (hasNewAddress || now-evidence.answeredAt < queryTimeout) && now-silence.probedAt >= probeInterval:
 		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only

@@ -65,9 +65,9 @@ func TestZeroWindowOfALivePeerIsNotUnreachable(t *testing.T) {
 	for data := make([]byte, 1<<20); err == nil; {
 		_, err = socket.Write(data)
 	}
-	state := &silence{readTCPState: func() (tcpState, bool) { return readTCPState(socket) }}
+	state := &silence{localAddress: "192.0.2.1", readTCPState: func() (tcpState, bool) { return readTCPState(socket) }}
 	for start := readClock(); readClock()-start < addressChangeDelay+3*tcpCheckInterval; time.Sleep(queryInterval) {
-		if state.checkPeerUnreachable(readClock()) {
+		if state.checkPeerUnreachable(readClock(), "192.0.2.2") {
 			t.Fatalf("the peer counts as unreachable after %v with a zero window", readClock()-start)
 		}
 	}
