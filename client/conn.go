@@ -153,8 +153,21 @@ func (conn *Conn) Err() error {
 // acknowledged every written byte. It returns the session's *Error if that fails. After 30 s it
 // returns os.ErrDeadlineExceeded, and the delivery continues for as long as the process runs.
 func (conn *Conn) Close() error {
-	if !conn.markClosed() {
+	if !conn.startClose() {
 		return net.ErrClosed
+	}
+	select {
+	case <-conn.done:
+		return conn.Err()
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("close session %s: no acknowledgment from the guest within %v: %w", conn.info.SessionID, closeTimeout, os.ErrDeadlineExceeded)
+	}
+}
+
+// startClose is Close without its wait. It reports whether this is the first call.
+func (conn *Conn) startClose() bool {
+	if !conn.markClosed() {
+		return false
 	}
 	conn.writeMutex.Lock()
 	if conn.sendFin() == nil {
@@ -163,12 +176,7 @@ func (conn *Conn) Close() error {
 		_ = conn.tls.CloseWrite()
 	}
 	conn.writeMutex.Unlock()
-	select {
-	case <-conn.done:
-		return conn.Err()
-	case <-time.After(closeTimeout):
-		return fmt.Errorf("close session %s: no acknowledgment from the guest within %v: %w", conn.info.SessionID, closeTimeout, os.ErrDeadlineExceeded)
-	}
+	return true
 }
 
 // Abort resets the session at once. Bytes that the guest has not received are lost.

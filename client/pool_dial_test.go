@@ -1,0 +1,35 @@
+package client
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+// The gateway never confirms the session's end, as while its VM is paused.
+func TestHTTPTimeoutDoesNotWaitForTheGuest(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	httpClient := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: cluster.newClient(Options{}).DialContext}}
+	results, start := make(chan error, 1), time.Now()
+	go func() {
+		response, err := httpClient.Get("http://vm-1:7/")
+		if err == nil {
+			err = response.Body.Close()
+		}
+		results <- err
+	}()
+	leg := cluster.acceptTicket()
+	leg.sendMessage(frame.TypeOpened, &ovgatev1.Opened{})
+	if err := receive(t, results); !os.IsTimeout(err) || time.Since(start) > closeTimeout/2 {
+		t.Errorf("the request ended with %v after %v, expected its timeout", err, time.Since(start))
+	}
+	if request, _ := leg.readUpload(); !strings.HasPrefix(string(request), "GET / ") {
+		t.Errorf("the stream before the Fin is %q, expected the request", request)
+	}
+}
