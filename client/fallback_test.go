@@ -95,3 +95,29 @@ func TestLateTicketHasTimeForItsAnswer(t *testing.T) {
 		t.Errorf("a ticket at the attempt's deadline failed: %v", failure)
 	}
 }
+
+// Nothing reads a standby connection, and its ticket lists the backends of its time.
+func TestStaleStandbyFallsBackToABroker(t *testing.T) {
+	for name, failStandby := range map[string]func(*gatewayLeg){
+		"gateway has ended": (*gatewayLeg).reset,
+		"backend refuses": func(leg *gatewayLeg) {
+			leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			client, results := cluster.newClient(Options{}), make(chan dialResult, 1)
+			conn, err := client.connectGateway(t.Context(), cluster.offer, gatewayPlan{tickets: cluster.broker.tickets}, nil)
+			check(t, err)
+			group := &standbyGroup{ready: make(chan *standby, 1), cancel: func() {}}
+			group.ready <- &standby{conn: conn, tickets: &ovgatev1.IssueTicketsResponse{Standby: cluster.offer}, openTimeout: resultTimeout}
+			client.standbys.groups[client.computeTicketKey(testTarget)] = group
+			go func() {
+				conn, _, err := client.DialEarly(t.Context(), testTarget, func(buffer []byte) int { return copy(buffer, "request") })
+				results <- dialResult{conn, err}
+			}()
+			failStandby(cluster.acceptTicket())
+			cluster.finishDial(results)
+		})
+	}
+}

@@ -12,4 +12,4 @@ That was not enough for a VM that its host lacks. The second offer's timeout sti
 
 **Cost.** `DialEarly` needs one more round trip on a standby connection, and after a setup of over 1.5 s. A refused connection of `forward` costs a request to a broker and a second SYN.
 
-**Tests.** `TestEarlyDataDoesNotHideAnUnansweredSYN` and `TestShortWaitForAnAnswerDoesNotRestartTheTimeout` in `client`.
+**Tests.** `TestEarlyDataDoesNotHideAnUnansweredSYN`, `TestStaleStandbyFallsBackToABroker` and `TestShortWaitForAnAnswerDoesNotRestartTheTimeout` in `client`.
