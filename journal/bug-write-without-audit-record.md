@@ -10,6 +10,8 @@
 
 **Cost.** A handler can outlive its client by 10 s. A large import has one record for each transaction.
 
-**Left.** A control node that is killed between a commit and its log line still loses the record. Only records in the store would close that.
+**A killed node** still lost the records of its last commits. It now writes them to a file in `pending-audit` before the commit, and deletes that once the lines have left the log's queue. The next start logs what is left, with `outcome=unknown`. That costs one unsynced file for each audited write. A kill just after the line repeats the record. Records in the store were rejected: a transaction of an import has no operation to spare, and no other node knows what was logged.
 
-**Test.** `TestWriteOfADisconnectedClientIsAudited`.
+**Left.** A node with an external etcd has no data directory. Records of tickets and sessions, and of `DeleteSession`, are only queued.
+
+**Tests.** `TestWriteOfADisconnectedClientIsAudited`, `TestWriteOfAKilledControlNodeIsAudited`.

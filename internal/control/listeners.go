@@ -97,7 +97,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
-		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger,
+		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger, AuditLog: n.auditLog,
 	}
 	mux := http.NewServeMux()
 	// Connect's own limit would read and discard the whole of an oversized body.

@@ -69,7 +69,7 @@ func newPeerMutation(ctx context.Context, mutate directory.Mutation) directory.M
 
 // writeAudited commits a catalog mutation of the request's peer, and logs its audit records.
 func (service nodeService) writeAudited(ctx context.Context, mutate audit.Mutation) error {
-	return audit.Write(ctx, service.mirror.Catalog, service.logger, func(transaction *directory.Transaction) ([]audit.Record, error) {
+	return service.auditLog.Write(ctx, service.mirror.Catalog, nil, func(transaction *directory.Transaction) ([]audit.Record, error) {
 		if err := authenticateWriter(transaction, getPeerCertificate(ctx)); err != nil {
 			return nil, err
 		}

@@ -23,5 +23,8 @@ func (config *Config) ConfigureLogging() error {
 // FlushLog writes the queued log records, unless stderr is blocked.
 func FlushLog() { getLogQueue().Flush() }
 
+// RunAfterLogOutput calls run when the log records so far have left the queue.
+func RunAfterLogOutput(run func()) { getLogQueue().RunAfterOutput(run) }
+
 // GetLostLogRecordCount returns the number of log records that stderr did not take, as a metric's value.
 func GetLostLogRecordCount() float64 { return float64(getLogQueue().GetLostCount()) }

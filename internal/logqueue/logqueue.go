@@ -30,6 +30,14 @@ type Writer struct {
 	drained chan struct{}
 	// unreportedCount is the part of lostCount that no record has stated yet.
 	handledCount, lostCount, unreportedCount uint64
+	// callbacks are due when the queue has handled the first addedCount records.
+	addedCount uint64
+	callbacks  []callback
+}
+
+type callback struct {
+	dueCount uint64
+	run      func()
 }
 
 // New returns a Writer for output. From then on, a write to a closed stdout or stderr fails
@@ -57,6 +65,7 @@ func (writer *Writer) Write(record []byte) (int, error) {
 	queued = append(queued, record...)
 	writer.records = append(writer.records, queued)
 	writer.queuedSize += len(queued)
+	writer.addedCount++
 	if writer.drained == nil {
 		writer.drained = make(chan struct{})
 		go writer.writeRecords()
@@ -80,9 +89,29 @@ func (writer *Writer) writeRecords() {
 		if err != nil {
 			writer.lostCount++
 		}
+		for len(writer.callbacks) > 0 && writer.callbacks[0].dueCount <= writer.handledCount {
+			run := writer.callbacks[0].run
+			writer.callbacks = writer.callbacks[1:]
+			writer.mutex.Unlock()
+			run()
+			writer.mutex.Lock()
+		}
 	}
 	close(writer.drained)
 	writer.drained = nil
+}
+
+// RunAfterOutput calls run when the records so far have left the queue. Flush waits for that too.
+func (writer *Writer) RunAfterOutput(run func()) {
+	writer.mutex.Lock()
+	isQueued := writer.handledCount < writer.addedCount
+	if isQueued {
+		writer.callbacks = append(writer.callbacks, callback{writer.addedCount, run})
+	}
+	writer.mutex.Unlock()
+	if !isQueued {
+		run()
+	}
 }
 
 // Flush waits until the queue is empty, or the output has accepted nothing for flushTimeout.

@@ -18,6 +18,7 @@ import (
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
 	"github.com/ovgate/ovgate/internal/mesh"
@@ -77,6 +78,7 @@ type Server struct {
 	RebootQueries *RebootQueries
 	Inventory     *Inventory
 	Logger        *slog.Logger
+	AuditLog      *audit.Log
 }
 
 // NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.

@@ -12,7 +12,7 @@ import (
 
 // writeChange commits mutate if the caller's token is valid in the same transaction. Every write of the service uses it.
 func (server *Server) writeChange(ctx context.Context, mutate audit.Mutation) error {
-	return audit.Write(ctx, server.Mirror.Catalog, server.newAuditLogger(ctx), func(transaction *directory.Transaction) ([]audit.Record, error) {
+	return server.AuditLog.Write(ctx, server.Mirror.Catalog, describeCall(ctx), func(transaction *directory.Transaction) ([]audit.Record, error) {
 		if err := checkCaller(ctx, transaction.State); err != nil {
 			return nil, err
 		}
@@ -65,10 +65,14 @@ func describeChange(tenant, name string, details ...slog.Attr) []audit.Record {
 }
 
 func (server *Server) newAuditLogger(ctx context.Context) *slog.Logger {
+	return slog.New(server.Logger.Handler().WithAttrs(describeCall(ctx)))
+}
+
+func describeCall(ctx context.Context) audit.Record {
 	caller := getCaller(ctx)
-	logger := server.Logger.With("event", "change", "user", caller.User, "token", caller.Name)
+	record := audit.Record{slog.String("event", "change"), slog.String("user", caller.User), slog.String("token", caller.Name)}
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
-		return logger.With("procedure", call.Spec().Procedure, "client", call.Peer().Addr)
+		return append(record, slog.String("procedure", call.Spec().Procedure), slog.String("client", call.Peer().Addr))
 	}
-	return logger
+	return record
 }

@@ -4,6 +4,7 @@ package audit
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,9 +26,18 @@ var UnknownOutcome = slog.String("outcome", "unknown")
 // Mutation is a directory.Mutation that also returns the audit records of its writes.
 type Mutation func(*directory.Transaction) ([]Record, error)
 
-// Write is writer.Write, and logs the records of mutate unless it has certainly written nothing.
+// Log is a control node's log of writes.
+type Log struct {
+	Logger *slog.Logger
+	// Directory, unless empty, holds the records that may be committed and have not reached the output.
+	Directory string
+	// RunAfterOutput calls its argument when the records of Logger so far have reached the output.
+	RunAfterOutput func(func())
+}
+
+// Write is writer.Write, and logs the records of mutate, each after prefix, unless it has certainly written nothing.
 // The end of ctx prevents further runs of mutate, but Write still waits for a commit in progress.
-func Write(ctx context.Context, writer *mirror.Writer, logger *slog.Logger, mutate Mutation) error {
+func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record, mutate Mutation) error {
 	writeCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(outcomeTimeout, cancel) })()
@@ -35,7 +45,23 @@ func Write(ctx context.Context, writer *mirror.Writer, logger *slog.Logger, muta
 	// After outcomeTimeout, a run of mutate can outlast writer.Write.
 	var mutex sync.Mutex
 	var records []Record
-	err := writer.Write(writeCtx, func(transaction *directory.Transaction) error {
+	path, isSaved, hasReturned := log.newPendingPath(), false, false
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if hasReturned = true; isSaved {
+			log.removePending(path)
+		}
+	}()
+	savePending := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if path != "" && len(records) > 0 && !hasReturned {
+			isSaved = true
+			log.savePending(path, records)
+		}
+	}
+	err := writer.WriteWithPreparation(writeCtx, savePending, func(transaction *directory.Transaction) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		records = nil // An earlier run ended in a conflict.
@@ -43,10 +69,13 @@ func Write(ctx context.Context, writer *mirror.Writer, logger *slog.Logger, muta
 			return err
 		}
 		written, err := mutate(transaction)
-		if err == nil {
-			records = written
+		if err != nil {
+			return err
 		}
-		return err
+		for _, record := range written {
+			records = append(records, slices.Concat(prefix, record))
+		}
+		return nil
 	})
 	if err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 		return err
@@ -57,7 +86,7 @@ func Write(ctx context.Context, writer *mirror.Writer, logger *slog.Logger, muta
 		if err != nil {
 			record = append(record, UnknownOutcome)
 		}
-		logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
+		log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
 	}
 	return err
 }

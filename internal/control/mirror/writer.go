@@ -42,7 +42,9 @@ type Writer struct {
 type writeRequest struct {
 	ctx      context.Context
 	mutation directory.Mutation
-	result   chan error // has capacity for the one result
+	// prepareCommit may be nil.
+	prepareCommit func()
+	result        chan error // has capacity for the one result
 }
 
 // group is the outcome of running mutations against the State.
@@ -66,10 +68,15 @@ func (writer *Writer) MaxWriteCount() int { return writer.mirror.config.MaxOpera
 // written, and connect.CodeDeadlineExceeded that the outcome is unknown. In that case mutation
 // may still run, and the caller must not read its results.
 func (writer *Writer) Write(ctx context.Context, mutation directory.Mutation) error {
+	return writer.WriteWithPreparation(ctx, nil, mutation)
+}
+
+// WriteWithPreparation is Write, and calls prepareCommit without a lock before each attempt to commit a successful run of mutation.
+func (writer *Writer) WriteWithPreparation(ctx context.Context, prepareCommit func(), mutation directory.Mutation) error {
 	if _, err := writer.mirror.CheckQuorum(); err != nil {
 		return err
 	}
-	request := &writeRequest{ctx: ctx, mutation: mutation, result: make(chan error, 1)}
+	request := &writeRequest{ctx: ctx, mutation: mutation, prepareCommit: prepareCommit, result: make(chan error, 1)}
 	select {
 	case writer.queue <- request:
 	case <-ctx.Done():
@@ -141,6 +148,11 @@ func (writer *Writer) processRequests(ctx context.Context, source *store.Store, 
 		writer.mirror.waitForReservations(ctx, source)
 	}
 	prepared := writer.prepareGroup(pending, source.GetUsage)
+	for index, result := range prepared.results {
+		if prepareCommit := pending[index].prepareCommit; result == nil && prepareCommit != nil {
+			prepareCommit()
+		}
+	}
 	committed, err := writer.commitGroup(ctx, source, prepared)
 	if err == nil && !committed {
 		return pending
