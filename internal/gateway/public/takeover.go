@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,9 +56,27 @@ func openRawSocket(address netip.Addr) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), "raw:"+address.String()), nil
 }
 
+// openCaptureSocket returns a socket that receives a copy of each TCP segment for address. It precedes the
+// machine's firewall, whose connection tracking has never seen a dead gateway's connections.
+func openCaptureSocket(address netip.Addr) (*os.File, error) {
+	const protocolOffset, destinationOffset = 9, 16
+	descriptor, err := openPacketSocket(unix.ETH_P_IP, []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: destinationOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(address.AsSlice()), Jf: 3},
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: protocolOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.IPPROTO_TCP, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: acceptPacket},
+		{Code: unix.BPF_RET | unix.BPF_K, K: dropPacket},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), "packet:"+address.String()), nil
+}
+
 // resetter ends the connections of a dead gateway. A tickle makes the client state the sequence
 // number that a RST needs. The kernel that holds the address sends that RST, unless it still has
-// the dead process's socket; so the resetter sends one too.
+// the dead process's socket or its firewall drops the answer; so the resetter sends one too.
 type resetter struct {
 	address netip.Addr
 	// hasSuccessor leaves the RSTs to the kernel while a live gateway has the address.
@@ -78,13 +97,21 @@ func (r *resetter) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer socket.Close()
+	if err := replaceFilter(socket, getCaptureFilter(true)); err != nil {
+		return err
+	}
+	capture, err := openCaptureSocket(r.address)
+	if err != nil {
+		return err
+	}
 	r.confirmationSequence = rand.Uint32()
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	defer socket.Close()
+	defer capture.Close()
 	reader.Go(func() {
 		for buffer := make([]byte, 1<<16); ; {
-			size, err := socket.Read(buffer)
+			size, err := capture.Read(buffer)
 			if errors.Is(err, os.ErrClosed) {
 				return
 			}
