@@ -21,6 +21,10 @@ const (
 	replicaTimeout = 15 * time.Second
 	// addressRenewalInterval leaves the address in place through a freeze that causes no verdict.
 	addressRenewalInterval = 500 * time.Millisecond
+	// A later backup takes an address if no other has announced it within firstHolderTimeout of the verdict,
+	// or within holderTimeout of the last time. They end before the second and the third round of tickles.
+	firstHolderTimeout = 400 * time.Millisecond
+	holderTimeout      = 900 * time.Millisecond
 	// addressLossTimeout keeps the listeners open through one failed renewal.
 	addressLossTimeout = 2 * addressRenewalInterval
 )
@@ -37,6 +41,8 @@ type protectedGateway struct {
 	resetter *resetter
 	// successorExpiry is the time until which an announcement shows that another incarnation has address as its own.
 	successorExpiry time.Duration
+	// holderExpiry is the time until which an announcement shows that another backup holds address, or is about to.
+	holderExpiry time.Duration
 }
 
 // HandleMessage takes a mesh message from another gateway.
@@ -77,7 +83,11 @@ func (server *Server) applyAnnouncements(messages []arpMessage, now time.Duratio
 	defer server.protectedMutex.Unlock()
 	for id, protected := range server.protected {
 		for _, message := range messages {
-			if message.address == protected.address && message.owner != (ownerID{}) && message.owner != newOwnerID(id) {
+			switch {
+			case message.address != protected.address:
+			case message.owner == ownerID{}:
+				protected.holderExpiry = now + holderTimeout
+			case message.owner != newOwnerID(id):
 				// An owner that is silent for longer has ended itself.
 				protected.successorExpiry = now + liveness.IsolationThreshold
 			}
@@ -87,7 +97,7 @@ func (server *Server) applyAnnouncements(messages []arpMessage, now time.Duratio
 
 // reviewProtected returns the addresses to hold, and a resetter for each gateway that has just died.
 // Every backup sends tickles, since a connection may be on one list only. The first live backup
-// holds the address for the client timeout, or until a live gateway has it as its own.
+// holds the address, or a later one while it does not, until a live gateway has it as its own.
 func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (addresses map[netip.Addr]bool, resetters []*resetter) {
 	addresses = map[netip.Addr]bool{server.address: true}
 	nodes, self := server.config.Mesh, server.config.Registration.Incarnation
@@ -99,6 +109,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			slog.Warn("resetting the public connections of a dead gateway", "gateway", protected.peer.Name, "address", protected.address, "connection_count", len(protected.resetter.connections))
 			resetters = append(resetters, protected.resetter)
 			protected.isDead, protected.updatedAt = true, now
+			protected.holderExpiry = max(protected.holderExpiry, now+firstHolderTimeout)
 		}
 		switch age := now - protected.updatedAt; {
 		case !protected.isDead && !nodes.IsHeard(protected.peer):
@@ -113,7 +124,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 			protected.resetter.hasSuccessor.Store(isListed || isAnnounced)
 			if isListed {
 				delete(server.protected, id)
-			} else if !isAnnounced && holderIndex >= 0 && protected.backups[holderIndex] == self {
+			} else if !isAnnounced && slices.Contains(protected.backups, self) && (protected.backups[holderIndex] == self || now >= protected.holderExpiry) {
 				addresses[protected.address] = true
 			}
 		}
