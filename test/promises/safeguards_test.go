@@ -70,7 +70,7 @@ var safeguards = map[string]safeguard{
 	// The closing of the listeners would hide the missing check.
 	"published_drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},
 	// A backup takes over the address, but resets no client.
-	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.connections}", "}"}}},
+	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.takeConnections()}", "}"}}},
 	"published_urgent_data":    {ruleBytes, []edit{{"gateway/clientleg/socket.go", "unix.SO_OOBINLINE, 1", "unix.SO_OOBINLINE, 0"}}},
 	// A guest's firewall drops the only kind of tickle that remains.
 	"tickle_syn": {ruleGuestReset, []edit{{"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
