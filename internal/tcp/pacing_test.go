@@ -57,9 +57,14 @@ type pausePath struct {
 	isPaused             bool
 	queue                [][]byte
 	dropsAcks, dropsICMP bool
+	// delay applies to each of the gateway's packets.
+	delay time.Duration
 }
 
 func (path *pausePath) filterPacket(direction int, data []byte) bool {
+	if direction == toGuest {
+		time.Sleep(path.delay)
+	}
 	var parsed packet.Packet
 	if packet.Parse(data, &parsed) != nil || parsed.TCP == nil {
 		return !path.isPaused && !path.dropsICMP
@@ -93,6 +98,8 @@ type pacingCase struct {
 	freezeTime time.Duration
 	// secondPause, if not 0, begins as soon as the guest has a small window.
 	secondPause time.Duration
+	// previousDelay is that of the path before the pause, which then also loses the last ACK.
+	previousDelay time.Duration
 	// isPauseUnknown and isQueueLate mean that the gateway learns of the pause, or gets the guest's queue, after the resume.
 	isPauseUnknown, isQueueLate bool
 	// isQueueLost means a cut. With hasHostCopy, the guest's last packet survives it, and the guest drops ICMP.
@@ -111,7 +118,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 		mss = testMTU - 40
 	}
 	replySize := 40 * mss
-	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{dropsICMP: c.dropsICMP}
+	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{dropsICMP: c.dropsICMP, delay: c.previousDelay}
 	d.filter = path.filterPacket
 	d.useCongestionControl(c.algorithm)
 	sizes, end, granted := make(chan int, 1), 0, tcp.InitialWindow
@@ -168,7 +175,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	path.edge += c.segmentCount * mss
 	path.filterPacket(toGuest, path.lastAck)
 	d.peer.deliver(path.lastAck)
-	path.isPaused, path.edge = true, 0
+	path.isPaused, path.edge, path.delay = true, 0, 0
 	if !c.isPauseUnknown {
 		d.conn.Pause()
 	}
@@ -239,6 +246,7 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "long pause after a freeze", algorithm: "bbr", segmentCount: 1, pause: 6 * time.Second, freezeTime: 2500 * time.Millisecond},
 		{name: "short second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 25 * time.Millisecond},
 		{name: "long second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 3400 * time.Millisecond},
+		{name: "lost flight after a slow path", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, previousDelay: 3 * time.Millisecond},
 		{name: "no SACK", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.

@@ -85,6 +85,8 @@ type restart struct {
 	dataTimestamp uint32
 	// idleTime is the time from lastData to the pause, or 0 if the pause was not announced.
 	idleTime time.Duration
+	// previousRoundTrip is the shortest round trip before the outage.
+	previousRoundTrip time.Duration
 	// wasReachable means that the guest's packets arrived until the pause, so that no cut preceded it.
 	wasReachable bool
 	// maySkipProbe lasts until the first turn after a resume, whose data makes the guest answer too.
@@ -185,6 +187,7 @@ func (c *Conn) beginRestart() *restart {
 			guestUnacknowledged: acknowledged,
 			guestNext:           c.receive.next,
 			timestamp:           c.timestamps.recent,
+			previousRoundTrip:   c.send.roundTrip.minimum,
 		}
 		if c.write.start.LessThan(acknowledged) && c.write.start.Size(c.receive.advertisedEdge) <= maxHeldAckDistance {
 			next.heldAcknowledgment = c.write.start
@@ -192,6 +195,7 @@ func (c *Conn) beginRestart() *restart {
 		if previous := c.restart; previous != nil {
 			next.window = previous.window
 			next.guestNext = previous.guestNext
+			next.previousRoundTrip = max(next.previousRoundTrip, previous.previousRoundTrip)
 		}
 		c.restart = next
 	}
@@ -269,7 +273,8 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	case len(in.payload) > 0 && r.phase != restartProbing:
 		r.hasRecentFragment = true
 	}
-	showsPause := (isNew || isDuplicate) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now) && c.owner.GetMinTimeout() == 0
+	// During a repair, a duplicate is its own effect on a guest that has missed an ACK.
+	showsPause := (isNew || isDuplicate && c.restart == nil) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now) && c.owner.GetMinTimeout() == 0
 	if showsPause {
 		c.beginRestart()
 		c.receive.isAckDue = true
@@ -316,7 +321,7 @@ func (c *Conn) recordTransmission(in *incoming, isDuplicate bool, now time.Durat
 		r.identification = in.identification
 		r.hasIdentification = true
 		if len(in.payload) > 0 {
-			c.observeRequestedData(in)
+			c.observeRequestedData(in, now)
 		}
 	}
 	// Without timestamps, only the arrival after the answer dates a transmission.
@@ -398,6 +403,10 @@ func (c *Conn) handleNewData(in *incoming, now time.Duration) {
 		r.segmentsLeft--
 		r.deadline = now + MaxRetransmissionTimeout
 		receive.isAckDue = true
+	case r.window == smallRestartWindow:
+		receive.isAckDue = true
+		r.heldAcknowledgment, r.guestUnacknowledged, r.timestamp = receive.acknowledged, receive.acknowledged, in.timestamp
+		r.awaitValidSample(now)
 	default:
 		receive.isAckDue = true
 		c.restart = nil

@@ -22,6 +22,8 @@ const (
 	maxResamplingCount = 4
 	// requestProbeSize tells the answer to the probe of a request from earlier ones, since the guest reports it as a duplicate.
 	requestProbeSize = 2
+	// sampleMargin covers a round trip that the guest has measured with timestamps, in whole milliseconds.
+	sampleMargin = 2 * time.Millisecond
 )
 
 // repairAck holds the fields of an ACK that are not those of the receiver.
@@ -72,14 +74,22 @@ func (c *Conn) reportsProbe(in *incoming) bool {
 }
 
 // observeRequestedData takes each segment with data that is no copy of the host.
-func (c *Conn) observeRequestedData(in *incoming) {
+func (c *Conn) observeRequestedData(in *incoming, now time.Duration) {
 	switch r := c.restart; {
 	case r.phase == restartRequesting && r.guestUnacknowledged.LessThan(in.sequence):
 		r.requestedBlock = header.SACKBlock{Start: in.sequence, End: in.getPayloadEnd()}
 		r.enterPhase(restartResampling)
 	case r.phase == restartResampling && in.sequence.LessThan(r.requestedBlock.Start):
-		r.enterPhase(restartResampled)
+		r.awaitValidSample(now)
 	}
+}
+
+// awaitValidSample delays the ACK that replaces the guest's rate sample. Linux discards a sample that is
+// shorter than its minimum round trip, which the path to the previous host may have set.
+func (r *restart) awaitValidSample(now time.Duration) {
+	r.enterPhase(restartResampled)
+	r.isDue, r.deadline = false, now+min(r.previousRoundTrip, minGuestTimeout/2)+sampleMargin
+	r.isHeldAckUnsafe = true // Data would open the window.
 }
 
 // acknowledgeRequestedData leaves a gap of one byte before the requested segment, or else of the lost data.

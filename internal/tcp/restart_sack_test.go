@@ -46,6 +46,7 @@ func TestRequestedSegmentReplacesTheRateSample(t *testing.T) {
 	s.sendSegment(2000, 1000)
 	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRestartWindow)
 	s.sendSegment(1999, 1)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 3000", minOpenWindow)
 }
 
@@ -78,6 +79,7 @@ func TestLostDataIsRequestedFromAGuestThatIgnoresICMP(t *testing.T) {
 	s.sendSegment(2000, 1000)
 	s.expectWindow("A 0+0 ack 1000, A 0+0 ack 1000 [2000 3000]", smallRestartWindow)
 	s.sendSegment(1000, smallRestartWindow)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1032 [2000 3000]", minOpenWindow)
 }
 

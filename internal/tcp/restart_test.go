@@ -77,6 +77,17 @@ func (s *restartScript) expectWindow(expected string, window int) {
 	}
 }
 
+// expectSampleDelay checks that only events precede the ACK for a new rate sample, and advances the time to it.
+func (s *restartScript) expectSampleDelay(events string) {
+	s.t.Helper()
+	s.expect(events)
+	delay := s.GetDeadline() - s.now
+	if expected := min(s.restart.previousRoundTrip, minGuestTimeout/2) + sampleMargin; delay != expected {
+		s.t.Fatalf("the ACK is due after %s, expected %s", delay, expected)
+	}
+	s.now += delay
+}
+
 // expectUnreachable removes the ICMP errors for the guest's segment at offset from the next output.
 func (s *restartScript) expectUnreachable(offset int) {
 	s.t.Helper()
@@ -128,7 +139,8 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.expectWindow("A 1+1 ack 999", smallRestartWindow)
 	s.acknowledged = 2
 	s.sendSegment(1000, smallRestartWindow)
-	s.expectWindow("acked 1, A 2+0 ack 1032", minOpenWindow)
+	s.expectSampleDelay("acked 1")
+	s.expectWindow("A 2+0 ack 1032", minOpenWindow)
 }
 
 func TestWindowUpdatesDoNotRestartTheGuestsPersistTimer(t *testing.T) {
@@ -406,7 +418,20 @@ func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
 	s.sendSegment(988, smallRestartWindow)
 	s.expectWindow("A 0+0 ack 1020", smallRestartWindow)
 	s.sendSegment(1020, smallRestartWindow)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1052", minOpenWindow)
+}
+
+func TestDuplicateDoesNotEndTheSmallWindow(t *testing.T) {
+	s := startRestartScript(t, true, fullSize, fullSize)
+	s.now += 10 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 1976")
+	s.sendSegment(5*fullSize, 0)
+	s.expectUnreachable(2 * fullSize)
+	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)
+	s.sendSegment(fullSize, fullSize)
+	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)
 }
 
 func TestDelayedAckFromThePauseIsNoAnswer(t *testing.T) {
