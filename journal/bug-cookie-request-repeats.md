@@ -8,6 +8,6 @@
 
 **Cost.** One map entry for each aborted connection, for up to 150 s.
 
-**Still open.** A handoff and the state file do not carry that record. A request can repeat if the RST is lost, and the VM migrates or the agent restarts before the gateway has heard a repetition of it. A late duplicate of the SYN also clears the record.
+**Still open.** A handoff and the state file do not carry that record. A request can repeat if the RST is lost, and the VM migrates or the agent restarts before the gateway has heard a repetition of it.
 
 **Test.** `datapath.TestRetransmissionDoesNotReachAGuestThatHasAborted`.

@@ -89,3 +89,15 @@ func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
 		s.inject(ack, 0, 1, nil, nil)
 	}
 }
+
+func TestLateFinAfterTheGuestsFinFollowsAnAck(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{time.Second: "FA 0+1 ack 1", time.Minute: "A 0+0 ack 1, FA 0+1 ack 1"} {
+		s := connect(t)
+		s.inject(ack|fin, 0, 0, nil, nil)
+		s.expect("fin, A 0+0 ack 1")
+		s.now += delay
+		s.Write([]byte("x"))
+		s.CloseWrite()
+		s.expect(expected)
+	}
+}

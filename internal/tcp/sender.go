@@ -313,6 +313,10 @@ func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint
 	}
 	lastFlags := header.TCPFlagAck | header.TCPFlagPsh
 	if c.send.hasSentFin && end == c.send.next {
+		// Netfilter forgets a connection 60 s after the guest's FIN, and tracks it again from any ACK but one with a FIN.
+		if c.receive.hasFin && now-c.receive.lastData >= halfClosedKeepaliveDelay {
+			c.emitSegment(segment{sequence: start, flags: header.TCPFlagAck}, now)
+		}
 		lastFlags |= header.TCPFlagFin
 		end--
 	}

@@ -88,8 +88,8 @@ func (value entry) isDisowned() bool { return value.flags&flagDisowned != 0 }
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
 	entries map[Key]entry
-	// abortedSweepCounts holds the remaining sweeps of each connection that TrackAbort has recorded on this host.
-	abortedSweepCounts map[Key]uint8
+	// aborted holds the connections that TrackAbort has recorded on this host.
+	aborted map[Key]abortRecord
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -127,8 +127,10 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		return false
 	case flags.Contains(header.TCPFlagRst):
 		// The guest may reject the sequence number, so the entry stays until it is idle.
+		if next.flags&flagsClosed != flagsClosed {
+			next.initialSequence = 0 // The gateway repeats its SYN after it has reset an older connection.
+		}
 		next.flags |= flagsClosed
-		next.initialSequence = 0 // The gateway repeats its SYN after it has reset an older connection.
 	case flags.Contains(header.TCPFlagFin):
 		next.flags |= flagGatewayFin
 	case flags.Contains(header.TCPFlagSyn):

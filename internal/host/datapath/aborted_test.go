@@ -35,3 +35,34 @@ func TestRetransmissionDoesNotReachAGuestThatHasAborted(t *testing.T) {
 	checkDelivery(header.TCPFlagSyn, 3)
 	checkDelivery(header.TCPFlagAck, 4)
 }
+
+func TestDuplicatesOfAnEndedConnectionDoNotReachTheListener(t *testing.T) {
+	for name, endFlags := range map[string]header.TCPFlags{"RST": header.TCPFlagRst, "FIN": header.TCPFlagFin} {
+		t.Run(name, func(t *testing.T) {
+			deliveredCount := 0
+			path := newTestPath(t, NewMemoryPort(func(packets [][]byte) { deliveredCount += len(packets) }), &sendRecorder{packets: make(chan tunnelPacket, 16)})
+			checkDelivery := func(flags header.TCPFlags, sequence, ack uint32, isExpected bool) {
+				t.Helper()
+				segment, previousCount := header.IPv4(newSegment(ingressAddress, testVM.Address, sequence)), deliveredCount
+				header.TCP(segment.Payload()).SetFlags(uint8(flags))
+				header.TCP(segment.Payload()).SetAckNumber(ack)
+				if path.receiveDatagram(path.encodeDatagram(segment)); (deliveredCount > previousCount) != isExpected {
+					t.Fatalf("delivery of %s at %d is %t, expected %t", flags, sequence, !isExpected, isExpected)
+				}
+			}
+			const first = header.TCPFlagAck | header.TCPFlagFin
+			checkDelivery(header.TCPFlagSyn, 99, 0, true)
+			checkDelivery(first, 100, 500, true)
+			path.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 110, flags: endFlags}.encode()})
+			if endFlags == header.TCPFlagFin {
+				checkDelivery(first, 100, 500, true) // The gateway may have missed the guest's answer.
+				checkDelivery(header.TCPFlagAck, 110, 501, true)
+				checkDelivery(header.TCPFlagRst, 100, 0, true) // It answers a duplicate of the guest's SYN-ACK.
+			}
+			checkDelivery(header.TCPFlagSyn, 99, 0, false)
+			checkDelivery(first, 100, 500, false)
+			checkDelivery(header.TCPFlagSyn, 5000, 0, true)
+			checkDelivery(first, 5001, 20, true)
+		})
+	}
+}

@@ -105,13 +105,16 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 			continue
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
-			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags()) {
+			sequence := seqnum.Value(inbound.TCP.SequenceNumber())
+			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags(), sequence) {
 				attached.repeatGuestReset(inbound)
 				continue
 			}
 			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
-				isSYN, sequence := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.SequenceNumber())
-				if isSYN && attached.connections.GetIncarnation(key) == inbound.gateway && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) {
+				isSYN, ack := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.AckNumber())
+				isOld := isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) ||
+					flags.Contains(header.TCPFlagAck) && attached.connections.IsOldFirstSegment(key, sequence, ack)
+				if isOld && attached.connections.GetIncarnation(key) == inbound.gateway {
 					plane.CountDrops("old_syn", 1)
 					continue
 				}
@@ -122,7 +125,7 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				if isSYN {
 					attached.connections.TrackSYN(key, sequence)
 				} else if flags.Contains(header.TCPFlagAck) {
-					attached.connections.TrackGatewayNumbers(key, sequence, seqnum.Value(inbound.TCP.AckNumber()))
+					attached.connections.TrackGatewayNumbers(key, sequence, ack)
 				}
 			}
 			previousKey = key
