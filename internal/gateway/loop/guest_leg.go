@@ -141,7 +141,15 @@ func (leg *guestLeg) OnAcknowledged(count int) {
 	leg.session.handleGuestAcknowledged(count)
 }
 
-func (leg *guestLeg) GetMinTimeout() time.Duration { return leg.flow.GetMinTimeout() }
+// GetMinTimeout lets a SYN wait for the path's round trip, which its connection does not know yet. A busy
+// listener can answer a needless repetition with a second initial sequence number.
+func (leg *guestLeg) GetMinTimeout() time.Duration {
+	timeout := leg.flow.GetMinTimeout()
+	if _, isConnecting := leg.conn.GetHandshakeEnd(); isConnecting {
+		return max(timeout, 2*leg.route.path.GetRoundTrip())
+	}
+	return timeout
+}
 
 func (leg *guestLeg) AllowProbe() bool { return leg.flow.AllowProbe() }
 

@@ -92,7 +92,8 @@ func (cache *Cache) IsEmpty() bool { return len(cache.connections) == 0 }
 // room. It returns the time at which Retransmit is due for that connection.
 func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.Duration) (deadline time.Duration) {
 	start, end := outbound.GetSequenceRange()
-	if start == end {
+	// The timestamp of a SYN-ACK may hold a cookie's options, and must not change. The gateway repeats its SYN.
+	if start == end || outbound.TCP.Flags().Contains(header.TCPFlagSyn) {
 		return 0
 	}
 	c := cache.connections[key]

@@ -274,3 +274,19 @@ func TestOnlyAnOldEchoIsClearedAfterALongWait(t *testing.T) {
 		}
 	}
 }
+
+// Linux keeps the options of a SYN cookie in the timestamp that the handshake's ACK echoes.
+func TestSYNACKKeepsItsTimestamp(t *testing.T) {
+	s := newScript(t)
+	s.deadline = s.Store(s.key, s.newPacket(header.TCPFlagSyn|header.TCPFlagAck, 0, 0, nil), s.now)
+	s.now += time.Second
+	if packets := s.retransmit(); len(packets) > 0 {
+		t.Errorf("the Cache retransmitted %q, expected nothing", packets)
+	}
+	s.now = time.Hour + time.Second
+	s.Store(s.key, s.newPacket(header.TCPFlagSyn|header.TCPFlagAck, 0, 0, nil), s.now)
+	s.now += time.Second
+	if echo := s.acknowledge(1); echo != 77 {
+		t.Errorf("the guest receives the timestamp echo %d, expected 77", echo)
+	}
+}
