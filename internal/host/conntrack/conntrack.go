@@ -192,7 +192,9 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 		next.flags |= flagDisowned
 		next.idleCount, next.resetCount = 0, 0
 	}
-	if flags.Contains(header.TCPFlagRst) && !isDead {
+	// IsOldFirstSegment needs the entry of a connection that has closed in order. Its late duplicates get RSTs.
+	isClosedInOrder := previous.flags&flagsClosed == flagsClosed && previous.initialSequence != 0
+	if flags.Contains(header.TCPFlagRst) && !isDead && !isClosedInOrder {
 		delete(table.entries, key)
 	} else if next != previous {
 		table.entries[key] = next

@@ -58,6 +58,7 @@ func TestDuplicatesOfAnEndedConnectionDoNotReachTheListener(t *testing.T) {
 				checkDelivery(first, 100, 500, true) // The gateway may have missed the guest's answer.
 				checkDelivery(header.TCPFlagAck, 110, 501, true)
 				checkDelivery(header.TCPFlagRst, 100, 0, true) // It answers a duplicate of the guest's SYN-ACK.
+				path.attached.SendPackets([][]byte{guestSegment{sequence: 501, flags: header.TCPFlagRst}.encode()})
 			}
 			checkDelivery(header.TCPFlagSyn, 99, 0, false)
 			checkDelivery(first, 100, 500, false)
