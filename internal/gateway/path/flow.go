@@ -1,6 +1,7 @@
 package path
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ovgate/ovgate/internal/tcp"
@@ -38,6 +39,8 @@ type Flow struct {
 	updatedAt            time.Duration
 	// oldestSentAt and latestSentAt are the send times of the first and the last unacknowledged data.
 	oldestSentAt, latestSentAt time.Duration
+	// timedOutSentAt is oldestSentAt at the first timeout since the guest's last acknowledgment, or 0.
+	timedOutSentAt time.Duration
 	// Once the guest has acknowledged markedSize more bytes, the path has delivered everything before markedPosition.
 	markedPosition uint64
 	markedAt       time.Duration
@@ -56,7 +59,7 @@ func (flow *Flow) Open(vm *VM, conn Conn) { *flow = Flow{vm: vm, conn: conn} }
 
 // Reset forgets what the flow has in flight, because its connection has paused or ended.
 func (flow *Flow) Reset() {
-	flow.markedSize, flow.isOvertaken = 0, false
+	flow.markedSize, flow.isOvertaken, flow.timedOutSentAt = 0, false, 0
 	flow.lastTurnAt, flow.smallMessageAt = 0, 0
 	flow.setUnansweredCost(0, 0)
 	if flow.vm.probingFlow == flow {
@@ -156,6 +159,10 @@ func (flow *Flow) recordData(status *tcp.Status) {
 		flow.markedPosition, flow.markedSize = flow.vm.path.window.sentPosition, int32(status.OutstandingSize)
 		flow.markedAt = flow.getTime()
 	}
+	// A connection sends no tail loss probe after a timeout, so AllowProbe cannot find this.
+	if flow.timedOutSentAt != 0 && flow.vm.isOvertaken(flow.timedOutSentAt) {
+		flow.isOvertaken = true
+	}
 	dataCost := 0
 	if status.PipeSize > 0 && !flow.isOvertaken {
 		dataCost = TransmissionCost + convertToCost(status.PipeSize, status.SendSegmentSize)
@@ -211,7 +218,7 @@ func (flow *Flow) setUnansweredCost(dataCost, updateCost int32) {
 func (flow *Flow) HandleAck(size int) {
 	vm := flow.vm
 	vm.answeredSentAt, vm.probingFlow = max(vm.answeredSentAt, flow.oldestSentAt), nil
-	flow.isOvertaken = false
+	flow.isOvertaken, flow.timedOutSentAt = false, 0
 	if flow.markedSize > 0 {
 		flow.markedSize = max(0, flow.markedSize-int32(size))
 		if flow.markedSize == 0 {
@@ -245,6 +252,7 @@ func (flow *Flow) endUpdate() {
 // HandleTimeout takes an expiry of the connection's retransmission timer. Submit must follow.
 func (flow *Flow) HandleTimeout() {
 	flow.checkMTU()
+	flow.timedOutSentAt = cmp.Or(flow.timedOutSentAt, flow.oldestSentAt)
 	flow.vm.shrinkWindow(int(flow.dataCost))
 	if flow.vm.probingFlow == flow {
 		flow.vm.probingFlow = nil

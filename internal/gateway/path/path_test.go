@@ -369,3 +369,25 @@ func TestTenantQueueAlternatesBetweenTenants(t *testing.T) {
 		}
 	}
 }
+
+func TestRetransmissionsThatAGuestIgnoresDoNotOccupyItsWindow(t *testing.T) {
+	s := newScript(t)
+	vm := s.addVM("a")
+	ignored := s.addConns(vm, 2, testConn{unsentSize: messageSize})
+	retransmitAll := func() {
+		s.advanceTime(10 * time.Millisecond)
+		for _, conn := range ignored {
+			conn.HandleTimeout()
+			conn.unsentSize, conn.pipeSize = conn.pipeSize, 0
+			conn.Submit()
+		}
+		s.answerProbes(time.Millisecond, 0)
+	}
+	if retransmitAll(); vm.IsIdle() {
+		t.Fatal("the retransmissions to a guest that answers nothing are outside its window")
+	}
+	answerConns(s.addConns(vm, 1, testConn{unsentSize: messageSize}))
+	if retransmitAll(); !vm.IsIdle() {
+		t.Error("the retransmissions occupy the window although the guest has answered later data")
+	}
+}
