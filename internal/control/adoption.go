@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,24 +25,60 @@ const (
 	maxConcurrentAdoptionCount = 256
 )
 
+// storeListing describes a listing of the store by the mirror.
+type storeListing struct {
+	listedAt time.Time
+	// mayLackWrites is set for a restored store, and for one whose disk no other member has checked.
+	mayLackWrites bool
+	// hasVerdicts is set once adoptDeadGateways is complete.
+	hasVerdicts atomic.Bool
+}
+
+func (n *node) recordListing() {
+	n.mirror.Read(func(state *directory.State) {
+		isNew := len(state.Controls) == 0
+		n.lastListing.Store(&storeListing{listedAt: time.Now(), mayLackWrites: state.IsRestored() || (len(n.storeConfig.Members) < 2 && !isNew)})
+	})
+}
+
 // runDiscovery asks other nodes for the gateways that they hear, until ctx ends.
 func (n *node) runDiscovery(ctx context.Context) {
 	for range initialDiscoveryRoundCount {
-		n.mesh.DiscoverGateways()
+		n.mesh.DiscoverGateways(n.config.IngressQuarantine)
 		wait.Sleep(ctx, initialDiscoveryInterval)
 	}
 	n.fleet.IsDiscovered.Store(true)
-	repeatTask(ctx, janitorInterval, nil, n.mesh.DiscoverGateways)
+	repeatTask(ctx, janitorInterval, nil, func() { n.mesh.DiscoverGateways(0) })
 }
 
 // adoptRunningGateways stores the leases of the gateways that the mesh knows and the store lacks, so
 // that their addresses are not leased again and a drain waits for their sessions.
 func (n *node) adoptRunningGateways(ctx context.Context) error {
+	if err := n.adoptDeadGateways(ctx); err != nil {
+		return err
+	}
 	peers := n.listUnstoredGateways()
 	return n.mirror.Catalog.WriteEach(ctx, len(peers), func(transaction *directory.Transaction, index int) error {
 		transaction.AdoptGateway(peers[index].Registration, peers[index].GetSigned())
 		return nil
 	})
+}
+
+// adoptDeadGateways starts the quarantine of the addresses that only recent verdicts name. It does
+// so once for each listing, or it would store again what the janitor has removed.
+func (n *node) adoptDeadGateways(ctx context.Context) error {
+	listing, isDiscovered := n.lastListing.Load(), n.fleet.IsDiscovered.Load()
+	if listing == nil || listing.hasVerdicts.Load() {
+		return nil
+	}
+	var mutations []directory.Mutation
+	verdicts := n.mesh.ListRecentVerdicts(n.config.IngressQuarantine)
+	n.mirror.Read(func(state *directory.State) { mutations = state.ListVerdictAdoptions(verdicts) })
+	err := n.writeMutations(ctx, mutations)
+	if err == nil && isDiscovered {
+		listing.hasVerdicts.Store(true)
+	}
+	return err
 }
 
 func (n *node) listUnstoredGateways() []*mesh.Peer {

@@ -103,6 +103,7 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 	}
 	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribePublications(changes)...) })
 	if isListing {
+		n.recordListing()
 		n.hub.PublishListing(published...)
 		n.isRenewalPending.Store(true) // The store may have lost this node's registration.
 	} else {

@@ -51,15 +51,13 @@ func (service nodeService) ReportRevocations(ctx context.Context, request *ovgat
 	return &ovgatev1.ReportRevocationsResponse{}, service.writeAdoptions(ctx, mutations)
 }
 
-// waitForRemovalReports returns once the running nodes have had the time to report the removals that a backup lacks.
+// waitForRemovalReports returns once the running nodes have had the time to report the removals and leases that a backup lacks.
 func (n *node) waitForRemovalReports(ctx context.Context) error {
 	for {
 		if _, err := n.mirror.CheckQuorum(); err != nil {
 			return err
 		}
-		var isRestored bool
-		n.mirror.Read(func(state *directory.State) { isRestored = state.IsRestored() })
-		if !isRestored || n.fleet.IsDiscovered.Load() {
+		if !n.lastListing.Load().mayLackWrites || n.fleet.IsDiscovered.Load() {
 			return nil
 		}
 		if !wait.Sleep(ctx, minTaskInterval) {

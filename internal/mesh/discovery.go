@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -13,9 +14,10 @@ const discoveryPeerCount = 4
 
 // DiscoverGateways asks random hosts and gateways for the gateways that they hear and this node does
 // not know. Each answer adds a peer. A restored store lacks the incarnations that started after its
-// backup, and one that is cut off from the control nodes cannot introduce itself.
-func (mesh *Mesh) DiscoverGateways() {
-	query := &ovgatev1.GatewayQuery{}
+// backup, and one that is cut off from the control nodes cannot introduce itself. The peers also send
+// the verdicts that they have learned within verdictAge.
+func (mesh *Mesh) DiscoverGateways(verdictAge time.Duration) {
+	query := &ovgatev1.GatewayQuery{VerdictAgeMs: uint64(verdictAge.Milliseconds())}
 	gateways := mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY)
 	for _, gateway := range gateways {
 		query.KnownIncarnations = append(query.KnownIncarnations, uint64(gateway.Incarnation))
@@ -27,6 +29,19 @@ func (mesh *Mesh) DiscoverGateways() {
 	}
 }
 
+// ListRecentVerdicts returns the verdicts that this node has learned less than age ago.
+func (mesh *Mesh) ListRecentVerdicts(age time.Duration) (recent []*ovgatev1.Signed) {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	now := mesh.getTime()
+	for _, stored := range mesh.verdicts {
+		if now-stored.learnedAt < age {
+			recent = append(recent, stored.signed)
+		}
+	}
+	return recent
+}
+
 // handleDiscovery reports whether message belongs to the discovery of gateways.
 func (mesh *Mesh) handleDiscovery(sender *Peer, message *ovgatev1.MeshMessage) bool {
 	switch body := message.Body.(type) {
@@ -34,6 +49,11 @@ func (mesh *Mesh) handleDiscovery(sender *Peer, message *ovgatev1.MeshMessage) b
 		for _, gateway := range mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
 			if mesh.IsHeard(gateway) && !slices.Contains(body.GatewayQuery.KnownIncarnations, uint64(gateway.Incarnation)) {
 				mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_HeardGateway{HeardGateway: gateway.GetSigned()}})
+			}
+		}
+		for _, signed := range mesh.ListRecentVerdicts(time.Duration(body.GatewayQuery.VerdictAgeMs) * time.Millisecond) {
+			if sender.Role == ovgatev1.Role_ROLE_CONTROL {
+				mesh.Send(sender, newVerdictMessage(signed))
 			}
 		}
 	case *ovgatev1.MeshMessage_HeardGateway:

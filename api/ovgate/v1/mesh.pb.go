@@ -824,8 +824,10 @@ func (x *AddressReply) GetHolder() *Signed {
 type GatewayQuery struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	KnownIncarnations []uint64               `protobuf:"fixed64,1,rep,packed,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Also asks for the verdicts that the receiver has learned within this time.
+	VerdictAgeMs  uint64 `protobuf:"varint,2,opt,name=verdict_age_ms,json=verdictAgeMs,proto3" json:"verdict_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayQuery) Reset() {
@@ -863,6 +865,13 @@ func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
 		return x.KnownIncarnations
 	}
 	return nil
+}
+
+func (x *GatewayQuery) GetVerdictAgeMs() uint64 {
+	if x != nil {
+		return x.VerdictAgeMs
+	}
+	return 0
 }
 
 // LocationUpdate goes from a host to a gateway, which answers with a LocationAck.
@@ -1687,9 +1696,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0fingress_address\x18\x01 \x01(\fR\x0eingressAddress\"b\n" +
 	"\fAddressReply\x12'\n" +
 	"\x0fingress_address\x18\x01 \x01(\fR\x0eingressAddress\x12)\n" +
-	"\x06holder\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06holder\"=\n" +
+	"\x06holder\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06holder\"c\n" +
 	"\fGatewayQuery\x12-\n" +
-	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\"\x9a\x01\n" +
+	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\x12$\n" +
+	"\x0everdict_age_ms\x18\x02 \x01(\x04R\fverdictAgeMs\"\x9a\x01\n" +
 	"\x0eLocationUpdate\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\x12'\n" +

@@ -60,6 +60,26 @@ func (transaction *Transaction) AdoptGateway(registration *ovgatev1.Registration
 	}
 }
 
+// ListVerdictAdoptions returns a mutation for each of the verified verdicts whose incarnation is unknown.
+// It stores a record that is in no listing, and only holds the address for its quarantine.
+func (state *State) ListVerdictAdoptions(verdicts []*ovgatev1.Signed) (mutations []Mutation) {
+	for _, signed := range verdicts {
+		verdict := &ovgatev1.Verdict{}
+		if proto.Unmarshal(signed.Payload, verdict) != nil || state.Gateways[model.IncarnationID(verdict.Incarnation)] != nil {
+			continue
+		}
+		mutations = append(mutations, func(transaction *Transaction) error {
+			if transaction.Gateways[model.IncarnationID(verdict.Incarnation)] == nil {
+				transaction.setGateway(&ovgatev1.StoredGateway{Verdict: signed, Registration: &ovgatev1.Registration{
+					Role: ovgatev1.Role_ROLE_GATEWAY, Name: verdict.Gateway, Incarnation: verdict.Incarnation, IngressAddress: verdict.IngressAddress,
+				}})
+			}
+			return nil
+		})
+	}
+	return mutations
+}
+
 // findIngressAddress returns the first address that has no lease and is in no overlay. An overlay
 // can overlap a range that was added after it.
 func (state *State) findIngressAddress(ranges []netip.Prefix) (netip.Addr, error) {
