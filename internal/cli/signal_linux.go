@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"os/signal"
 	"syscall"
 	"unsafe"
@@ -14,6 +15,9 @@ const kernelSignalSetSize = 8
 // removeSignalHandlers lets the kernel end the process at each of signals that is not ignored. The Go
 // runtime's handler, which signal.Reset keeps, ends it too, but other threads continue until then.
 func removeSignalHandlers(signals ...syscall.Signal) {
+	if os.Getpid() == 1 {
+		return // The kernel drops a signal with the default action for the first process of a PID namespace.
+	}
 	var defaultAction [4]uint64 // A struct sigaction with SIG_DFL.
 	for _, number := range signals {
 		if !signal.Ignored(number) {

@@ -82,6 +82,19 @@ func TestSignalToAJobResetsItsUpload(t *testing.T) {
 	}
 }
 
+func TestSignalEndsConnectInAContainer(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	command := c.NewOvgateCommand("connect", g.name, strconv.Itoa(guestPort))
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	user, server := startConnect(t, command), g.accept(t)
+	_, download := newTransfers(user, server)
+	require(t, errors.Join(download.send(1), download.receive(1), syscall.Kill(user.pid, syscall.SIGTERM)))
+	requireSocketReset(t, server)
+}
+
 func TestSlowReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
