@@ -85,6 +85,13 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	// A refused session leaves the streams unchanged for the next command.
+	if local.openOutput != nil {
+		if err := local.openOutput(); err != nil {
+			conn.Abort()
+			return err
+		}
+	}
 	local.reader = &sentPrefixReader{Reader: local.reader, prefix: sent}
 	hangups := make(chan os.Signal, 1)
 	// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest.

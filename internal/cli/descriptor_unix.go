@@ -148,8 +148,7 @@ func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 	local.enlargeOutput = func() { enlargeOutput(output.raw) }
 	if outputErr == nil && output.isTCP() {
 		local.enlargeOutput = nil // The reset at this process's exit would discard the queue.
-		// Until the end of the guest's stream, every exit of this process sends a reset.
-		outputErr = output.SetLinger(0)
+		local.openOutput = func() error { return output.SetLinger(0) }
 		local.flushOutput = func() { waitUntilAcknowledged(output.raw) }
 		local.getOutputProgress = func() time.Time { return getLastSendTime(output.raw) }
 		local.closeWrite = func() error {
@@ -171,7 +170,9 @@ func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 			return local, err
 		}
 		if local.reader = conn; isOneSocket {
+			openOutput := local.openOutput
 			local = conn.newEnd()
+			local.openOutput = openOutput
 		}
 	}
 	return local, inlineUrgentData(input.raw)

@@ -26,6 +26,8 @@ const (
 type localEnd struct {
 	reader io.Reader
 	writer io.Writer
+	// openOutput makes every exit of this process send a reset, until closeWrite. It may be nil.
+	openOutput func() error
 	// closeWrite returns once the output no longer depends on this process.
 	closeWrite func() error
 	// flushOutput returns once a reset would discard no output. It may be nil.

@@ -64,6 +64,30 @@ func TestConnectOnASocketRelaysResets(t *testing.T) {
 	}
 }
 
+func TestRefusedConnectLeavesItsSocketUnchanged(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require(t, err)
+	defer listener.Close()
+	user := dialLoopback(t, listener.Addr().String())
+	accepted, err := listener.AcceptTCP()
+	require(t, err)
+	file, err := accepted.File()
+	require(t, err)
+	command := c.NewOvgateCommand("connect", g.name, strconv.Itoa(guestPort+1))
+	command.Stdin, command.Stdout = file, file
+	if command.Run() == nil {
+		t.Fatal("connect to a closed port succeeded")
+	}
+	require(t, errors.Join(file.Close(), accepted.Close()))
+	if _, err := io.ReadAll(user); err != nil {
+		t.Errorf("the close after connect gave %v, expected EOF", err)
+	}
+}
+
 func TestSignalToAJobResetsItsUpload(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
