@@ -8,6 +8,8 @@
 
 **Fix.** `connect` uses `forward`'s `localConn` for a TCP socket.
 
+The independent test of streams found a rest: the peek for early data took the error of a socket that had been reset, and after the guest's half-close its EOF counted as orderly, in 69 of 3,000 runs. A half-close now counts only on a connected socket (`cli.TestResetWhoseErrorWasTakenIsNoEOF`).
+
 **Cost.** After a failure, the socket keeps `SO_LINGER` 0 for other processes that share it. A pipe or Unix socket has no reset, so there only the exit status shows a failure.
 
 **Test.** `scenarios.TestConnectOnASocketRelaysResets`.

@@ -136,7 +136,8 @@ func (local *localConn) checkOrderlyEnd() bool {
 // the queue of a closed socket whose peer reads late.
 func (local *localConn) CloseWrite() error {
 	local.mutex.Lock()
-	local.isWriteClosed = true
+	// Without a connection, the peek for early data may have taken the error of a reset.
+	local.isWriteClosed = isConnected(local.raw)
 	local.mutex.Unlock()
 	// The stream is complete, so the end of this process must no longer reset it.
 	if err := errors.Join(local.socket.SetLinger(-1), local.socket.CloseWrite()); err != nil {

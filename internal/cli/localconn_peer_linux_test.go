@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// connectLoopback returns a local program's socket, and the command's end of it.
+func connectLoopback(t *testing.T, address string) (*net.TCPConn, *localConn) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer listener.Close()
+	peer, dialErr := net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	if err := errors.Join(dialErr, acceptErr); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = peer.Close(), accepted.Close() })
+	local, err := newLocalConn(accepted.(*net.TCPConn), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return peer.(*net.TCPConn), local
+}
+
+func TestResetWhoseErrorWasTakenIsNoEOF(t *testing.T) {
+	peer, local := connectLoopback(t, "127.0.0.1:0")
+	if err := errors.Join(peer.SetLinger(0), peer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for isConnected(local.raw) {
+		time.Sleep(time.Millisecond)
+	}
+	_, _ = takeSocketError(local.raw) // As the peek for early data does.
+	_ = local.CloseWrite()            // It fails without a connection.
+	if _, err := local.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("Read returned %v, expected ECONNRESET", err)
+	}
+}
