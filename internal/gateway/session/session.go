@@ -10,7 +10,7 @@
 //	GuestReset     the client to take the last bytes        10 s of no progress  connection_reset
 //	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
 //	ClientClosing  the client's close, after the success    client timeout       close
-//	Failed         the client's close, after a failure      30 s if reachable    close
+//	Failed         the client's close, after a failure      30 s of no progress  close
 //
 // A stream whose FIN has arrived is complete, and the loss of its sender does not discard it: Orphaned
 // delivers the client's, and Flushing the guest's.
@@ -59,7 +59,7 @@ type Session struct {
 	reason                    string
 	// guestFailure is the result that follows the guest's last bytes, unless it is nil.
 	guestFailure *ovgatev1.Failure
-	// takenCount is the latest result of countTakenBytes in GuestReset.
+	// takenCount is the latest result of countTakenBytes in GuestReset and Failed.
 	takenCount uint32
 	state      State
 	// isDelivered is set once the guest has acknowledged the client's whole stream.

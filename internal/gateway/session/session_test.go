@@ -382,6 +382,12 @@ func TestScripts(t *testing.T) {
 			"connected fin guest-fin queued ack-all guest-closed 24h => guest-fin fin success ClientClosing",
 			"unreachable 2m => release:client_timeout Closed",
 		},
+		"a failure keeps a complete download in the socket": {
+			"connected guest-data guest-fin queued fail 24h => data fin guest-rst vm_gone Failed", "delivered 30s => release:vm_gone Closed",
+		},
+		"a failure waits while the client takes the preceding bytes": {
+			"connected guest-data queued-more guest-rst 29s queued 30s => data connection_reset Failed", "1s => release:connection_reset Closed",
+		},
 		"an eviction shortens the linger": {"connected fail evict 900ms => guest-rst vm_gone Failed", "100ms => release:vm_gone Closed"},
 		"a failure waits for an unreachable client": {
 			"connected unreachable fail 50m reachable 59s => guest-rst vm_gone Failed", "1s => release:vm_gone Closed",

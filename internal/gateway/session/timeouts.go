@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/frame"
+)
 
 const (
 	// ConnectTimeout bounds all attempts of a session to connect. A pause restarts it.
@@ -30,7 +34,7 @@ func (s *Session) enterState(state State, now time.Duration) {
 	case GuestClosing:
 		timeout = guestFinTimeout
 	case Failed:
-		timeout = failureLinger
+		timeout, s.takenCount = failureLinger, s.countTakenBytes()
 	case Delivering, Flushing:
 		// The client's silence may have begun in the previous state.
 		timeout = s.deadline - now
@@ -119,9 +123,23 @@ func (s *Session) checkFailedClient(now time.Duration) {
 	needsTime := isUnreachable || s.isClientUnreachable
 	s.isClientUnreachable = isUnreachable
 	s.deadline = now + failureLinger
+	if !s.isEvicted && !isUnreachable && s.checkPendingOutput() {
+		return
+	}
 	if !needsTime || s.isEvicted || silence >= limits.IdleClientTimeout || limits.IsDraining() {
 		s.release()
 	}
+}
+
+// checkPendingOutput reports whether a close would cut off a complete stream, or bytes that the client
+// has been taking since the previous call.
+func (s *Session) checkPendingOutput() bool {
+	takenSize := int32(s.countTakenBytes() - s.takenCount)
+	s.takenCount = s.countTakenBytes()
+	if s.client.GetQueuedSize() == 0 {
+		return takenSize > frame.MaxControlSize // The last bytes may still wait in a proxy.
+	}
+	return takenSize > 0 || s.hasSentFin
 }
 
 // checkClient ends the session of an unreachable client, or sets the earliest time at which that can be due.
