@@ -150,7 +150,7 @@ func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 		local.enlargeOutput = nil // The reset at this process's exit would discard the queue.
 		local.openOutput = func() error { return output.SetLinger(0) }
 		local.flushOutput = func() { waitUntilAcknowledged(output.raw) }
-		local.getOutputProgress = func() time.Time { return getLastSendTime(output.raw) }
+		local.getOutputProgress = newProgressClock(output.raw)
 		local.closeWrite = func() error {
 			err := output.SetLinger(-1)
 			waitUntilAcknowledged(output.raw)

@@ -152,6 +152,6 @@ func (local *localConn) newEnd() localEnd {
 	return localEnd{
 		reader: local, writer: local.socket, closeWrite: local.CloseWrite, isInputComplete: local.checkComplete,
 		flushOutput:       func() { waitUntilAcknowledged(local.raw) },
-		getOutputProgress: func() time.Time { return getLastSendTime(local.raw) },
+		getOutputProgress: newProgressClock(local.raw),
 	}
 }

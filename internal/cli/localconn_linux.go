@@ -63,6 +63,24 @@ func enlargeOutput(raw syscall.RawConn) {
 	})
 }
 
+// newProgressClock returns a localEnd.getOutputProgress for a TCP socket. A slow reader's window opens
+// only after about 64 KiB, so it also watches the receive queue of a peer on this machine.
+func newProgressClock(raw syscall.RawConn) func() time.Time {
+	var readAt time.Time
+	previousSize := -1
+	return func() time.Time {
+		_ = raw.Control(func(descriptor uintptr) { // A closed socket makes no progress.
+			if size, ok := rawsocket.GetPeerUnreadSize(int(descriptor)); ok && size != previousSize {
+				previousSize, readAt = size, time.Now()
+			}
+		})
+		if sentAt := getLastSendTime(raw); sentAt.After(readAt) {
+			return sentAt
+		}
+		return readAt
+	}
+}
+
 // getLastSendTime returns the zero time if the socket is closed.
 func getLastSendTime(raw syscall.RawConn) time.Time {
 	info, err := getTCPInfo(raw)

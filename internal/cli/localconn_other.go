@@ -11,8 +11,11 @@ import (
 // delivers the output of a closed socket for as long as its timers allow.
 const canFindFin = false
 
-func hasReceivedFin(syscall.RawConn) bool       { return false }
-func enlargeOutput(syscall.RawConn)             {}
-func waitUntilAcknowledged(syscall.RawConn)     {}
-func resetIfAcknowledged(syscall.RawConn)       {}
-func getLastSendTime(syscall.RawConn) time.Time { return time.Time{} }
+func hasReceivedFin(syscall.RawConn) bool   { return false }
+func enlargeOutput(syscall.RawConn)         {}
+func waitUntilAcknowledged(syscall.RawConn) {}
+func resetIfAcknowledged(syscall.RawConn)   {}
+
+func newProgressClock(syscall.RawConn) func() time.Time {
+	return func() time.Time { return time.Time{} }
+}

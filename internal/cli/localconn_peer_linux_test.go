@@ -42,3 +42,25 @@ func TestResetWhoseErrorWasTakenIsNoEOF(t *testing.T) {
 		t.Errorf("Read returned %v, expected ECONNRESET", err)
 	}
 }
+
+func TestSmallReadCountsAsProgress(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		t.Run(address, func(t *testing.T) {
+			peer, local := connectLoopback(t, address)
+			getProgress := local.newEnd().getOutputProgress
+			if _, err := local.socket.Write([]byte("reply")); err != nil {
+				t.Fatal(err)
+			}
+			waitUntilAcknowledged(local.raw)
+			getProgress()
+			time.Sleep(50 * time.Millisecond) // The kernel's times have the resolution of its tick.
+			start := time.Now()
+			if getProgress().After(start) {
+				t.Error("a peer that has not read shows progress")
+			}
+			if _, err := peer.Read(make([]byte, 1)); err != nil || getProgress().Before(start) {
+				t.Errorf("the peer's read returned %v, and shows no progress", err)
+			}
+		})
+	}
+}
