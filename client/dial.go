@@ -181,6 +181,9 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 	if !state.isSingleAttempt {
 		state.attemptDeadline += brokerLatency // On a slow path, the gateway's three round trips need that time.
 	}
+	if failure := client.removeDeadOffers(ctx, tickets, brokerLatency); failure != nil {
+		return nil, failure
+	}
 	client.dials.waitForTurn(ctx, state)
 	plan := gatewayPlan{target: target, tickets: tickets}
 

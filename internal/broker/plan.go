@@ -19,6 +19,8 @@ const (
 	servicePrefix = "service/"
 	// maxTargetCount bounds the backends that one session tries, and so the size of a ticket.
 	maxTargetCount = 8
+	// maxOfferWitnessCount bounds the gateways that a client asks before it uses an offer.
+	maxOfferWitnessCount = 8
 )
 
 // refusal is the reason for which a request gets no ticket.
@@ -64,6 +66,7 @@ type plannedOffer struct {
 	ticket            *ovgatev1.Ticket
 	acceptedIssuers   []uint64
 	acceptsConditions bool
+	witnesses         []string
 }
 
 func resolveDestination(state *directory.State, caller directory.Caller, request *ovgatev1.IssueTicketsRequest, random *rand.Rand) (destination, *refusal) {
@@ -131,9 +134,24 @@ func planOffers(target destination, user string, gateways []Gateway, now time.Ti
 		offers = append(offers, plannedOffer{
 			registration: gateway.Record.Registration, ticket: ticket,
 			acceptedIssuers: gateway.Report.TicketIssuers, acceptsConditions: gateway.Report.AcceptsConditionalTickets,
+			witnesses: selectOfferWitnesses(gateway, gateways, now, random),
 		})
 	}
 	return offers, nil
+}
+
+// selectOfferWitnesses returns the endpoints of gateways that may be on the other side of a partition, with
+// a verdict on offered. They may also just be down. Only a client that reaches both sides can tell.
+func selectOfferWitnesses(offered *Gateway, gateways []Gateway, now time.Time, random *rand.Rand) (endpoints []string) {
+	if !offered.Report.MayHaveVerdict {
+		return nil
+	}
+	for _, index := range random.Perm(len(gateways)) {
+		if gateway := &gateways[index]; len(endpoints) < maxOfferWitnessCount && gateway.CheckAvailability(now) == ReasonNoReport {
+			endpoints = append(endpoints, gateway.Record.Registration.ClientEndpoint)
+		}
+	}
+	return endpoints
 }
 
 func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *refusal {

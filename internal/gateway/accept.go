@@ -28,7 +28,10 @@ import (
 // openTimeout bounds the wait for the Open frame, and for a refused client to close.
 const openTimeout = 5 * time.Second
 
-var errStandbyEnded = errors.New("the standby connection ended without a session")
+var (
+	errStandbyEnded   = errors.New("the standby connection ended without a session")
+	errMayHaveVerdict = errors.New("the nodes that the gateway does not hear may have declared it dead")
+)
 
 // transportListener returns connections that an event loop can take over.
 type transportListener struct{ *net.TCPListener }
@@ -160,6 +163,10 @@ func (inc *incarnation) admitSession(open *ovgatev1.Open, ticket *ovgatev1.Ticke
 	}
 	// This check precedes the use of the ticket's location, which may be older than any tombstone.
 	if conditions := ticket.Conditions; conditions != nil {
+		// The broker's offer makes the client ask for that verdict first.
+		if inc.mesh.MayBeSuspected() {
+			return loop.Request{}, newFailure(unavailable, errMayHaveVerdict)
+		}
 		if err := inc.subscription.CheckAccess(conditions.AccessDigests); err != nil {
 			return loop.Request{}, newFailure(unavailable, err)
 		}

@@ -79,6 +79,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		PublicPorts:         inc.getPublicPorts(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
 		StalledSessionCount: inc.stalledCount.Load(),
+		MayHaveVerdict:      inc.mesh.MayBeSuspected(),
 		CongestionRate:      inc.congestionRate.Load(),
 
 		AcceptsConditionalTickets: true,

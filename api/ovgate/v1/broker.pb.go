@@ -270,8 +270,11 @@ type Offer struct {
 	Gateway     string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// HOST:PORT of the gateway's client listener.
-	Endpoint      string  `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Ticket        *Signed `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Endpoint string  `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Ticket   *Signed `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// HOST:PORT of gateways that may have a verdict on this incarnation, which the broker cannot learn.
+	// A client asks them before it uses the offer.
+	Witnesses     []string `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +333,13 @@ func (x *Offer) GetEndpoint() string {
 func (x *Offer) GetTicket() *Signed {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Offer) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -598,12 +608,13 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\n" +
 	"tls_ticket\x18\x02 \x01(\fR\ttlsTicket\x12\x1b\n" +
 	"\ttls_state\x18\x03 \x01(\fR\btlsState\x124\n" +
-	"\x16latest_revocation_unix\x18\x04 \x01(\x03R\x14latestRevocationUnix\"\x8a\x01\n" +
+	"\x16latest_revocation_unix\x18\x04 \x01(\x03R\x14latestRevocationUnix\"\xa8\x01\n" +
 	"\x05Offer\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12)\n" +
-	"\x06ticket\x18\x04 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\"5\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1c\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses\"5\n" +
 	"\x11GetVerdictRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"A\n" +
 	"\x12GetVerdictResponse\x12+\n" +

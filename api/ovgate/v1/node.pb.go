@@ -313,6 +313,8 @@ type ReportGatewayRequest struct {
 	// The control node's clock showed at least this when the report was built: an earlier response's
 	// clock_ns, plus the time since. Zero if there was none.
 	ControlClockNs int64 `protobuf:"varint,81,opt,name=control_clock_ns,json=controlClockNs,proto3" json:"control_clock_ns,omitempty"`
+	// Set while the nodes that the gateway does not hear could issue a verdict on it.
+	MayHaveVerdict bool `protobuf:"varint,80,opt,name=may_have_verdict,json=mayHaveVerdict,proto3" json:"may_have_verdict,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *ReportGatewayRequest) GetControlClockNs() int64 {
 		return x.ControlClockNs
 	}
 	return 0
+}
+
+func (x *ReportGatewayRequest) GetMayHaveVerdict() bool {
+	if x != nil {
+		return x.MayHaveVerdict
+	}
+	return false
 }
 
 // ReleasedPort is a public port in quarantine.
@@ -1348,7 +1357,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\xeb\x06\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\x95\a\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1375,7 +1384,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +
 	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\x12'\n" +
 	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\x12(\n" +
-	"\x10control_clock_ns\x18Q \x01(\x03R\x0econtrolClockNs\"\x91\x01\n" +
+	"\x10control_clock_ns\x18Q \x01(\x03R\x0econtrolClockNs\x12(\n" +
+	"\x10may_have_verdict\x18P \x01(\bR\x0emayHaveVerdict\"\x91\x01\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
