@@ -8,7 +8,7 @@
 
 **Fix.** The record has the SYN's sequence number, and only another SYN clears it. On a closed connection the agent drops a first segment whose acknowledgment number is older than the gateway's last one.
 
-**Failed attempt.** The first version still repeated the request after an orderly close: the gateway's RST for a duplicate of the SYN-ACK made the agent forget the SYN's number. The second still repeated 3 of 25: the guest's RST for a duplicate ACK deleted the closed entry.
+**Failed attempt.** The first version still repeated the request after an orderly close: the gateway's RST for a duplicate of the SYN-ACK made the agent forget the SYN's number. The second still repeated 3 of 25: the guest's RST for a duplicate ACK deleted the closed entry. The third repeated about 1 of 50, because only the first segment of a connection in a batch was checked.
 
 **Rejected.** Dropping every first segment of a closed connection would block a retransmission whose ACK was lost.
 

@@ -51,6 +51,11 @@ func (table *Table) IsOldFirstSegment(key Key, sequence, ack seqnum.Value) bool 
 	return value.flags&flagsClosed == flagsClosed && sequence == value.initialSequence+1 && value.hasGatewayNumbers && ack.LessThan(value.gatewayAck)
 }
 
+// IsClosed reports whether the connection has had both FINs or the gateway's RST.
+func (table *Table) IsClosed(key Key) bool {
+	return table.entries[key].flags&flagsClosed == flagsClosed
+}
+
 func (table *Table) sweepAborted() {
 	for key, record := range table.aborted {
 		record.remainingSweepCount--

@@ -127,8 +127,11 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				} else if flags.Contains(header.TCPFlagAck) {
 					attached.connections.TrackGatewayNumbers(key, sequence, ack)
 				}
+				// Each segment of a closed connection may be a duplicate.
+				if previousKey = key; attached.connections.IsClosed(key) {
+					previousKey = conntrack.Key{}
+				}
 			}
-			previousKey = key
 			if !inbound.TCP.Flags().Contains(header.TCPFlagRst) {
 				attached.unsolicited.allowAnswer()
 			}
