@@ -31,6 +31,8 @@ const (
 	registrationRetryInterval = 50 * time.Millisecond
 	// retirementTimeout bounds the report of the final verdict. The mesh carries it as well.
 	retirementTimeout = time.Second
+	// strandedTimeout follows the 1.5 s of silence that make a suspicion possible. The sum is liveness.IsolationThreshold.
+	strandedTimeout = 2500 * time.Millisecond
 )
 
 // The causes of an incarnation's end.
@@ -235,6 +237,7 @@ func (p *process) registerIncarnation(ctx context.Context, request *ovgatev1.Reg
 
 // runSupervision runs the locator's timers, the overload detection and the conditions that end the incarnation, until ctx ends.
 func (inc *incarnation) runSupervision(ctx context.Context) {
+	var unsuspectedAt time.Duration
 	for ticks := time.Tick(locator.ProbeInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -254,6 +257,13 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 			inc.locations.runTimers()
 			inc.sampleLoopDelays()
 			inc.updateFleetLoopCount()
+			if inc.public == nil || !inc.mesh.MayBeSuspected() {
+				unsuspectedAt = now
+			} else if now-unsuspectedAt > strandedTimeout {
+				for _, eventLoop := range inc.loops {
+					eventLoop.ResetStrandedSessions()
+				}
+			}
 		}
 	}
 }

@@ -1,0 +1,35 @@
+package published
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// Both gateways are on the losing side, so no backup learns a verdict.
+func TestLosingSideResetsClientsOfUnheardHosts(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "2", "--hosts", "3")
+	c.RunSim("vm", "create", "far", "--host", "host-0")
+	c.RunSim("vm", "create", "near", "--host", "host-2")
+	_, farEndpoints := publishService(t, c, "far", echoPort, []string{"far"}, 2)
+	_, nearEndpoints := publishService(t, c, "near", echoPort, []string{"near"}, 2)
+	clients, nearClient := append(openSessions(t, farEndpoints[0]), openSessions(t, farEndpoints[1])...), waitForSession(t, nearEndpoints[0])
+	c.RunSim("fault", "partition", "gateways,host-2", "controls,host-0,host-1")
+	requireResets(t, time.Now().Add(resetTimeout), clients...)
+	harness.RequireEcho(t, nearClient)
+}
+
+func TestSessionsOutlastTheLossOfControlNodesAndTheirHost(t *testing.T) {
+	c, _, endpoints := startSimulatedFleet(t, 2)
+	conn := waitForSession(t, endpoints[0])
+	host := c.ListVMs()[0].Host
+	c.RunSim("node", "kill", "control-0")
+	c.RunSim("fault", "partition", host, "gateways")
+	time.Sleep(resetTimeout)
+	c.RunSim("fault", "heal")
+	harness.RequireEcho(t, conn)
+}
