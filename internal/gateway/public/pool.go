@@ -117,6 +117,8 @@ func (p *pool) newRequest(targets []loop.Target, observer loop.Observer) loop.Re
 // healthCheck observes one check of a backend.
 type healthCheck struct {
 	backend   *backend
+	limiter   *checkLimiter
+	tenant    string
 	hasOpened bool
 }
 
@@ -128,11 +130,13 @@ func (check *healthCheck) OnEnd() {
 	} else {
 		check.backend.failureCount.Add(1)
 	}
+	check.limiter.releaseCheck(check.tenant)
 	check.backend.isChecking.Store(false)
 }
 
-// takeDueChecks returns the health checks to start at now. A backend has one at a time.
-func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []loop.Request) {
+// takeDueChecks returns the health checks to start at now. A backend has one at a time, and one
+// that limiter refuses stays due.
+func (p *pool) takeDueChecks(locate locateFunc, limiter *checkLimiter, now time.Duration) (requests []loop.Request) {
 	interval := time.Duration(p.record.Publication.HealthIntervalMs) * time.Millisecond
 	for _, member := range p.backends {
 		switch {
@@ -141,10 +145,15 @@ func (p *pool) takeDueChecks(locate locateFunc, now time.Duration) (requests []l
 		case member.nextCheck == 0 || member.nextCheck > now+interval:
 			member.nextCheck = now + rand.N(interval)
 		case now >= member.nextCheck && !member.isChecking.Load():
+			if !limiter.acquireCheck(p.record.Tenant) {
+				continue
+			}
 			member.nextCheck = now + interval
 			if target, isCovered := member.locateTarget(locate); isCovered {
 				member.isChecking.Store(true)
-				requests = append(requests, p.newRequest([]loop.Target{target}, &healthCheck{backend: member}))
+				requests = append(requests, p.newRequest([]loop.Target{target}, &healthCheck{backend: member, limiter: limiter, tenant: p.record.Tenant}))
+			} else {
+				limiter.releaseCheck(p.record.Tenant)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/packet"
@@ -136,12 +137,13 @@ func TestBackendOrderAndHealth(t *testing.T) {
 	}
 	p, checkCounts, now := newPool(record, nil), map[string]int{}, time.Second
 	p.backends[1].sessionCount.Store(7)
+	var limiter checkLimiter
 	// The check of the paused VM stays open, as it does in the event loop.
 	runChecks := func(failingName string, expected ...string) {
 		t.Helper()
 		for range unhealthyFailureCount + 1 {
 			now += time.Second
-			for _, check := range p.takeDueChecks(locate, now) {
+			for _, check := range p.takeDueChecks(locate, &limiter, now) {
 				name, observer := check.Targets[0].Name, check.Plain.Observer
 				if checkCounts[name]++; name == "paused" {
 					continue
@@ -226,5 +228,37 @@ func TestReplicaKeepsItsListDuringASnapshot(t *testing.T) {
 	}
 	if count := len(backup.takeConnections()); count != connectionCount {
 		t.Errorf("the replica has %d connections, expected %d", count, connectionCount)
+	}
+}
+
+func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
+	const sparePortCount = 1<<16 - 1024 - loop.MaxSessionCount
+	locate := func(vm model.VMID) (model.Location, bool) {
+		return model.Location{VM: vm, State: model.StatePaused}, true
+	}
+	var limiter checkLimiter
+	var open []loop.Request
+	startChecks := func(tenant string) (p *pool) {
+		record := &ovgatev1.PublicationRecord{Tenant: tenant, Publication: &ovgatev1.Publication{HealthIntervalMs: 1000}}
+		for index := range 2 * sparePortCount {
+			id := model.VMID{1, byte(index), byte(index >> 8)}
+			record.Backends = append(record.Backends, &ovgatev1.Target{Address: "10.0.0.1", Location: &ovgatev1.Location{VmId: id[:]}})
+		}
+		p = newPool(record, nil)
+		p.takeDueChecks(locate, &limiter, time.Second)
+		checks := p.takeDueChecks(locate, &limiter, 2*time.Second)
+		if open = append(open, checks...); len(checks) == 0 || len(open) > sparePortCount {
+			t.Fatalf("tenant %s has %d of %d open checks, expected some of at most %d", tenant, len(checks), len(open), sparePortCount)
+		}
+		return p
+	}
+	first := startChecks("first")
+	startChecks("second")
+	startChecks("third")
+	for _, check := range open {
+		check.Plain.Observer.OnEnd()
+	}
+	if checks := first.takeDueChecks(locate, &limiter, 2*time.Second); len(checks) == 0 {
+		t.Error("the refused checks did not start after the others had ended")
 	}
 }

@@ -71,6 +71,7 @@ type Server struct {
 	replicator replicator
 	keeper     addressKeeper
 	claim      addressClaim
+	checks     checkLimiter
 	workers    sync.WaitGroup
 	ports      atomic.Pointer[[]byte]
 	// synSocket captures and releases SYNs.
@@ -206,7 +207,7 @@ func (server *Server) reviewServices(ctx context.Context, isAvailable bool) {
 		}
 		ports = append(ports, make([]byte, max(0, int(port/8)+1-len(ports)))...)
 		ports[port/8] |= 1 << (port % 8)
-		for _, request := range service.pool.Load().takeDueChecks(server.config.Gateway.LocateVM, server.config.GetTime()) {
+		for _, request := range service.pool.Load().takeDueChecks(server.config.Gateway.LocateVM, &server.checks, server.config.GetTime()) {
 			server.config.Gateway.CheckHealth(request)
 		}
 	}
