@@ -57,6 +57,7 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	record.preparedEpoch = 0
 	record.refusedEpoch = 0
 	record.isStop = false
+	record.isOutcomeOpen = false
 	record.isAccepted = false
 	record.hasDirectoryAnswer = false
 	record.grantsRequestedAt = now

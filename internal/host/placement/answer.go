@@ -123,8 +123,12 @@ func (table *Table) learnNewerLocation(now time.Time, record *record, known mode
 		// The operator overrules the migration, and the hypervisor may attach the VM at any epoch.
 		record.setGeneration(known.Generation)
 		table.clearLocation(now, record)
-	case record.role == RolePaused:
-		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
+	case record.isMigrating():
+		if record.role == RolePaused {
+			record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
+		}
+		// The destination announces its Resume before the guest runs there, and may still discard its copy.
+		record.isOutcomeOpen = known.Generation == record.generation && known.Epoch == record.location.Epoch
 	case record.role == RoleForwarding:
 	case isHere:
 		// The hypervisor attached the VM with an outdated epoch, or an operator has placed it here.

@@ -82,6 +82,8 @@ type record struct {
 
 	// isUnconfirmed is set from an Attach until a gateway or the directory accepts a location.
 	isUnconfirmed bool
+	// isOutcomeOpen marks a RoleForwarding that only an answer or a process's exit has caused. The hypervisor may still end the migration here.
+	isOutcomeOpen bool
 	// isStop marks a deletion that leaves the VM's record in the directory.
 	isStop bool
 	// isAccepted is set once a gateway or the directory has accepted location.
@@ -224,7 +226,7 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 
 // isAbortEpoch reports whether epoch is the one with which a hypervisor attaches the VM after a Pause without an answer.
 func (record *record) isAbortEpoch(epoch model.Epoch) bool {
-	return (record.role == RoleRunning && epoch == record.location.Epoch+2) || (record.role == RolePaused && epoch == record.location.Epoch+1)
+	return (record.role == RoleRunning && epoch == record.location.Epoch+2) || (record.isMigrating() && epoch == record.location.Epoch+1)
 }
 
 // Offer begins a migration of the running VM, and returns its epoch.
@@ -264,6 +266,7 @@ func (table *Table) Prepare(now time.Time, offer Transfer) error {
 		// Only a later owner offers a later epoch, so the earlier migration is complete.
 		record.role = RoleForwarding
 	}
+	record.isOutcomeOpen = false
 	record.addTransfer(offer)
 	record.preparedEpoch = offer.Epoch
 	record.refusedEpoch = 0
@@ -345,12 +348,15 @@ func (table *Table) Abort(now time.Time, handoff Transfer) error {
 	switch {
 	case record.role == RoleRunning && record.eventEpoch == handoff.Epoch+1:
 		return nil
-	case record.role == RolePaused && record.location.Epoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
+	case record.isMigrating() && record.location.Epoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
 		table.runHandoff(now, record, handoff, handoff.Epoch+1)
 		return nil
 	}
 	return record.newConflict("abort the migration of", handoff.Epoch)
 }
+
+// isMigrating reports whether this host has paused the VM, and its hypervisor has not stated the outcome.
+func (record *record) isMigrating() bool { return record.role == RolePaused || record.isOutcomeOpen }
 
 func (table *Table) runHandoff(now time.Time, record *record, handoff Transfer, epoch model.Epoch) {
 	record.addTransfer(handoff)
@@ -380,8 +386,9 @@ func (table *Table) Cancel(now time.Time, id model.VMID, expectedEpoch model.Epo
 
 // Detach records that the handoff with the given epoch is complete. It ignores any other epoch.
 func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
-	if record := table.getRecord(id); record.role == RolePaused && record.location.Epoch == epoch {
+	if record := table.getRecord(id); record.isMigrating() && record.location.Epoch == epoch {
 		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
+		record.isOutcomeOpen = false
 	}
 }
 
@@ -477,6 +484,7 @@ func (table *Table) Release(now time.Time, id model.VMID) {
 // clearLocation leaves record with RoleNone. Its chain stays, for a deletion that follows.
 func (table *Table) clearLocation(now time.Time, record *record) {
 	record.role = RoleNone
+	record.isOutcomeOpen = false
 	record.location = model.Location{}
 	record.conflict = model.Location{}
 	record.offeredEpoch = 0

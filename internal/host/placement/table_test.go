@@ -113,6 +113,8 @@ func TestEventsOutOfOrderAreRefused(t *testing.T) {
 	requireResult(t, table.Attach(startTime, testVM, 5), ErrConflict)
 
 	table.HandleAck(startTime, 1, Answer{Location: model.Location{VM: testVM, Epoch: 6, State: model.StateRunning, Host: newTestHost(1)}})
+	requireResult(t, table.Delete(startTime, testVM, 0, model.Location{}), ErrConflict)
+	table.Detach(startTime, testVM, 6)
 	requireResult(t, table.Abort(startTime, Transfer{VM: testVM, Epoch: 6}), ErrConflict)
 	requireResult(t, table.Delete(startTime, testVM, 0, model.Location{}), ErrConflict)
 

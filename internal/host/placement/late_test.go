@@ -1,0 +1,34 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func TestAbortFollowsAnAnnouncedResume(t *testing.T) {
+	resumed := model.Location{VM: testVM, Epoch: 2, State: model.StateRunning, Host: newTestHost(1), Source: newTestHost(0).Name}
+	moved := model.Location{VM: testVM, Epoch: 3, State: model.StateRunning, Host: newTestHost(2)}
+	for name, test := range map[string]struct {
+		known      []model.Location
+		isDetached bool
+		expected   error
+	}{
+		"resumed":                {known: []model.Location{resumed, resumed}},
+		"resumed and detached":   {known: []model.Location{resumed}, isDetached: true, expected: ErrConflict},
+		"moved on":               {known: []model.Location{moved}, expected: ErrConflict},
+		"resumed, then moved on": {known: []model.Location{resumed, moved, resumed}, expected: ErrConflict},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := newRunningTable(t, 1)
+			requireResult(t, table.Pause(startTime, testVM, newTestHost(1), 0), nil)
+			for _, known := range test.known {
+				table.HandleAck(startTime, 1, Answer{Location: known})
+			}
+			if test.isDetached {
+				table.Detach(startTime, testVM, 2)
+			}
+			requireResult(t, table.Abort(startTime, Transfer{VM: testVM, Epoch: 2}), test.expected)
+		})
+	}
+}
