@@ -69,7 +69,7 @@ func (agent followerAgent) PrepareVM(offer []byte) (conntrack.Table, error) {
 	if err != nil {
 		return conntrack.Table{}, err
 	}
-	return received.connections, agent.prepareVM(received)
+	return received.connections, agent.prepareVM(agent.ctx, received)
 }
 
 func (agent followerAgent) ConnectVM(eventName string, identity *ovgatev1.VMIdentity, port tap.Config, connections conntrack.Table, event qemu.TableEvent) error {

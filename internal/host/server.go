@@ -64,7 +64,7 @@ func (agent *Agent) serveAPI(path string) error {
 	mux.Handle(ovgatev1connect.NewHostServiceHandler(service{agent}, connect.WithReadMaxBytes(maxTransferRequestSize)))
 	mux.Handle(ovgatev1connect.NewQEMUServiceHandler(qemuService{agent}, connect.WithReadMaxBytes(maxTransferRequestSize)))
 	server := &http.Server{
-		Handler:           limitRequestSize(mux),
+		Handler:           limitRequestSize(exposeRequest(mux)),
 		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: 10 * time.Second,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

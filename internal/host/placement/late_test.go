@@ -32,3 +32,13 @@ func TestAbortFollowsAnAnnouncedResume(t *testing.T) {
 		})
 	}
 }
+
+// The agent has restarted since the Prepare, or has not received it yet.
+func TestCancelWithoutPreparationRefusesTheHandoff(t *testing.T) {
+	table, handoff := NewTable(newTestHost(1), skipSignature), Transfer{VM: testVM, Epoch: 6}
+	requireResult(t, table.Cancel(startTime, testVM, 5), nil)
+	requireResult(t, table.Cancel(startTime, testVM, 3), nil)
+	requireResult(t, table.Resume(startTime, handoff), ErrConflict)
+	requireResult(t, table.Prepare(startTime, handoff), nil)
+	requireResult(t, table.Resume(startTime, handoff), nil)
+}

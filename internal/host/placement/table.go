@@ -373,7 +373,12 @@ func (table *Table) Cancel(now time.Time, id model.VMID, expectedEpoch model.Epo
 	switch {
 	case record.role == RoleRunning, record.role == RolePaused:
 		return record.newConflict("cancel the migration of", record.location.Epoch)
+	case record.preparedEpoch == 0 && expectedEpoch == 0:
+		return nil
 	case record.preparedEpoch == 0:
+		// An earlier process may have had the preparation.
+		record.refusedEpoch, record.expiresAt = max(record.refusedEpoch, expectedEpoch+1), now.Add(retentionPeriod)
+		table.records[id] = record
 		return nil
 	case expectedEpoch != 0 && expectedEpoch != record.preparedEpoch-1:
 		return newEpochError("cancel the migration of", model.Location{VM: id, Epoch: record.preparedEpoch - 1}, expectedEpoch)
