@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/host/datapath"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 func TestPrepareOfAClosedConnectionHasNoEffect(t *testing.T) {
@@ -28,5 +32,33 @@ func TestPrepareOfAClosedConnectionHasNoEffect(t *testing.T) {
 	waitUntil(t, "the call has ended", func() bool { return getMetric(t, destination, "events_total", "prepare") > 0 })
 	if status := destination.buildStatus(); !status.RebootSafe {
 		t.Errorf("the status is %+v, expected no VM", status)
+	}
+}
+
+// placingPort makes the agent learn of an operator's placement while Pause closes the port.
+type placingPort struct {
+	datapath.Device
+	place func()
+}
+
+func (port placingPort) Open() (datapath.Device, error) { return port, nil }
+
+func (port placingPort) Close() error {
+	port.place()
+	return nil
+}
+
+func TestPauseReturnsItsOwnEpochAfterAPlacement(t *testing.T) {
+	guest := newRecordingGuest()
+	device, err := guest.Open()
+	requireSuccess(t, err)
+	var path testPath
+	path = newTestPath(t, placingPort{device, func() {
+		placed := model.Location{VM: path.vm.ID, Generation: 9, Epoch: 2, State: model.StateRunning, Host: path.agent.Host()}
+		path.agent.updateTable(func(now time.Time) { path.agent.table.CheckRecordedLocation(now, placed) })
+	}})
+	handoff, epoch := pauseVM(t, path.agent, path.cluster.startHost("b"), path.vm)
+	if _, err := path.agent.Abort(t.Context(), handoff, guest); epoch != 2 || err != nil {
+		t.Fatalf("Pause returned epoch %d, and Abort the error %v; expected epoch 2 and none", epoch, err)
 	}
 }

@@ -39,13 +39,17 @@ func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host
 	agent.mutex.Lock()
 	ownership := agent.table.GetTransfer(vm.ID, epoch)
 	agent.mutex.Unlock()
+	return agent.buildTransfer(vm, ownership, destination, connections)
+}
+
+func (agent *Agent) buildTransfer(vm VM, ownership placement.Transfer, destination model.Host, connections []byte) *ovgatev1.Transfer {
 	if !destination.Endpoint.IsValid() {
 		ownership.Grants = nil
 	}
 	return &ovgatev1.Transfer{
 		Version:            transferVersion,
 		Vm:                 encodeVM(vm),
-		Epoch:              uint64(epoch),
+		Epoch:              uint64(ownership.Epoch),
 		Generation:         uint64(ownership.Generation),
 		Grants:             wire.EncodeGrants(ownership.Grants...),
 		Source:             wire.EncodeHost(agent.self),
