@@ -33,7 +33,7 @@ type API interface {
 	// agent restart, the hypervisor attaches each running VM with the last epoch that it was given,
 	// plus 2 if a Pause of that VM has had no answer, because the exited agent may have announced it.
 	// It fails if the VM belongs to another host. The port then stays connected, so that an operator's
-	// placement takes effect at once, until Delete or Prepare.
+	// placement takes effect at once, until Delete or Prepare. A repeated call may bring another TAP device.
 	Attach(ctx context.Context, vm VM, epoch model.Epoch, port Port) (model.Epoch, error)
 	// Offer returns the opaque description of a running VM for Prepare.
 	Offer(ctx context.Context, id model.VMID) (offer []byte, err error)

@@ -109,16 +109,7 @@ func (agent followerAgent) forwardOverdueSegments(attached *datapath.Attachment,
 	}
 }
 
-func (agent followerAgent) ReleaseVM(id model.VMID) error {
-	return agent.runEvent("release", id, func() error {
-		_, err := agent.plane.Remove(id, func(now time.Time) error {
-			agent.table.Release(now, id)
-			return nil
-		})
-		delete(agent.handoffs, id)
-		return err
-	})
-}
+func (agent followerAgent) ReleaseVM(id model.VMID) error { return agent.releaseVM(id) }
 
 func (agent followerAgent) EncodeConnections(id model.VMID) []byte {
 	if _, attached := agent.getVM(id); attached != nil {

@@ -48,6 +48,7 @@ type Config struct {
 type Device struct {
 	file         *os.File
 	raw          syscall.RawConn
+	identity     Identity
 	neighbor     neighbor
 	router       netip.Addr
 	isRedirected bool
@@ -79,6 +80,7 @@ func Open(config Config) (*Device, error) {
 	if device.raw, err = device.file.SyscallConn(); err != nil {
 		return nil, errors.Join(err, device.file.Close())
 	}
+	device.identity = Identify(config)
 	device.writer.writeFunc = device.writeFrames
 	return device, nil
 }
@@ -147,6 +149,9 @@ func configureDescriptor(descriptor int) (mac [6]byte, err error) {
 	if request.Uint16()&deviceFlags != deviceFlags {
 		return mac, fmt.Errorf("flags are %#x, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR", request.Uint16())
 	}
+	if hasPacketInformation(descriptor) {
+		return mac, errors.New("the device has no IFF_NO_PI, expected IFF_TAP, IFF_NO_PI and IFF_VNET_HDR")
+	}
 	if err := unix.IoctlIfreq(descriptor, unix.SIOCGIFHWADDR, &request); err != nil {
 		return mac, fmt.Errorf("SIOCGIFHWADDR: %w", err)
 	}
@@ -157,4 +162,12 @@ func configureDescriptor(descriptor int) (mac [6]byte, err error) {
 		unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
 		unix.SetNonblock(descriptor, true),
 	)
+}
+
+// hasPacketInformation reports whether a device with IFF_VNET_HDR lacks IFF_NO_PI. TUNGETIFF cannot tell, because IFF_NOFILTER has
+// the same bit. This write of a null pointer sends nothing: the kernel either tries to read struct tun_pi, or finds the virtio header too short.
+func hasPacketInformation(descriptor int) bool {
+	const packetInformationSize = 4
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), 0, packetInformationSize)
+	return errno == unix.EFAULT
 }

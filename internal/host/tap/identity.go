@@ -1,0 +1,72 @@
+package tap
+
+import (
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Identity tells the devices apart that exist at one time. Its namespace is 0 for a deleted device, and if the agent may not open that.
+type Identity struct {
+	namespace uint64
+	name      string
+}
+
+// Identify returns the identity of the device that config selects.
+func Identify(config Config) Identity {
+	if config.File != nil {
+		return identifyFile(config.File)
+	}
+	var namespace unix.Stat_t
+	if unix.Stat("/proc/thread-self/ns/net", &namespace) != nil {
+		return Identity{}
+	}
+	return Identity{namespace.Ino, config.Name}
+}
+
+// HasIdentity reports whether the device has had identity when it was opened, and still has it.
+func (device *Device) HasIdentity(identity Identity) bool {
+	if identity.namespace == 0 || identity != device.identity {
+		return false
+	}
+	current := identifyFile(device.file)
+	// A device that was opened by name is in the agent's namespace, which an unprivileged agent cannot open in this way.
+	return current.name == identity.name && (current.namespace == 0 || current.namespace == identity.namespace)
+}
+
+// Exists reports whether the device has not been deleted.
+func (device *Device) Exists() bool { return identifyFile(device.file).name != "" }
+
+// IsMissing reports whether config selects a device by a name that none has.
+func IsMissing(config Config) bool {
+	if config.File != nil {
+		return false
+	}
+	_, err := net.InterfaceByName(config.Name)
+	return err != nil
+}
+
+func identifyFile(file *os.File) (identity Identity) {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return Identity{}
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		var request unix.Ifreq
+		if unix.IoctlIfreq(int(descriptor), unix.TUNGETIFF, &request) != nil {
+			return
+		}
+		identity.name = request.Name()
+		namespaceDescriptor, err := unix.IoctlRetInt(int(descriptor), unix.TUNGETDEVNETNS)
+		if err != nil {
+			return
+		}
+		defer unix.Close(namespaceDescriptor)
+		var namespace unix.Stat_t
+		if unix.Fstat(namespaceDescriptor, &namespace) == nil {
+			identity.namespace = namespace.Ino
+		}
+	})
+	return identity
+}
