@@ -14,6 +14,7 @@ func (agent *Agent) runSweeper(ctx context.Context) {
 	for wait.Sleep(ctx, conntrack.SweepInterval) {
 		agent.removeExpiredRecords(time.Now())
 		agent.removeUnlistedGateways()
+		agent.followers.RemoveExpiredDepartures(time.Now())
 		agent.state.RemoveUnclaimed(time.Now())
 		agent.plane.SweepConnections(ctx)
 	}

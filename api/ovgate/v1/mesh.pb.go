@@ -106,6 +106,8 @@ type MeshMessage struct {
 	//	*MeshMessage_InventoryReply
 	//	*MeshMessage_IncomingDomain
 	//	*MeshMessage_DomainConnections
+	//	*MeshMessage_GrantRequest
+	//	*MeshMessage_RequestedGrant
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,6 +366,24 @@ func (x *MeshMessage) GetDomainConnections() *DomainConnections {
 	return nil
 }
 
+func (x *MeshMessage) GetGrantRequest() *GrantRequest {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_GrantRequest); ok {
+			return x.GrantRequest
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetRequestedGrant() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_RequestedGrant); ok {
+			return x.RequestedGrant
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -466,6 +486,15 @@ type MeshMessage_DomainConnections struct {
 	DomainConnections *DomainConnections `protobuf:"bytes,61,opt,name=domain_connections,json=domainConnections,proto3,oneof"`
 }
 
+type MeshMessage_GrantRequest struct {
+	GrantRequest *GrantRequest `protobuf:"bytes,62,opt,name=grant_request,json=grantRequest,proto3,oneof"`
+}
+
+type MeshMessage_RequestedGrant struct {
+	// A signed Grant in answer to a GrantRequest.
+	RequestedGrant *Signed `protobuf:"bytes,63,opt,name=requested_grant,json=requestedGrant,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -513,6 +542,10 @@ func (*MeshMessage_InventoryReply) isMeshMessage_Body() {}
 func (*MeshMessage_IncomingDomain) isMeshMessage_Body() {}
 
 func (*MeshMessage_DomainConnections) isMeshMessage_Body() {}
+
+func (*MeshMessage_GrantRequest) isMeshMessage_Body() {}
+
+func (*MeshMessage_RequestedGrant) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1306,6 +1339,60 @@ func (x *DomainConnections) GetFirst() bool {
 	return false
 }
 
+// GrantRequest goes from a host that runs a guest, but whose location is refused, to the VM's recorded owner.
+type GrantRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The run of a libvirt domain, from its metadata.
+	RunId         []byte `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRequest) Reset() {
+	*x = GrantRequest{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRequest) ProtoMessage() {}
+
+func (x *GrantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
+func (*GrantRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GrantRequest) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *GrantRequest) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
 // SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1318,7 +1405,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1417,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1430,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1373,7 +1460,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1472,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1485,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1435,7 +1522,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1534,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1547,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1494,7 +1581,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1593,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1606,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1539,7 +1626,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1638,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1651,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1591,7 +1678,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1690,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1703,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1651,7 +1738,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xbb\f\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xb9\r\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1678,7 +1765,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0finventory_query\x18( \x01(\v2\x19.ovgate.v1.InventoryQueryH\x00R\x0einventoryQuery\x12D\n" +
 	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReply\x12D\n" +
 	"\x0fincoming_domain\x18< \x01(\v2\x19.ovgate.v1.IncomingDomainH\x00R\x0eincomingDomain\x12M\n" +
-	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnectionsB\x06\n" +
+	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnections\x12>\n" +
+	"\rgrant_request\x18> \x01(\v2\x17.ovgate.v1.GrantRequestH\x00R\fgrantRequest\x12<\n" +
+	"\x0frequested_grant\x18? \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erequestedGrantB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1723,7 +1812,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x11DomainConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"P\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\":\n" +
+	"\fGrantRequest\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\fR\x05runId\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"r\n" +
@@ -1764,7 +1856,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1783,16 +1875,17 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*InventoryReply)(nil),      // 14: ovgate.v1.InventoryReply
 	(*IncomingDomain)(nil),      // 15: ovgate.v1.IncomingDomain
 	(*DomainConnections)(nil),   // 16: ovgate.v1.DomainConnections
-	(*SilenceQuery)(nil),        // 17: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 18: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 19: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 20: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 21: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 22: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 23: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 24: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 25: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 26: ovgate.v1.Location
+	(*GrantRequest)(nil),        // 17: ovgate.v1.GrantRequest
+	(*SilenceQuery)(nil),        // 18: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 19: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 20: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 21: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 22: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 23: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 24: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 25: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 26: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 27: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1800,37 +1893,39 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	17, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	18, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	20, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	23, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	21, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	22, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	18, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	19, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	21, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	24, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	22, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	23, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	24, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	25, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	19, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	25, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	26, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	20, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	23, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	24, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
 	16, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	23, // 24: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	23, // 25: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	26, // 26: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 27: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	26, // 28: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	26, // 29: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	23, // 30: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	24, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	24, // 26: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	24, // 27: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	27, // 28: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 29: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	27, // 30: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	27, // 31: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	24, // 32: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1865,6 +1960,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_InventoryReply)(nil),
 		(*MeshMessage_IncomingDomain)(nil),
 		(*MeshMessage_DomainConnections)(nil),
+		(*MeshMessage_GrantRequest)(nil),
+		(*MeshMessage_RequestedGrant)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1872,7 +1969,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

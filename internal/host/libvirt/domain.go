@@ -165,10 +165,14 @@ func (d *domain) updateFollower(follower *qemu.Follower) error {
 		return err
 	}
 	rateErr := follower.SetOutboundRate(d.description.getOutboundRate(follower.GetRecord().Process.Mac))
+	if d.description.status == (status{golibvirt.DomainPaused, int32(golibvirt.DomainPausedPostcopy)}) {
+		d.manager.Followers.AddDeparture(follower.GetRecord())
+	}
 	if !d.description.isSettled() {
 		d.startAnnouncingIncoming(follower)
 		return rateErr
 	}
+	d.manager.Followers.RemoveDeparture(follower.ID)
 	return cmp.Or(d.renewOffer(follower), rateErr)
 }
 

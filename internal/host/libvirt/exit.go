@@ -90,6 +90,11 @@ func (ended exit) chooseAction(role placement.Role, now time.Time) exitAction {
 	return actionStop
 }
 
+// mayHaveMigrated allows for the event that names the cause, which follows the exit.
+func (ended exit) mayHaveMigrated(now time.Time) bool {
+	return ended.cause == causeMigrated || (ended.cause == causeUnknown && now.Sub(ended.time) >= checkInterval)
+}
+
 func (d *domain) addExit(record *ovgatev1.QEMURecord, cause exitCause) {
 	id, _ := model.ParseVMID(record.Vm.GetId()) // Package qemu has validated it.
 	d.exits = append(d.exits, exit{vm: id, record: record, time: time.Now(), cause: cause})
@@ -147,6 +152,9 @@ func (d *domain) resolveExits() (err error) {
 
 func (d *domain) resolveExit(ended exit) (isResolved bool, err error) {
 	manager := d.manager
+	if ended.mayHaveMigrated(time.Now()) {
+		manager.Followers.AddDeparture(ended.record)
+	}
 	switch ended.chooseAction(manager.Agent.GetEntry(ended.vm).Role, time.Now()) {
 	case actionWait:
 		return false, nil

@@ -68,12 +68,12 @@ func (d *domain) followOffer() error {
 	}
 	transfer.Grants = append(transfer.Grants, grant)
 	transfer.Destination = wire.EncodeHost(self)
-	// This host's own offer returns if no agent has seen the domain in between.
-	transfer.Epoch = max(transfer.Epoch, min(uint64(entry.Location.Epoch)+1, transfer.ReservedEpoch))
+	// This host's own offer returns if no agent has seen the domain in between, and `virsh migrate --xml` may bring any earlier one.
+	transfer.Epoch = max(transfer.Epoch, uint64(entry.Location.Epoch)+1)
 	if record.ReceivedOffer, err = proto.Marshal(transfer); err != nil {
 		return err
 	}
-	record.Epoch = transfer.ReservedEpoch
+	record.Epoch = max(transfer.ReservedEpoch, transfer.Epoch)
 	record.Domain.Inherited = true
 	return d.followProcess(record)
 }

@@ -60,8 +60,8 @@ func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offe
 
 // renewOffer replaces an offer that is missing, outdated or known to another host.
 //
-// libvirt changes no metadata during a migration. So after a write, no migration uses an earlier offer, and
-// only then may the follower withdraw it. The offer of a cancelled migration stays valid for an immediate retry.
+// libvirt changes no metadata during a migration. So after a write, only a migration with `--xml` uses an earlier offer, whose
+// destination then asks for a grant. Only after the write may the follower withdraw it. The offer of a cancelled migration stays valid for an immediate retry.
 func (d *domain) renewOffer(follower *qemu.Follower) error {
 	if d.written.content.vm != follower.ID {
 		d.manager.Agent.WaitForAcceptance(d.manager.ctx, follower.ID)

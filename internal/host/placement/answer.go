@@ -83,6 +83,9 @@ func (table *Table) learnLocation(now time.Time, record *record, known model.Loc
 	if known.State == model.StateRunning && known.Host.Name != table.self.Name && known.Generation == record.generation {
 		record.otherHostEpoch = max(record.otherHostEpoch, known.Epoch)
 	}
+	if known.GetOwner() != table.self.Name && known.Supersedes(record.foreignLocation) {
+		record.foreignLocation = known
+	}
 	switch {
 	case record.role == RoleNone:
 	case record.role == RoleDeleted:

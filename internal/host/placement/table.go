@@ -14,7 +14,7 @@
 //
 // table.go has the hypervisor's events, announce.go what the host tells the gateways and the directory,
 // answer.go what it concludes from their answers, and route.go the decisions about packets.
-// domain.go has the events that only a followed QEMU process causes.
+// domain.go has the events that only a followed QEMU process causes, and request.go the grants that a host asks for.
 package placement
 
 import (
@@ -93,6 +93,8 @@ type record struct {
 	// conflict is the newest known location that contradicts this host's ownership, or zero.
 	conflict          model.Location
 	grantsRequestedAt time.Time
+	// foreignLocation is the newest location with another owner that an answer has had since location was issued, or zero.
+	foreignLocation model.Location
 	// otherHostEpoch is the greatest epoch at which an answer has had the VM running on another host.
 	otherHostEpoch model.Epoch
 

@@ -5,6 +5,7 @@
 //
 //	follower.go activation and pause
 //	offer.go    the epochs of a migration
+//	departure.go grants for a guest that has moved without a valid one
 //	devices.go  the guest's TAP devices and the repair of their filters
 //	ownership.go whether the process still holds those devices
 //	ranges.go   the addresses that the filters select
@@ -15,6 +16,7 @@
 package qemu
 
 import (
+	"context"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -40,6 +42,10 @@ type Agent interface {
 	PauseVM(id model.VMID, destination model.Host) (conntrack.Table, error)
 	// ReleaseVM ends the VM's stay without an announcement.
 	ReleaseVM(id model.VMID) error
+	// FindLocation returns the newest location that the gateways and the directory have.
+	FindLocation(ctx context.Context, id model.VMID) (model.Location, error)
+	// RequestGrant asks the VM's recorded owner for a grant, if the VM runs here and its location is refused.
+	RequestGrant(id model.VMID, runID []byte)
 	// EncodeConnections returns nil unless the VM is connected.
 	EncodeConnections(id model.VMID) []byte
 	// NewOffer describes the VM for a destination that buffers its packets from epoch on.

@@ -77,6 +77,7 @@ func (f *Follower) startGoroutinesLocked() {
 	}
 	goroutines.Go(f.followDevices)
 	goroutines.Go(f.repairFilters)
+	goroutines.Go(f.requestGrants)
 	goroutines.Go(func() {
 		if f.process.WaitForExit() {
 			f.set.handleExit(f)

@@ -69,7 +69,7 @@ func (set *Set) RestoreFollowers() (exited []*ovgatev1.QEMURecord, err error) {
 			exited = append(exited, record)
 			err = nil
 		default:
-			err = os.Remove(path)
+			err = set.retireRecord(record)
 		}
 		if err != nil {
 			set.unfollowed = append(set.unfollowed, record)

@@ -49,13 +49,15 @@ type Set struct {
 	byID  map[model.VMID]*Follower
 	// ranges is what the followers redirect. mutex alone guards it.
 	ranges redirect.Ranges
+	// departures and its elements are guarded by mutex alone.
+	departures map[model.VMID]*departure
 	// unfollowed holds the records for which RestoreFollowers has failed. It is immutable after that call.
 	unfollowed []*ovgatev1.QEMURecord
 }
 
 // NewSet returns an empty Set whose followers end with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges}}
+	return &Set{Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, departures: map[model.VMID]*departure{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges}}
 }
 
 // Close waits for the followers' goroutines. The context of NewSet must have ended.
@@ -128,6 +130,7 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 	f.address = address
 	set.mutex.Lock()
 	set.byID[id] = f
+	delete(set.departures, id)
 	set.mutex.Unlock()
 	f.mutex.Lock()
 	f.startGoroutinesLocked()
@@ -196,8 +199,13 @@ func (set *Set) RemoveFollower(f *Follower) error {
 }
 
 func (set *Set) removeFollower(f *Follower) error {
+	hasExited := f.process.HasExited()
 	err := f.release()
-	if record := f.GetRecord(); record.Domain == nil {
+	switch record := f.GetRecord(); {
+	case record.Domain != nil:
+	case hasExited:
+		err = errors.Join(err, set.retireRecord(record))
+	default:
 		err = errors.Join(err, set.RemoveRecord(record))
 	}
 	set.mutex.Lock()

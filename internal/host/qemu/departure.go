@@ -1,0 +1,131 @@
+package qemu
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/wait"
+)
+
+const (
+	// departureRetention is the time for which a host grants a VM after its guest has left.
+	departureRetention = time.Hour
+	// grantRequestInterval separates the requests of a host whose location is refused.
+	grantRequestInterval = 200 * time.Millisecond
+)
+
+// departure is a guest that has left this host for one whose grant is void. That happens if a domain migrates with
+// an old offer, and if the source of a QEMU migration continues after the destination has stated further epochs.
+type departure struct {
+	record    *ovgatev1.QEMURecord
+	expiresAt time.Time
+	// grantee is the only host that gets a grant, once one has asked. isSigning is set while its request is in progress.
+	grantee   string
+	isSigning bool
+}
+
+// isEntitled reports whether requester has shown that it may have the guest.
+func (left *departure) isEntitled(requester string, runID []byte) bool {
+	if left.grantee != "" && left.grantee != requester {
+		return false
+	}
+	if domain := left.record.Domain; domain != nil {
+		// A destination with the current offer has a grant already.
+		return left.record.Destination == nil && len(runID) > 0 && bytes.Equal(runID, domain.RunId)
+	}
+	offer := &ovgatev1.Transfer{}
+	return proto.Unmarshal(left.record.ReceivedOffer, offer) == nil && offer.Source.GetName() == requester
+}
+
+// AddDeparture states that the guest of record has left its process. It keeps an earlier statement about that process.
+func (set *Set) AddDeparture(record *ovgatev1.QEMURecord) {
+	id, _ := model.ParseVMID(record.Vm.GetId()) // addFollower has validated it.
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if known := set.departures[id]; known == nil || known.record.ProcessStart != record.ProcessStart {
+		set.departures[id] = &departure{record: record, expiresAt: time.Now().Add(departureRetention)}
+	}
+}
+
+// RemoveDeparture states that the guest of the VM id is here again.
+func (set *Set) RemoveDeparture(id model.VMID) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delete(set.departures, id)
+}
+
+// retireRecord takes the record of an exited QEMU process. Its file stays if the guest may continue on its source.
+func (set *Set) retireRecord(record *ovgatev1.QEMURecord) error {
+	if record.ReceivedOffer == nil {
+		return set.RemoveRecord(record)
+	}
+	set.AddDeparture(record)
+	return nil
+}
+
+// RemoveExpiredDepartures does not wait for a command in progress. Call it periodically.
+func (set *Set) RemoveExpiredDepartures(now time.Time) {
+	if !set.commandMutex.TryLock() {
+		return
+	}
+	defer set.commandMutex.Unlock()
+	var expired []*ovgatev1.QEMURecord
+	set.mutex.Lock()
+	for id, left := range set.departures {
+		if now.After(left.expiresAt) {
+			delete(set.departures, id)
+			expired = append(expired, left.record)
+		}
+	}
+	set.mutex.Unlock()
+	for _, record := range expired {
+		if record.Domain == nil {
+			_ = set.RemoveRecord(record) // The next agent finds the file again.
+		}
+	}
+}
+
+// SignRequestedGrant answers the host requester. It waits for the other nodes, which must have this host as the owner.
+func (set *Set) SignRequestedGrant(requester string, id model.VMID, runID []byte) (grant model.Grant, err error) {
+	set.mutex.Lock()
+	left := set.departures[id]
+	if left == nil || left.isSigning || !left.isEntitled(requester, runID) {
+		set.mutex.Unlock()
+		return grant, fmt.Errorf("the guest of VM %s has not left for host %s: %w", id, requester, placement.ErrNotFound)
+	}
+	left.isSigning = true
+	set.mutex.Unlock()
+	known, err := set.Agent.FindLocation(set.ctx, id)
+	if err == nil {
+		// At the epoch of the current offer, the grant leaves that offer valid.
+		err = set.Agent.UpdateTable(func(table *placement.Table, _ time.Time) (err error) {
+			grant, err = table.SignRequestedGrant(known, requester, model.Epoch(left.record.ReservedEpoch))
+			return err
+		})
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	left.isSigning = false
+	if err == nil && set.departures[id] != left {
+		err = fmt.Errorf("the guest of VM %s has returned: %w", id, placement.ErrConflict)
+	}
+	if err == nil {
+		left.grantee = requester
+	}
+	return grant, err
+}
+
+// requestGrants asks the recorded owner for the VM whenever the guest is here and its location is refused.
+func (f *Follower) requestGrants() {
+	for wait.Sleep(f.ctx, grantRequestInterval) {
+		if record := f.GetRecord(); record.Destination == nil && f.GetState() != StateStopped {
+			f.agent.RequestGrant(f.ID, record.Domain.GetRunId())
+		}
+	}
+}

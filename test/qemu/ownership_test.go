@@ -1,0 +1,39 @@
+package qemu
+
+import (
+	"testing"
+)
+
+// TestUnusualRuns checks who owns a QEMU guest after the orchestrator has changed its plans.
+func TestUnusualRuns(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	runSteps(t, []step{
+		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
+		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
+	})
+}
+
+// testWithdrawalAfterStop takes the guest's TCP state back in time, so only a new session is expected to work.
+func (s *scenario) testWithdrawalAfterStop(t *testing.T, restartsAgent bool) {
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.host.waitForListing(t, "running")
+	destination.waitForResume(t)
+	destination.execute(t, "stop", "")
+	destination.host.waitForListing(t, "paused")
+	if restartsAgent {
+		destination.execute(t, "cont", "")
+		destination.host.waitForListing(t, "running")
+		killProcess(t, destination.host.agentPID)
+	}
+	killProcess(t, destination.pid)
+	if restartsAgent {
+		destination.host.startAgent(t)
+	}
+	requireSuccess(t, source.host.newAgentCommand("withdraw", s.vmID))
+	source.execute(t, "cont", "")
+	s.requireOwner(t, source.host)
+	requireSuccess(t, s.newSSHCommand("true"))
+}
