@@ -2,6 +2,8 @@ package qemu
 
 import (
 	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 // TestUnusualRuns checks who owns a QEMU guest after the orchestrator has changed its plans.
@@ -11,6 +13,7 @@ func TestUnusualRuns(t *testing.T) {
 	runSteps(t, []step{
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
+		{"deletion after an unused offer", s.testDeletionAfterUnusedOffer},
 	})
 }
 
@@ -36,4 +39,17 @@ func (s *scenario) testWithdrawalAfterStop(t *testing.T, restartsAgent bool) {
 	source.execute(t, "cont", "")
 	s.requireOwner(t, source.host)
 	requireSuccess(t, s.newSSHCommand("true"))
+}
+
+func (s *scenario) testDeletionAfterUnusedOffer(t *testing.T) {
+	h, other := s.guest.host, s.getOtherHost(s.guest.host)
+	s.requireOwner(t, h)
+	session := s.startEchoSession(t, s.newSSHCommand("cat"))
+	requireSuccess(t, h.newAgentCommand("offer", s.vmID, "--to", other.name+"="+other.address+":6081"))
+	s.guest.execute(t, "stop", "")
+	other.waitForListing(t, "paused")
+	killProcess(t, s.guest.pid)
+	h.waitForRole(t, "forwarding")
+	requireSuccess(t, h.newAgentCommand("delete", s.vmID))
+	harness.WaitUntil(t, waitTimeout, session.checkVMGone)
 }

@@ -413,7 +413,7 @@ func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epo
 		return nil
 	case record.preparedEpoch != 0:
 		return fmt.Errorf("delete VM %s: this host is only the destination of its migration; delete it on the source: %w", id, ErrConflict)
-	case record.role == RoleForwarding:
+	case record.role == RoleForwarding && (!record.isOutcomeOpen || known.GetOwner() != table.self.Name):
 		return newDeletionRefusal(record.location)
 	case record.role != RoleNone:
 		if err := record.checkEpoch("delete", expectedEpoch); err != nil {
@@ -482,7 +482,7 @@ func (table *Table) Release(now time.Time, id model.VMID) {
 	record.preparedEpoch, record.expiresAt = 0, now.Add(retentionPeriod)
 	switch record.role {
 	case RolePaused:
-		record.role = RoleForwarding
+		record.role, record.isOutcomeOpen = RoleForwarding, true
 	case RoleRunning:
 		table.clearLocation(now, record)
 	}
@@ -530,6 +530,8 @@ type Entry struct {
 	Prepared bool
 	// Suspended is set from Suspend until the next location.
 	Suspended bool
+	// Migrating is set from Pause until the hypervisor states the outcome, or the VM is known to have moved on.
+	Migrating bool
 	// Unplaced is set for a running VM that belongs to another host.
 	Unplaced bool
 	// Deleted is set if this host has deleted the VM, or has learned of its deletion.
@@ -561,6 +563,7 @@ func (table *Table) GetEntry(id model.VMID) Entry {
 		Location:        record.location,
 		Prepared:        record.preparedEpoch != 0,
 		Suspended:       record.isSuspended(),
+		Migrating:       record.isMigrating(),
 		Unplaced:        record.isUnplaced(),
 		Deleted:         record.role == RoleDeleted || record.conflict.State == model.StateDeleted,
 		Accepted:        record.isAccepted && record.conflict.State == 0,
