@@ -207,10 +207,14 @@ func (agent *Agent) applyAck(gateway model.IncarnationID, answer placement.Answe
 func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.InventoryQuery) {
 	reply := &ovgatev1.InventoryReply{Round: query.Round}
 	var absent []model.Location
+	// After a restart, the table has no location for a guest that has not run since.
+	hasProcess := func(id model.VMID) bool {
+		return agent.followers.HasFollower(id) && agent.table.GetEntry(id).Role == placement.RoleNone
+	}
 	agent.updateTable(func(now time.Time) {
 		for _, message := range query.Locations {
 			message.Endpoint = agent.self.Endpoint.String()
-			if recorded, err := wire.DecodeLocation(message); err == nil && !agent.table.CheckRecordedLocation(now, recorded) {
+			if recorded, err := wire.DecodeLocation(message); err == nil && !agent.table.CheckRecordedLocation(now, recorded) && !hasProcess(recorded.VM) {
 				reply.DisownedVmIds = append(reply.DisownedVmIds, message.VmId)
 				absent = append(absent, recorded)
 			}

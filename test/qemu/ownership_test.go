@@ -1,7 +1,9 @@
 package qemu
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -11,10 +13,27 @@ func TestUnusualRuns(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
 	runSteps(t, []step{
+		{"paused guest after an agent restart", s.testPausedGuestAfterRestart},
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
 		{"deletion after an unused offer", s.testDeletionAfterUnusedOffer},
 	})
+}
+
+func (s *scenario) testPausedGuestAfterRestart(t *testing.T) {
+	h := s.guest.host
+	s.guest.execute(t, "stop", "")
+	h.waitForListing(t, "paused")
+	killProcess(t, h.agentPID)
+	h.startAgent(t)
+	// A finding takes two rounds of the inventory.
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+		if listing := s.runOvgate(t, "vm", "list", "--output", "json"); strings.Contains(listing, `"disowned": true`) {
+			t.Fatalf("the host denies having the paused guest:\n%s", listing)
+		}
+	}
+	s.guest.execute(t, "cont", "")
+	s.session.waitForEcho(t, time.Now())
 }
 
 // testWithdrawalAfterStop takes the guest's TCP state back in time, so only a new session is expected to work.

@@ -75,6 +75,13 @@ func (set *Set) ListFollowers() []*Follower {
 	return slices.Collect(maps.Values(set.byID))
 }
 
+// HasFollower reports whether the VM id has a follower.
+func (set *Set) HasFollower(id model.VMID) bool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return set.byID[id] != nil
+}
+
 // FindFollower returns the follower of the VM id.
 func (set *Set) FindFollower(id model.VMID) (*Follower, error) {
 	set.mutex.Lock()
