@@ -37,6 +37,7 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 		Mesh: agent.mesh, Controls: agent.controls, Credentials: credentials, Logger: agent.logger,
 	})
 	agent.closers = append(agent.closers, agent.followers.Close)
+	agent.goroutines.Go(agent.domains.ProcessMessages)
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
 		if err := redirect.ProtectBridges(); err != nil {
@@ -114,6 +115,32 @@ func (agent followerAgent) ReleaseVM(id model.VMID) error { return agent.release
 func (agent followerAgent) EncodeConnections(id model.VMID) []byte {
 	if _, attached := agent.getVM(id); attached != nil {
 		return attached.EncodeConnections()
+	}
+	return nil
+}
+
+// SendConnections repeats the list, since a datagram may be lost and the first may only exchange the registrations.
+func (agent followerAgent) SendConnections(id model.VMID, destination model.Host, connections []byte) {
+	if len(connections) == 0 {
+		return
+	}
+	agent.goroutines.Go(func() {
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+			if !wait.Sleep(agent.ctx, delay) {
+				return
+			}
+			if peer := agent.mesh.GetPeerByEndpoint(destination.Endpoint); peer == nil {
+				agent.mesh.Introduce(destination.Endpoint)
+			} else if peer.Name == destination.Name {
+				agent.domains.SendConnections(peer, id, connections)
+			}
+		}
+	})
+}
+
+func (agent followerAgent) AddConnections(id model.VMID, connections []byte) error {
+	if _, attached := agent.getVM(id); attached != nil {
+		return attached.AddConnections(connections)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ func TestUnusualRuns(t *testing.T) {
 		{"paused guest after an agent restart", s.testPausedGuestAfterRestart},
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
+		{"connection after the offer", s.testConnectionAfterOffer},
 		{"deletion after an unused offer", s.testDeletionAfterUnusedOffer},
 	})
 }
@@ -58,6 +60,27 @@ func (s *scenario) testWithdrawalAfterStop(t *testing.T, restartsAgent bool) {
 	source.execute(t, "cont", "")
 	s.requireOwner(t, source.host)
 	requireSuccess(t, s.newSSHCommand("true"))
+}
+
+// testConnectionAfterOffer checks promise P3 for an idle connection whose gateway dies before it can show it to the destination.
+func (s *scenario) testConnectionAfterOffer(t *testing.T) {
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+	harness.StartProcess(s.owner, s.newSSHCommand("echo started; sleep 1000"))
+	time.Sleep(time.Second) // The delayed ACKs leave before the blackout.
+	source.startBlackout(t, destination)
+	for _, pid := range s.gatewayPIDs {
+		killProcess(t, pid)
+	}
+	source.switchOver(t, "completed")
+	s.guest = destination
+	s.startGateways(t)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.countGatewayConnections(t); count != "0" {
+			return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
+		}
+		return nil
+	})
+	killProcess(t, source.pid)
 }
 
 func (s *scenario) testDeletionAfterUnusedOffer(t *testing.T) {

@@ -111,7 +111,8 @@ func (manager *Manager) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshM
 	return true
 }
 
-func (manager *Manager) processMessages() {
+// ProcessMessages runs until the context of NewManager ends. The followers of plain QEMU processes need it too.
+func (manager *Manager) ProcessMessages() {
 	for {
 		select {
 		case <-manager.ctx.Done():
@@ -142,6 +143,9 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 	if err != nil {
 		return err
 	}
+	if follower.GetRecord().Domain == nil {
+		return fmt.Errorf("VM %s is not a libvirt domain", grant.VM)
+	}
 	if err := manager.Credentials.VerifyGrant(grant); err != nil {
 		return err
 	}
@@ -149,13 +153,18 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 	if err != nil {
 		return err
 	}
+	manager.SendConnections(destination, grant.VM, connections)
+	return nil
+}
+
+// SendConnections sends destination the encoded connections of the VM id, once.
+func (manager *Manager) SendConnections(destination *mesh.Peer, id model.VMID, connections []byte) {
 	isFirst := true
 	for part := range slices.Chunk(connections, connectionPartSize) {
-		answer := &ovgatev1.DomainConnections{VmId: grant.VM[:], Connections: part, First: isFirst}
+		answer := &ovgatev1.DomainConnections{VmId: id[:], Connections: part, First: isFirst}
 		manager.Mesh.Send(destination, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_DomainConnections{DomainConnections: answer}})
 		isFirst = false
 	}
-	return nil
 }
 
 func (manager *Manager) addConnections(source *mesh.Peer, answer *ovgatev1.DomainConnections) error {

@@ -98,7 +98,6 @@ func NewManager(ctx context.Context, config Config) *Manager {
 func (manager *Manager) Run(exited []*ovgatev1.QEMURecord) {
 	defer manager.goroutines.Wait()
 	manager.restoreDomains(exited)
-	manager.goroutines.Go(manager.processMessages)
 	for isRunning := true; isRunning; isRunning = wait.Sleep(manager.ctx, reconnectInterval) {
 		err := manager.followConnection()
 		if isNew := manager.setConnection(nil, err); isNew && manager.ctx.Err() == nil {

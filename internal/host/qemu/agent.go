@@ -48,6 +48,10 @@ type Agent interface {
 	RequestGrant(id model.VMID, runID []byte)
 	// EncodeConnections returns nil unless the VM is connected.
 	EncodeConnections(id model.VMID) []byte
+	// SendConnections gives destination the connections with which the guest has stopped here. It does not block.
+	SendConnections(id model.VMID, destination model.Host, connections []byte)
+	// AddConnections gives a connected VM the connections that it lacks.
+	AddConnections(id model.VMID, connections []byte) error
 	// NewOffer describes the VM for a destination that buffers its packets from epoch on.
 	NewOffer(vm *ovgatev1.VMIdentity, epoch model.Epoch, destination model.Host) (*ovgatev1.Transfer, error)
 }

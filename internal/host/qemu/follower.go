@@ -248,6 +248,7 @@ func (f *Follower) pauseLocked() (err error) {
 	if f.connections, err = f.agent.PauseVM(f.ID, wire.DecodeHost(f.record.Destination)); err != nil {
 		return err
 	}
+	f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.connections.Encode())
 	f.set.Logger.Info("QEMU guest has stopped", "vm", f.ID, "epoch", entry.Location.Epoch+1, "destination", f.record.Destination.Name)
 	return f.watchFramesLocked()
 }
@@ -303,5 +304,9 @@ func (f *Follower) release() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.stop()
+	if f.record.Destination != nil {
+		// There are connections only if the agent has missed the guest's stop.
+		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
+	}
 	return cmp.Or(f.agent.ReleaseVM(f.ID), f.link.RemoveFilters())
 }

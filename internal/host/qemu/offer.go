@@ -189,12 +189,12 @@ func (f *Follower) encodeConnectionsLocked() []byte {
 	return append(f.connections.Encode(), f.agent.EncodeConnections(f.ID)...)
 }
 
-// AddConnections takes a part of the source's list of connections, while the VM is prepared. The source
-// repeats the list, and the follower keeps the last two, so a lost part costs nothing.
+// AddConnections takes a part of the source's list of connections. The source repeats the list, and
+// a prepared follower keeps the last two, so a lost part costs nothing. The last list may follow the guest.
 func (f *Follower) AddConnections(part []byte, isFirst bool) error {
 	return f.runCommand(func() (err error) {
 		if !f.agent.GetEntry(f.ID).Prepared {
-			return nil
+			return f.agent.AddConnections(f.ID, part)
 		}
 		if isFirst {
 			f.connections = conntrack.Table{}

@@ -1,0 +1,15 @@
+package datapath
+
+// AddConnections takes encoded connections from the VM's previous host, which may have missed a verdict.
+func (attached *Attachment) AddConnections(encoded []byte) error {
+	attached.mutex.Lock()
+	previousCount := attached.connections.Len()
+	err := attached.connections.AddUnverified(encoded)
+	hasNewConnection := attached.connections.Len() > previousCount
+	attached.mutex.Unlock()
+	if err == nil && hasNewConnection {
+		attached.plane.State.AddConnections(attached.vm.ID, encoded)
+		attached.plane.HandleVerdict()
+	}
+	return err
+}
