@@ -209,7 +209,7 @@ func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.Inv
 	var absent []model.Location
 	// After a restart, the table has no location for a guest that has not run since.
 	hasProcess := func(id model.VMID) bool {
-		return agent.followers.HasFollower(id) && agent.table.GetEntry(id).Role == placement.RoleNone
+		return agent.followers.GetFollower(id) != nil && agent.table.GetEntry(id).Role == placement.RoleNone
 	}
 	agent.updateTable(func(now time.Time) {
 		for _, message := range query.Locations {
@@ -224,6 +224,7 @@ func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.Inv
 			reply.UnplacedVmIds = append(reply.UnplacedVmIds, id[:])
 		}
 	})
+	agent.domains.NoteInventory(query.Locations)
 	for _, location := range absent {
 		agent.domains.NoteAbsentVM(location)
 	}

@@ -2,11 +2,15 @@ package qemu
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ovgate/ovgate/test/harness"
 )
+
+// maxRepairDelay is far below the minutes after which the agent's periodic steps would repair the same states.
+const maxRepairDelay = 30 * time.Second
 
 // TestLibvirtInterruptions checks a domain whose migrations, runs and registration end halfway.
 func TestLibvirtInterruptions(t *testing.T) {
@@ -25,6 +29,7 @@ func TestLibvirtInterruptions(t *testing.T) {
 	s.openShell(t)
 	runSteps(t, []step{
 		{"migrations with an old definition", s.testOldDefinition},
+		{"import without a host", s.testImportWithoutHost},
 	})
 }
 
@@ -47,4 +52,33 @@ func (s *libvirtScenario) testOldDefinition(t *testing.T) {
 		s.requireOwner(t, s.current.host)
 		s.waitForOffer(t)
 	}
+}
+
+func (s *libvirtScenario) waitForState(t *testing.T, expected string) {
+	t.Helper()
+	harness.WaitUntil(t, maxRepairDelay, func() error {
+		if listing := s.runOvgate(t, "vm", "list", "--output", "json"); !strings.Contains(listing, `"state": "`+expected) || strings.Contains(listing, s.vmID) {
+			return fmt.Errorf("expected the state %s and another ID than %s:\n%s", expected, s.vmID, listing)
+		}
+		return nil
+	})
+	s.vmID = s.getVM(t).ID
+}
+
+func (s *libvirtScenario) testImportWithoutHost(t *testing.T) {
+	s.runOvgate(t, "vm", "delete", "web-1")
+	command := s.newOvgateCommand("vm", "import", "-", "--tenant", "acme")
+	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address\n%s,web-1,legacy,%s\n", domainUUID, guestAddress))
+	requireSuccess(t, command)
+	s.waitForState(t, "running")
+	// The agent first ends the deleted ID, and then reports a new run.
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if status := requireSuccess(t, s.current.newAgentCommand("status")); !strings.Contains(status, s.getVM(t).ID) {
+			return fmt.Errorf("the agent does not have the listed ID:\n%s", status)
+		}
+		return nil
+	})
+	s.waitForOffer(t)
+	s.vmID = s.getVM(t).ID
+	s.openShell(t)
 }

@@ -87,6 +87,8 @@ type Manager struct {
 	domains  map[uuid.UUID]*domain
 	// absent holds the arguments of NoteAbsentVM.
 	absent map[model.Location]bool
+	// inventoryAt is the time of the last NoteInventory.
+	inventoryAt time.Time
 }
 
 // NewManager returns a Manager that does nothing until Run.

@@ -18,8 +18,10 @@ const (
 	// A failed report is repeated after the time for which it has failed, within these limits.
 	minReportDelay = time.Second
 	maxReportDelay = 10 * time.Second
-	// confirmationInterval separates the reports that no session waits for. They notice a VM that was registered again.
+	// confirmationInterval separates the reports that no session waits for. They repair what nothing else has noticed.
 	confirmationInterval = 5 * time.Minute
+	// unlistedTimeout lies between one and two rounds of the control nodes' inventory.
+	unlistedTimeout = 3 * time.Second
 	// maxAbsentCount bounds Manager.absent. A full set is emptied.
 	maxAbsentCount = 4096
 )
@@ -31,9 +33,9 @@ type reporter struct {
 	processStart string
 	request      *ovgatev1.ReportDomainRequest
 	// pending is not nil while a call is in progress, and has capacity for its answer.
-	pending             chan reportAnswer
-	dueAt, failingSince time.Time
-	err                 error
+	pending                     chan reportAnswer
+	sentAt, dueAt, failingSince time.Time
+	err                         error
 }
 
 type reportAnswer struct {
@@ -57,6 +59,33 @@ func (manager *Manager) NoteAbsentVM(location model.Location) {
 		d.isReportDue.Store(true)
 		d.signal.Notify()
 	}
+}
+
+// NoteInventory takes a part of the VMs that the directory has on this host.
+func (manager *Manager) NoteInventory(locations []*ovgatev1.Location) {
+	now := time.Now()
+	for _, location := range locations {
+		id, _ := model.DecodeVMID(location.VmId) // No follower has the zero ID.
+		if follower := manager.Followers.GetFollower(id); follower != nil {
+			follower.ListedAt.Store(&now)
+		}
+	}
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	manager.inventoryAt = now
+}
+
+// isUnlisted reports whether the inventory has left the followed VM out since the last report. Nothing else tells a host of `ovgate vm delete`.
+func (d *domain) isUnlisted() bool {
+	follower := d.follower.Load()
+	if follower == nil {
+		return false
+	}
+	d.manager.mutex.Lock()
+	cutoff := d.manager.inventoryAt.Add(-unlistedTimeout)
+	d.manager.mutex.Unlock()
+	listedAt := follower.ListedAt.Load()
+	return d.reporter.sentAt.Before(cutoff) && (listedAt == nil || listedAt.Before(cutoff))
 }
 
 // RepeatReports reports the run of every followed domain again, for a directory that may have lost it.
@@ -129,9 +158,9 @@ func (d *domain) reportRun() error {
 		return d.reporter.err
 	default:
 	}
-	if d.reporter.pending == nil && (d.isReportDue.Swap(false) || time.Now().After(d.reporter.dueAt)) {
+	if d.reporter.pending == nil && (d.isReportDue.Swap(false) || time.Now().After(d.reporter.dueAt) || d.isUnlisted()) {
 		pending := make(chan reportAnswer, 1)
-		d.reporter.pending = pending
+		d.reporter.pending, d.reporter.sentAt = pending, time.Now()
 		d.manager.goroutines.Go(func() {
 			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, d.manager.addClaim(request))
 			pending <- reportAnswer{vm, err}

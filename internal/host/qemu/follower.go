@@ -53,6 +53,9 @@ type Follower struct {
 	// hadPersistentDevice is set before link gets a device that another guest can open later.
 	hadPersistentDevice atomic.Bool
 
+	// ListedAt is the time at which a control node has last had the VM on this host, or nil.
+	ListedAt atomic.Pointer[time.Time]
+
 	mutex sync.Mutex
 	link  *redirect.Link
 	// isLinkIncomplete is set after a change of link has failed.

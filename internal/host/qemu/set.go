@@ -75,21 +75,19 @@ func (set *Set) ListFollowers() []*Follower {
 	return slices.Collect(maps.Values(set.byID))
 }
 
-// HasFollower reports whether the VM id has a follower.
-func (set *Set) HasFollower(id model.VMID) bool {
+// GetFollower returns the follower of the VM id, or nil.
+func (set *Set) GetFollower(id model.VMID) *Follower {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	return set.byID[id] != nil
+	return set.byID[id]
 }
 
 // FindFollower returns the follower of the VM id.
 func (set *Set) FindFollower(id model.VMID) (*Follower, error) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if set.byID[id] == nil {
-		return nil, fmt.Errorf("no QEMU process is attached for VM %s: %w", id, placement.ErrNotFound)
+	if f := set.GetFollower(id); f != nil {
+		return f, nil
 	}
-	return set.byID[id], nil
+	return nil, fmt.Errorf("no QEMU process is attached for VM %s: %w", id, placement.ErrNotFound)
 }
 
 // runCommand runs command under commandMutex, unless the agent is closed.
