@@ -3,6 +3,7 @@ package qemu
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ func TestLibvirtInterruptions(t *testing.T) {
 	runSteps(t, []step{
 		{"migrations with an old definition", s.testOldDefinition},
 		{"import without a host", s.testImportWithoutHost},
+		{"stop during a migration", s.testStopDuringMigration},
+		{"stop before the directory answers", s.testStopBeforeAnswer},
 	})
 }
 
@@ -81,4 +84,22 @@ func (s *libvirtScenario) testImportWithoutHost(t *testing.T) {
 	s.waitForOffer(t)
 	s.vmID = s.getVM(t).ID
 	s.openShell(t)
+}
+
+func (s *libvirtScenario) testStopDuringMigration(t *testing.T) {
+	result := s.startSlowMigration(t)
+	s.other.waitForListing(t, "paused")
+	s.current.runVirsh(t, "destroy", domainName)
+	requireFailedMigration(t, result)
+	s.waitForState(t, "stopped")
+	s.requireReset(t)
+}
+
+func (s *libvirtScenario) testStopBeforeAnswer(t *testing.T) {
+	requireNoError(t, syscall.Kill(s.controlPID, syscall.SIGSTOP))
+	s.current.runVirsh(t, "start", domainName)
+	s.current.waitForProblem(t, "report domain")
+	s.current.runVirsh(t, "destroy", domainName)
+	requireNoError(t, syscall.Kill(s.controlPID, syscall.SIGCONT))
+	s.waitForState(t, "stopped")
 }

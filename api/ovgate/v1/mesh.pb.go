@@ -108,6 +108,7 @@ type MeshMessage struct {
 	//	*MeshMessage_DomainConnections
 	//	*MeshMessage_GrantRequest
 	//	*MeshMessage_RequestedGrant
+	//	*MeshMessage_AbandonedDomain
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -384,6 +385,15 @@ func (x *MeshMessage) GetRequestedGrant() *Signed {
 	return nil
 }
 
+func (x *MeshMessage) GetAbandonedDomain() *AbandonedDomain {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_AbandonedDomain); ok {
+			return x.AbandonedDomain
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -495,6 +505,10 @@ type MeshMessage_RequestedGrant struct {
 	RequestedGrant *Signed `protobuf:"bytes,63,opt,name=requested_grant,json=requestedGrant,proto3,oneof"`
 }
 
+type MeshMessage_AbandonedDomain struct {
+	AbandonedDomain *AbandonedDomain `protobuf:"bytes,64,opt,name=abandoned_domain,json=abandonedDomain,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -546,6 +560,8 @@ func (*MeshMessage_DomainConnections) isMeshMessage_Body() {}
 func (*MeshMessage_GrantRequest) isMeshMessage_Body() {}
 
 func (*MeshMessage_RequestedGrant) isMeshMessage_Body() {}
+
+func (*MeshMessage_AbandonedDomain) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1277,7 +1293,61 @@ func (x *IncomingDomain) GetGrant() *Signed {
 	return nil
 }
 
-// DomainConnections is one part of the answer to IncomingDomain.
+// AbandonedDomain follows IncomingDomain if the destination's process has exited before its guest has run.
+type AbandonedDomain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uuid  string                 `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// The epoch of the grant in IncomingDomain.
+	ReservedEpoch uint64 `protobuf:"varint,2,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedDomain) Reset() {
+	*x = AbandonedDomain{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedDomain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedDomain) ProtoMessage() {}
+
+func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
+func (*AbandonedDomain) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AbandonedDomain) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *AbandonedDomain) GetReservedEpoch() uint64 {
+	if x != nil {
+		return x.ReservedEpoch
+	}
+	return 0
+}
+
+// DomainConnections is one part of a VM's connections. They answer IncomingDomain, and follow the stop of an offered guest.
 type DomainConnections struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
@@ -1290,7 +1360,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1372,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1385,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -1351,7 +1421,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1433,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1446,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -1405,7 +1475,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1487,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1500,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1460,7 +1530,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1542,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1555,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1522,7 +1592,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1604,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1617,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1581,7 +1651,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1663,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1676,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1626,7 +1696,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1708,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1721,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1678,7 +1748,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1760,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1773,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1738,7 +1808,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xb9\r\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\x82\x0e\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1767,7 +1837,8 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0fincoming_domain\x18< \x01(\v2\x19.ovgate.v1.IncomingDomainH\x00R\x0eincomingDomain\x12M\n" +
 	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnections\x12>\n" +
 	"\rgrant_request\x18> \x01(\v2\x17.ovgate.v1.GrantRequestH\x00R\fgrantRequest\x12<\n" +
-	"\x0frequested_grant\x18? \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erequestedGrantB\x06\n" +
+	"\x0frequested_grant\x18? \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erequestedGrant\x12G\n" +
+	"\x10abandoned_domain\x18@ \x01(\v2\x1a.ovgate.v1.AbandonedDomainH\x00R\x0fabandonedDomainB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1808,7 +1879,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x0fdisowned_vm_ids\x18\x02 \x03(\fR\rdisownedVmIds\x12&\n" +
 	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\"9\n" +
 	"\x0eIncomingDomain\x12'\n" +
-	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"`\n" +
+	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"L\n" +
+	"\x0fAbandonedDomain\x12\x12\n" +
+	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12%\n" +
+	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\"`\n" +
 	"\x11DomainConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12\x14\n" +
@@ -1856,7 +1930,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1874,18 +1948,19 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*InventoryQuery)(nil),      // 13: ovgate.v1.InventoryQuery
 	(*InventoryReply)(nil),      // 14: ovgate.v1.InventoryReply
 	(*IncomingDomain)(nil),      // 15: ovgate.v1.IncomingDomain
-	(*DomainConnections)(nil),   // 16: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 17: ovgate.v1.GrantRequest
-	(*SilenceQuery)(nil),        // 18: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 19: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 20: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 21: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 22: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 23: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 24: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 25: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 26: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 27: ovgate.v1.Location
+	(*AbandonedDomain)(nil),     // 16: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 17: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 18: ovgate.v1.GrantRequest
+	(*SilenceQuery)(nil),        // 19: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 20: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 21: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 22: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 23: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 24: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 25: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 26: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 27: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 28: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1893,39 +1968,40 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	18, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	19, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	21, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	24, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	22, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	23, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	19, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	20, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	22, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	25, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	23, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	24, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	25, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	26, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	20, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	26, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	27, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	21, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	24, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	25, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	16, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	17, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	24, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	24, // 26: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	24, // 27: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	27, // 28: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 29: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	27, // 30: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	27, // 31: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	24, // 32: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	18, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	25, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	16, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	25, // 27: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	25, // 28: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	28, // 29: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 30: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	28, // 31: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	28, // 32: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	25, // 33: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -1962,6 +2038,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_DomainConnections)(nil),
 		(*MeshMessage_GrantRequest)(nil),
 		(*MeshMessage_RequestedGrant)(nil),
+		(*MeshMessage_AbandonedDomain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1969,7 +2046,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,9 @@ type domain struct {
 	follower atomic.Pointer[qemu.Follower]
 	// eventCause holds the exitCause of the last Stopped event, until the goroutine takes it.
 	eventCause atomic.Int32
-	problem    atomic.Pointer[string]
+	// abandonment is the last statement of a destination since the last migration began, or nil.
+	abandonment atomic.Pointer[abandonment]
+	problem     atomic.Pointer[string]
 
 	// The other fields belong to the goroutine.
 	description  description
@@ -90,7 +92,7 @@ func (d *domain) run() {
 	for {
 		err := d.reconcile()
 		d.recordProblem(err)
-		isGone := err == nil && d.description.status == (status{}) && d.follower.Load() == nil && len(d.exits) == 0
+		isGone := err == nil && d.description.status == (status{}) && d.follower.Load() == nil && len(d.exits) == 0 && !d.reporter.mayHaveStartedRun
 		if isGone && d.manager.removeDomain(d) {
 			return
 		}
@@ -188,6 +190,7 @@ func (d *domain) followProcess(record *ovgatev1.QEMURecord) error {
 		return err
 	}
 	d.follower.Store(follower)
+	d.reporter.mayHaveStartedRun = false
 	d.eventCause.Store(int32(causeUnknown))
 	d.isOfferDisclosed.Store(false)
 	d.removeExits(follower.ID)

@@ -61,6 +61,8 @@ type exit struct {
 	record *ovgatev1.QEMURecord
 	time   time.Time
 	cause  exitCause
+	// isAbandoned is set if the record's destination has stated that it has no copy of the guest.
+	isAbandoned bool
 }
 
 type exitAction int
@@ -84,7 +86,7 @@ func (ended exit) chooseAction(role placement.Role, now time.Time) exitAction {
 		return actionWait
 	case ended.record.ReceivedOffer != nil:
 		return actionWait // The source continues a guest whose destination has failed.
-	case role == placement.RoleForwarding:
+	case role == placement.RoleForwarding && !ended.isAbandoned:
 		return actionWait // The guest was paused for a migration, which may have succeeded.
 	}
 	return actionStop
@@ -123,6 +125,8 @@ func (d *domain) releaseFollower(follower *qemu.Follower, cause exitCause) error
 	record := follower.GetRecord()
 	if cause == causeRunEnded {
 		d.endedRunProcess = record.ProcessStart
+	} else {
+		d.announceAbandonment(follower)
 	}
 	d.follower.Store(nil)
 	d.reporter = reporter{}
@@ -140,6 +144,9 @@ func (d *domain) resolveExits() (err error) {
 	var unresolved []exit
 	for _, ended := range d.exits {
 		ended.cause = cmp.Or(ended.cause, eventCause, d.description.getExitCause())
+		if stated := d.abandonment.Load(); stated != nil {
+			ended.isAbandoned = *stated == abandonment{ended.record.Destination.GetName(), ended.record.ReservedEpoch}
+		}
 		isResolved, exitErr := d.resolveExit(ended)
 		if !isResolved {
 			unresolved = append(unresolved, ended)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -99,9 +100,44 @@ func (d *domain) startAnnouncingIncoming(follower *qemu.Follower) {
 	})
 }
 
+// announceAbandonment tells the source that the guest of ended, whose process has exited, has never run here.
+func (d *domain) announceAbandonment(ended *qemu.Follower) {
+	offer := &ovgatev1.Transfer{}
+	if !ended.IsAbandoned() || proto.Unmarshal(ended.GetRecord().ReceivedOffer, offer) != nil {
+		return
+	}
+	abandoned := &ovgatev1.AbandonedDomain{Uuid: d.uuid.String(), ReservedEpoch: offer.ReservedEpoch}
+	message := &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_AbandonedDomain{AbandonedDomain: abandoned}}
+	manager := d.manager
+	manager.goroutines.Go(func() {
+		// A retry of the migration has another follower.
+		for interval := minIncomingInterval; interval < maxIncomingInterval && manager.Followers.GetFollower(ended.ID) == nil; interval *= 2 {
+			manager.Mesh.SendTo(wire.DecodeHost(offer.Source).Endpoint, message)
+			wait.Sleep(manager.ctx, interval)
+		}
+	})
+}
+
+// abandonment is the content of an AbandonedDomain.
+type abandonment struct {
+	host          string
+	reservedEpoch uint64
+}
+
+// setAbandonment takes nil when a migration begins.
+func (manager *Manager) setAbandonment(encodedUUID string, value *abandonment) {
+	id, _ := uuid.Parse(encodedUUID) // libvirt has no domain with the zero UUID.
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	if d := manager.domains[id]; d != nil {
+		d.abandonment.Store(value)
+		d.signal.Notify()
+	}
+}
+
 // HandleMessage reports whether message, from a host, is for this package. It does not block.
 func (manager *Manager) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) bool {
-	if message.GetIncomingDomain() == nil && message.GetDomainConnections() == nil {
+	if message.GetIncomingDomain() == nil && message.GetDomainConnections() == nil && message.GetAbandonedDomain() == nil {
 		return false
 	}
 	select {
@@ -121,6 +157,8 @@ func (manager *Manager) ProcessMessages() {
 			var err error
 			if incoming := received.message.GetIncomingDomain(); incoming != nil {
 				err = manager.acceptDestination(received.sender, incoming)
+			} else if abandoned := received.message.GetAbandonedDomain(); abandoned != nil {
+				manager.setAbandonment(abandoned.Uuid, &abandonment{received.sender.Name, abandoned.ReservedEpoch})
 			} else {
 				err = manager.addConnections(received.sender, received.message.GetDomainConnections())
 			}
@@ -153,6 +191,7 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 	if err != nil {
 		return err
 	}
+	manager.setAbandonment(follower.GetRecord().Domain.Uuid, nil)
 	manager.SendConnections(destination, grant.VM, connections)
 	return nil
 }

@@ -186,7 +186,12 @@ func (manager *Manager) handleEvent(event any) {
 	case *golibvirt.DomainEventCallbackLifecycleMsg:
 		manager.updateDomain(event.Msg.Dom, func(d *domain) { d.handleLifecycleEvent(event.Msg) })
 	case *golibvirt.DomainEventCallbackMigrationIterationMsg:
-		manager.updateDomain(event.Dom, func(d *domain) { d.isOfferDisclosed.Store(true) })
+		manager.updateDomain(event.Dom, func(d *domain) {
+			d.isOfferDisclosed.Store(true)
+			if event.Iteration == 1 {
+				d.abandonment.Store(nil)
+			}
+		})
 	case *golibvirt.DomainEventCallbackDeviceAddedMsg:
 		manager.updateDomain(event.Dom, func(*domain) {})
 	case *golibvirt.DomainEventCallbackDeviceRemovedMsg:

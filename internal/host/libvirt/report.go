@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,8 @@ type reporter struct {
 	pending                     chan reportAnswer
 	sentAt, dueAt, failingSince time.Time
 	err                         error
+	// mayHaveStartedRun is set from the report of a run without a follower until its follower exists or the directory refuses it.
+	mayHaveStartedRun bool
 }
 
 type reportAnswer struct {
@@ -139,28 +142,43 @@ func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
 
 // reportRun applies the directory's last answer, and starts the next call if that is due.
 func (d *domain) reportRun() error {
-	request := d.buildReport()
-	if request == nil {
-		return nil
-	}
-	if d.reporter.processStart != d.description.processStart || !proto.Equal(request, d.reporter.request) {
-		d.reporter = reporter{processStart: d.description.processStart, request: request}
+	// Only the answer tells the ID of a run whose process has exited meanwhile.
+	hasMissedRun := d.reporter.mayHaveStartedRun && d.reporter.processStart != d.description.processStart && d.follower.Load() == nil
+	request := d.reporter.request
+	if !hasMissedRun {
+		if request = d.buildReport(); request == nil {
+			return nil
+		}
+		if d.reporter.processStart != d.description.processStart || !proto.Equal(request, d.reporter.request) {
+			d.reporter = reporter{processStart: d.description.processStart, request: request}
+		}
 	}
 	select {
 	case answer := <-d.reporter.pending:
 		d.reporter.pending = nil
+		defer d.signal.Notify()
 		err := answer.err
-		if err == nil && d.description.hasProcess() {
+		isRefused := connect.CodeOf(err) == connect.CodeFailedPrecondition
+		switch {
+		case hasMissedRun && (err == nil || isRefused):
+			if answer.vm != nil {
+				d.addExit(&ovgatev1.QEMURecord{Vm: answer.vm}, causeStopped)
+			}
+			d.reporter = reporter{}
+			return nil
+		case isRefused:
+			d.reporter.mayHaveStartedRun = false
+		case err == nil && d.description.hasProcess():
 			err = d.applyAnswer(answer.vm)
 		}
-		d.reporter.scheduleRepeat(err, d.description.hasProcess(), time.Now())
-		d.signal.Notify()
+		d.reporter.scheduleRepeat(err, d.reporter.processStart != "", time.Now())
 		return d.reporter.err
 	default:
 	}
 	if d.reporter.pending == nil && (d.isReportDue.Swap(false) || time.Now().After(d.reporter.dueAt) || d.isUnlisted()) {
 		pending := make(chan reportAnswer, 1)
 		d.reporter.pending, d.reporter.sentAt = pending, time.Now()
+		d.reporter.mayHaveStartedRun = len(request.RunId) > 0 && d.follower.Load() == nil
 		d.manager.goroutines.Go(func() {
 			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, d.manager.addClaim(request))
 			pending <- reportAnswer{vm, err}

@@ -71,6 +71,8 @@ type Follower struct {
 	state        State
 	// hasRun is set once state has been StateRunning.
 	hasRun bool
+	// mayHaveRun is set once the follower has announced the guest, and from the start if an earlier agent may have.
+	mayHaveRun bool
 }
 
 func (f *Follower) startGoroutinesLocked() {
@@ -175,6 +177,13 @@ func (f *Follower) GetState() State {
 // HasEnded reports whether the process has exited or the follower was removed.
 func (f *Follower) HasEnded() bool { return f.process.HasExited() || f.ctx.Err() != nil }
 
+// IsAbandoned reports whether an ended follower has waited for its guest from its start to its end.
+func (f *Follower) IsAbandoned() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.record.ReceivedOffer != nil && !f.mayHaveRun && !f.hasRun
+}
+
 // activateLocked announces that the guest is here, as running. trigger names the evidence.
 func (f *Follower) activateLocked(trigger string) error {
 	entry := f.agent.GetEntry(f.ID)
@@ -197,6 +206,7 @@ func (f *Follower) activateLocked(trigger string) error {
 	}); err != nil {
 		return err
 	}
+	f.mayHaveRun = true
 	f.connections = conntrack.Table{}
 	f.lastConnectionList = nil
 	f.stopWatchingLocked()

@@ -179,13 +179,14 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
-	if record.Version == 0 {
+	isRestored := record.Version != 0
+	if !isRestored {
 		record.Version, record.ProcessStart = recordVersion, running.Start
 		if err := set.saveRecord(record); err != nil {
 			return nil, errors.Join(err, link.RemoveFilters(), link.Close())
 		}
 	}
-	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, deviceSignal: wait.NewSignal()}
+	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, mayHaveRun: isRestored, deviceSignal: wait.NewSignal()}
 	f.recordPersistentDevices(held)
 	f.devices.Store(held)
 	f.protectBridges()
