@@ -99,6 +99,10 @@ func (table *Table) learnLocation(now time.Time, record *record, known model.Loc
 	case record.conflict.Supersedes(known):
 	case known.Supersedes(record.location):
 		table.learnNewerLocation(now, record, known)
+	case record.role == RoleRunning && known.Host.Name == table.self.Name && known.Host != record.outrankedHost && !record.location.Supersedes(known):
+		// Only the endpoint differs: an import or a placement has recorded this host before it was renumbered.
+		record.outrankedHost = known.Host
+		table.adoptEpoch(now, record, known.Generation, known.Epoch+1)
 	default:
 		// The node has refused the location, or its answer is a late one.
 		if record.isUnconfirmed && known.GetOwner() != table.self.Name {

@@ -42,3 +42,15 @@ func TestCancelWithoutPreparationRefusesTheHandoff(t *testing.T) {
 	requireResult(t, table.Prepare(startTime, handoff), nil)
 	requireResult(t, table.Resume(startTime, handoff), nil)
 }
+
+func TestAttachmentOutranksItsHostsFormerEndpoint(t *testing.T) {
+	table := newRunningTable(t, 1)
+	former := model.Location{VM: testVM, Epoch: 1, State: model.StateRunning, Host: model.Host{Name: newTestHost(0).Name, Endpoint: newTestHost(9).Endpoint}}
+	// The second answer stands for another agent with the same credentials, which must not start a race of epochs.
+	for ; former.Epoch <= 2; former.Epoch++ {
+		table.HandleDirectoryAnswer(startTime, table.GetEntry(testVM).Location, Answer{Location: former}, true)
+		if location := table.GetEntry(testVM).Location; location.Epoch != 2 || location.Host != newTestHost(0) {
+			t.Fatalf("the location is %v after the answer %v, expected epoch 2 at the present endpoint", location, former)
+		}
+	}
+}

@@ -95,6 +95,8 @@ type record struct {
 	grantsRequestedAt time.Time
 	// foreignLocation is the newest location with another owner that an answer has had since location was issued, or zero.
 	foreignLocation model.Location
+	// outrankedHost is this host with the last former endpoint for which the record has spent an epoch.
+	outrankedHost model.Host
 	// otherHostEpoch is the greatest epoch at which an answer has had the VM running on another host.
 	otherHostEpoch model.Epoch
 
