@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -26,7 +27,7 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 	if size := len(report.RunId); size != 0 && size != runIDSize {
 		return nil, NewError(connect.CodeInvalidArgument, "run_id has %d bytes, expected %d", size, runIDSize)
 	}
-	vm := transaction.vmsByProviderID[report.ProviderId]
+	vm := transaction.findProviderVM(report.ProviderId)
 	if vm == nil {
 		return nil, NewError(connect.CodeFailedPrecondition, "no VM has the provider_id %.80q: register the domain with 'ovgate vm import'", report.ProviderId)
 	}
@@ -66,6 +67,20 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 	return transaction.setOwnership(vm, model.Ownership{Location: model.Location{
 		VM: GetVMID(vm.Location), Epoch: 1, State: model.StateRunning, Host: model.Host{Name: host, Endpoint: transaction.getHostRegistration(host).Endpoint},
 	}}), nil
+}
+
+// normalizeProviderID returns a UUID as libvirt prints it, and any other providerID unchanged.
+func normalizeProviderID(providerID string) string {
+	if parsed, err := uuid.Parse(providerID); err == nil {
+		return parsed.String()
+	}
+	return providerID
+}
+
+// findProviderVM returns the VM with providerID, or else one with another spelling of that UUID, or nil.
+func (state *State) findProviderVM(providerID string) *ovgatev1.StoredVM {
+	normalized := normalizeProviderID(providerID)
+	return cmp.Or(state.vmsByProviderID[providerID], state.vmsByProviderID[normalized], state.vmsByUUID[normalized])
 }
 
 // deriveVMID returns the ID of a run. A restored store arrives at the same ID again, and a host cannot choose that of another VM.

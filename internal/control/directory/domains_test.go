@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,5 +171,18 @@ func TestRunKeepsItsIDInAStoreFromBeforeTheFirstRun(t *testing.T) {
 		if adopted := test.requireVM(ovgatev1.State_STATE_RUNNING, "a"); adopted != id {
 			t.Errorf("run %d has the ID %s, expected %s", runCount, adopted, id)
 		}
+	}
+}
+
+func TestDomainMatchesEverySpellingOfItsUUID(t *testing.T) {
+	for _, spelling := range []string{strings.ToUpper(testUUID), strings.ReplaceAll(testUUID, "-", "")} {
+		transaction, _ := newVMTransaction(t)
+		_, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "db", Overlay: "net", ProviderId: spelling, Host: "a"})
+		requireCode(t, "creation", err, success)
+		if vm := (domainTest{t, transaction}).reportDomain("a", newRunReport(1)); vm.GetProviderId() != spelling {
+			t.Errorf("the report returned %v, expected the provider ID %s", vm, spelling)
+		}
+		_, _, err = transaction.CreateVM(&ovgatev1.VM{Name: "copy", Overlay: "net", ProviderId: testUUID})
+		requireCode(t, "another spelling", err, connect.CodeAlreadyExists)
 	}
 }

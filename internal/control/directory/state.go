@@ -71,11 +71,13 @@ type State struct {
 	servicesByName  nameIndex[ovgatev1.Service]
 	vmsByAddress    map[overlayAddress]*ovgatev1.StoredVM
 	vmsByProviderID map[string]*ovgatev1.StoredVM
-	vmCountByVNI    map[uint32]int
-	quotaUsage      map[string]int // bytes by tenant
-	tokensByHint    map[string]*ovgatev1.StoredToken
-	publications    publicationIndex
-	vmSpellings     spellingIndex
+	// vmsByUUID has the VMs whose provider ID is a UUID in another spelling than libvirt's, under that of libvirt.
+	vmsByUUID    map[string]*ovgatev1.StoredVM
+	vmCountByVNI map[uint32]int
+	quotaUsage   map[string]int // bytes by tenant
+	tokensByHint map[string]*ovgatev1.StoredToken
+	publications publicationIndex
+	vmSpellings  spellingIndex
 
 	revocations       map[string]*ovgatev1.Revocation // by node name
 	serverRevocations map[string]*ovgatev1.Revocation // by node name
@@ -101,6 +103,7 @@ func NewState() *State {
 		servicesByName:  nameIndex[ovgatev1.Service]{},
 		vmsByAddress:    map[overlayAddress]*ovgatev1.StoredVM{},
 		vmsByProviderID: map[string]*ovgatev1.StoredVM{},
+		vmsByUUID:       map[string]*ovgatev1.StoredVM{},
 		vmCountByVNI:    map[uint32]int{},
 		quotaUsage:      map[string]int{},
 		tokensByHint:    map[string]*ovgatev1.StoredToken{},
@@ -195,6 +198,9 @@ func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 	updateIndex(state.vmsByAddress, overlayAddress{vm.Vni, vm.Address}, vm, add)
 	if vm.ProviderId != "" {
 		updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
+	}
+	if normalized := normalizeProviderID(vm.ProviderId); normalized != vm.ProviderId {
+		updateIndex(state.vmsByUUID, normalized, vm, add)
 	}
 	updateCount(state.vmCountByVNI, vm.Vni, add)
 }

@@ -64,7 +64,7 @@ func (transaction *Transaction) CreateVM(request *ovgatev1.VM) (vm *ovgatev1.Sto
 			return nil, false, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
-	for _, existing := range []*ovgatev1.StoredVM{transaction.vmsByProviderID[request.ProviderId], transaction.VMs[id]} {
+	for _, existing := range []*ovgatev1.StoredVM{transaction.findProviderVM(request.ProviderId), transaction.VMs[id]} {
 		if existing != nil {
 			return existing, false, checkSameVM(existing, request, id, overlay.Vni)
 		}
