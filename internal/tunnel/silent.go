@@ -29,8 +29,25 @@ func (socket *Socket) getSilentAddresses() AddressSet {
 	return nil
 }
 
-// openSilentDescriptor shares the endpoint only while it binds, so no other process can bind it too.
-func (socket *Socket) openSilentDescriptor() error {
+// bindDescriptors opens the silent descriptor, and binds both. They share the endpoint only meanwhile, so no other process can bind it too.
+//
+// `ss -K` disconnects the silent descriptor. The first one still receives then, because the kernel prefers
+// the socket that was bound last. Both name their port, since a disconnect releases one that the kernel has chosen.
+func (socket *Socket) bindDescriptors(endpoint netip.AddrPort) error {
+	reservation, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(reservation)
+	address := endpoint.Addr().As4()
+	if err := unix.Bind(reservation, &unix.SockaddrInet4{Addr: address, Port: int(endpoint.Port())}); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(reservation)
+	if err != nil {
+		return err
+	}
+	socket.endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -39,19 +56,19 @@ func (socket *Socket) openSilentDescriptor() error {
 	if socket.silentRaw, err = socket.silentFile.SyscallConn(); err != nil {
 		return err
 	}
-	setSharing := func(value int) error {
-		return errors.Join(
-			unix.SetsockoptInt(socket.descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, value),
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, value),
-		)
+	setSharing := func(value int) (err error) {
+		for _, sharer := range []int{reservation, descriptor, socket.descriptor} {
+			err = errors.Join(err, unix.SetsockoptInt(sharer, unix.SOL_SOCKET, unix.SO_REUSEADDR, value))
+		}
+		return err
 	}
-	address := socket.endpoint.Addr().As4()
 	return errors.Join(
 		setSendOptions(descriptor),
 		setSharing(1),
-		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address, Port: int(socket.endpoint.Port())}),
+		unix.Bind(descriptor, bound),
 		// A connected socket receives only from its peer.
 		unix.Connect(descriptor, &unix.SockaddrInet4{Addr: address, Port: discardPort}),
+		unix.Bind(socket.descriptor, bound),
 		setSharing(0),
 	)
 }

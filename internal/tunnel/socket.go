@@ -89,19 +89,13 @@ func (socket *Socket) bindEndpoint(endpoint netip.AddrPort) (err error) {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize),
 		unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1),
 		setSendOptions(descriptor),
-		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}),
 	)
 	if err != nil {
 		return err
 	}
 	// With CAP_NET_ADMIN, the buffer may exceed net.core.rmem_max. Without it, the limited size stays.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
-	bound, err := unix.Getsockname(descriptor)
-	if err != nil {
-		return err
-	}
-	socket.endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
-	return socket.openSilentDescriptor()
+	return socket.bindDescriptors(endpoint)
 }
 
 func setSendOptions(descriptor int) error {
