@@ -10,7 +10,6 @@ import (
 	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/host/qmp"
 	"github.com/ovgate/ovgate/internal/host/redirect"
-	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
 )
@@ -128,16 +127,13 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 		return nil
 	}
 	f.isLinkIncomplete = true
-	f.recordPersistentDevices(held)
+	f.recordPersistentDevices(*f.persistentDevices.Load(), held)
 	f.devices.Store(&deviceList{})
 	if err := f.link.Connect(held.listInterfaces()); err != nil {
 		return err
 	}
-	// They may come from the next guest of a device that was just disconnected.
-	if !f.hasOnlyOwnFrames() {
-		if err := tap.DiscardFrames(f.link.File); err != nil {
-			return err
-		}
+	if err := f.discardForeignFrames(held); err != nil {
+		return err
 	}
 	f.devices.Store(held)
 	f.protectBridges()

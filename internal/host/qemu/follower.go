@@ -50,8 +50,8 @@ type Follower struct {
 	// devices holds the interfaces of link, or none while those change.
 	devices      atomic.Pointer[deviceList]
 	deviceSignal wait.Signal
-	// hadPersistentDevice is set before link gets a device that another guest can open later.
-	hadPersistentDevice atomic.Bool
+	// persistentDevices holds the devices that another guest can open, and whose frames may be in the queue of link.
+	persistentDevices atomic.Pointer[[]heldDevice]
 
 	// ListedAt is the time at which a control node has last had the VM on this host, or nil.
 	ListedAt atomic.Pointer[time.Time]

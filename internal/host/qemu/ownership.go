@@ -3,12 +3,14 @@ package qemu
 import (
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/host/redirect"
+	"github.com/ovgate/ovgate/internal/host/tap"
 )
 
 const (
@@ -23,6 +25,16 @@ const (
 type heldDevice struct {
 	redirect.Interface
 	descriptor process.TAPDescriptor
+	// openingCount is the result of CountOpenings while the process held the device.
+	openingCount uint32
+}
+
+// mayBeReopened reports whether another process may have had the device since.
+func (device heldDevice) mayBeReopened() bool {
+	count, isOpen := device.CountOpenings()
+	// An orchestrator may keep a descriptor, and pass it to the next process.
+	isHeldByOther := isOpen && (device.descriptor.HasOtherDevice() || !device.descriptor.IsOpen())
+	return count == 0 || count != device.openingCount || isHeldByOther
 }
 
 // deviceList is the immutable result of a comparison that began at checkedAt.
@@ -59,16 +71,35 @@ func (f *Follower) holdsDevices() bool {
 	return isHeld
 }
 
-func (f *Follower) recordPersistentDevices(held *deviceList) {
+// recordPersistentDevices makes persistentDevices those of earlier, and the persistent ones of held.
+func (f *Follower) recordPersistentDevices(earlier []heldDevice, held *deviceList) {
+	devices := slices.Clone(earlier)
 	for _, device := range held.devices {
-		if !device.IsTransient() {
-			f.hadPersistentDevice.Store(true)
+		if !device.IsTransient() && !slices.Contains(devices, device) {
+			devices = append(devices, device)
 		}
 	}
+	f.persistentDevices.Store(&devices)
 }
 
-// hasOnlyOwnFrames reports whether every queued frame is this guest's, even after its process has exited.
-func (f *Follower) hasOnlyOwnFrames() bool { return !f.hadPersistentDevice.Load() }
+// hasOnlyOwnFrames reports whether every frame that has been read is this guest's, even after its process has exited.
+func (f *Follower) hasOnlyOwnFrames() bool {
+	devices := *f.persistentDevices.Load()
+	return len(devices) == 0 || f.holdsDevices() || !slices.ContainsFunc(devices, heldDevice.mayBeReopened)
+}
+
+// discardForeignFrames follows the connection of held. The queue may have frames from the next guest of a device that this has disconnected.
+func (f *Follower) discardForeignFrames(held *deviceList) error {
+	devices := *f.persistentDevices.Load()
+	index := slices.IndexFunc(devices, heldDevice.mayBeReopened)
+	if index < 0 {
+		f.recordPersistentDevices(nil, held)
+		return nil
+	}
+	// That device stays in the list, for a frame that has been read and not yet checked.
+	f.recordPersistentDevices(devices[index:index+1], held)
+	return tap.DiscardFrames(f.link.File)
+}
 
 // findHeldDevices returns the interfaces of record whose device running holds. A device of connected may have been renamed.
 func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, connected []redirect.Interface) (*deviceList, error) {
@@ -81,16 +112,17 @@ func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, conn
 	if record.Domain != nil {
 		candidates = decodeInterfaces(record.Domain.Interfaces)
 	}
-	descriptorsByIndex := map[int]process.TAPDescriptor{}
+	heldByIndex := map[int]heldDevice{}
 	for _, descriptor := range descriptors {
 		deviceIndex, err := redirect.FindDevice(descriptor.DeviceName)
-		// The second read shows that the name was not reused before its resolution.
+		openingCount, _ := redirect.Interface{DeviceIndex: deviceIndex}.CountOpenings()
+		// The second read shows that the name was not reused before its resolution, nor the device before the count.
 		if redirect.IsNotFound(err) || descriptor.HasOtherDevice() || !descriptor.IsOpen() {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		descriptorsByIndex[deviceIndex] = descriptor
+		heldByIndex[deviceIndex] = heldDevice{descriptor: descriptor, openingCount: openingCount}
 		if descriptor.DeviceName == record.Process.Tap {
 			mac, err := parseGuestMAC(record.Process)
 			if err != nil {
@@ -100,8 +132,9 @@ func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, conn
 		}
 	}
 	for _, candidate := range candidates {
-		if descriptor, isHeld := descriptorsByIndex[candidate.DeviceIndex]; isHeld {
-			list.devices = append(list.devices, heldDevice{candidate, descriptor})
+		if device, isHeld := heldByIndex[candidate.DeviceIndex]; isHeld {
+			device.Interface = candidate
+			list.devices = append(list.devices, device)
 		}
 	}
 	return list, nil

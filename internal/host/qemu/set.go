@@ -187,7 +187,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		}
 	}
 	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, mayHaveRun: isRestored, deviceSignal: wait.NewSignal()}
-	f.recordPersistentDevices(held)
+	f.recordPersistentDevices(nil, held)
 	f.devices.Store(held)
 	f.protectBridges()
 	f.ctx, f.stop = context.WithCancel(set.ctx)
