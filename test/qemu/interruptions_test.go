@@ -23,17 +23,43 @@ func TestLibvirtInterruptions(t *testing.T) {
 		v.startAgent(t)
 	}
 	s.createOverlay(t)
+	s.importVM(t, s.current.host)
+	s.runOvgate(t, "backup", "unreported.backup")
+	// A report of the domain as shut off would end the registered ID.
+	killProcess(t, s.current.agentPID)
 	s.current.defineDomain(t)
 	s.current.runVirsh(t, "start", domainName)
-	s.importVM(t, s.current.host)
+	s.current.startAgent(t)
 	s.waitForOffer(t)
 	s.openShell(t)
 	runSteps(t, []step{
+		{"backup before the first report", s.testBackupBeforeFirstReport},
 		{"migrations with an old definition", s.testOldDefinition},
 		{"import without a host", s.testImportWithoutHost},
 		{"stop during a migration", s.testStopDuringMigration},
 		{"stop before the directory answers", s.testStopBeforeAnswer},
 	})
+}
+
+// testBackupBeforeFirstReport lets the first host report its idle definition before the owner can correct the directory.
+func (s *libvirtScenario) testBackupBeforeFirstReport(t *testing.T) {
+	s.migrateDomain(t, "--live")
+	s.requireOwner(t, s.current.host)
+	s.waitForOffer(t)
+	killProcess(t, s.current.agentPID)
+	s.restoreStore(t, "unreported.backup")
+	s.other.waitForListing(t, "running")
+	// The host reports its domains at the first of the two rounds that make a finding.
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if listing := s.runOvgate(t, "vm", "list", "--output", "json"); !strings.Contains(listing, `"disowned": true`) {
+			return fmt.Errorf("expected a disowned VM:\n%s", listing)
+		}
+		return nil
+	})
+	s.current.startAgent(t)
+	s.session.waitForEcho(t, time.Now())
+	s.requireOwner(t, s.current.host)
+	s.waitForOffer(t)
 }
 
 func (s *libvirtScenario) testOldDefinition(t *testing.T) {
@@ -96,6 +122,7 @@ func (s *libvirtScenario) testStopDuringMigration(t *testing.T) {
 }
 
 func (s *libvirtScenario) testStopBeforeAnswer(t *testing.T) {
+	s.current.defineDomain(t)
 	requireNoError(t, syscall.Kill(s.controlPID, syscall.SIGSTOP))
 	s.current.runVirsh(t, "start", domainName)
 	s.current.waitForProblem(t, "report domain")

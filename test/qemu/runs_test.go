@@ -63,12 +63,16 @@ func (s *libvirtScenario) testArrivalWithoutAgent(t *testing.T) {
 	s.waitForOffer(t)
 }
 
-func (s *libvirtScenario) testRestoredStore(t *testing.T, backupName string) {
+func (s *libvirtScenario) restoreStore(t *testing.T, backupName string) {
 	endProcess(t, s.controlPID, syscall.SIGTERM)
 	requireNoError(t, os.RemoveAll(filepath.Join(s.directory, "control-0")))
 	requireSuccess(t, s.newCommand(s.core, harness.GetBinary(t, "ovgated"), "restore", backupName,
 		"--credentials", "cluster/nodes/control-0", "--data-dir", "control-0", "--cluster-listen", controls))
 	s.startControl(t)
+}
+
+func (s *libvirtScenario) testRestoredStore(t *testing.T, backupName string) {
+	s.restoreStore(t, backupName)
 	s.current.waitForListing(t, "running")
 	if id := s.getVM(t).ID; id != s.vmID {
 		t.Errorf("the VM has the ID %s after the restore, expected %s", id, s.vmID)

@@ -800,7 +800,10 @@ type ReportDomainRequest struct {
 	// The ID under which the host runs the domain, if it does.
 	VmId []byte `protobuf:"bytes,4,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// The host's location of vm_id, with its chain of grants, if it has one.
-	Claim         *Location `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Location `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`
+	// For a domain that is shut off: stop a VM that has never run only if vm_id names it, and otherwise return it.
+	// The host first asks the gateways, since a restored store may have lost a run that has migrated.
+	ConfirmsStop  bool `protobuf:"varint,6,opt,name=confirms_stop,json=confirmsStop,proto3" json:"confirms_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +871,13 @@ func (x *ReportDomainRequest) GetClaim() *Location {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *ReportDomainRequest) GetConfirmsStop() bool {
+	if x != nil {
+		return x.ConfirmsStop
+	}
+	return false
 }
 
 type ReportDomainResponse struct {
@@ -1403,14 +1413,15 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xab\x01\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xd0\x01\n" +
 	"\x13ReportDomainRequest\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x13\n" +
 	"\x05vm_id\x18\x04 \x01(\fR\x04vmId\x12)\n" +
-	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\"=\n" +
+	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\x12#\n" +
+	"\rconfirms_stop\x18\x06 \x01(\bR\fconfirmsStop\"=\n" +
 	"\x14ReportDomainResponse\x12%\n" +
 	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
 	"\x11ReportStopRequest\x12/\n" +

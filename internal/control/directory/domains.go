@@ -19,7 +19,7 @@ import (
 const runIDSize = 16
 
 // ReportDomain returns the VM of the domain that the named host reports, or nil if the domain is shut
-// off or its run has ended. It makes at most two writes. The grants of the report's claim must be verified.
+// off and needs no confirmation, or its run has ended. It makes at most two writes. The grants of the report's claim must be verified.
 //
 // The first run keeps the registered ID. Each later one gets a new ID, and only on the VM's last owner.
 // A run that a restore has lost keeps the ID that it uses.
@@ -35,6 +35,9 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 	if len(report.RunId) == 0 {
 		// A definition may stay on a host that the VM has left, so only the host of the registration is believed.
 		if vm.RunId == nil && vm.Location.Epoch == 1 && owner == host {
+			if report.ConfirmsStop && !bytes.Equal(report.VmId, vm.Location.VmId) {
+				return vm, nil
+			}
 			transaction.stopVM(vm, host)
 		}
 		return nil, nil

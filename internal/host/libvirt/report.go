@@ -115,6 +115,23 @@ func (manager *Manager) addClaim(request *ovgatev1.ReportDomainRequest) *ovgatev
 	return request
 }
 
+// sendReport returns the VM of the reported run. It confirms the stop of a VM that has never run, unless a gateway knows that it has moved.
+func (manager *Manager) sendReport(request *ovgatev1.ReportDomainRequest) (*ovgatev1.VMIdentity, error) {
+	vm, err := manager.Controls.ReportDomain(manager.ctx, manager.addClaim(request))
+	if err != nil || vm == nil || !request.ConfirmsStop {
+		return vm, err
+	}
+	id, err := model.ParseVMID(vm.Id)
+	if err != nil {
+		return nil, err
+	}
+	if known, err := manager.Agent.FindLocation(manager.ctx, id); err != nil || (known.State != model.StateDeleted && known.Epoch > 1) {
+		return nil, err
+	}
+	_, err = manager.Controls.ReportDomain(manager.ctx, &ovgatev1.ReportDomainRequest{ProviderId: request.ProviderId, ConfirmsStop: true, VmId: id[:]})
+	return nil, err
+}
+
 // buildReport returns nil while it is open whether the guest stays here.
 func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
 	request := &ovgatev1.ReportDomainRequest{ProviderId: d.uuid.String()}
@@ -123,6 +140,7 @@ func (d *domain) buildReport() *ovgatev1.ReportDomainRequest {
 	case d.description.status == status{}:
 		return nil
 	case !d.description.hasProcess():
+		request.ConfirmsStop = true
 	case d.description.isIdleArrival && follower != nil:
 		// Without an ID in use, this asks whether the run has ended.
 		request.RunId, request.Inherited = follower.GetRecord().Domain.RunId, true
@@ -180,7 +198,7 @@ func (d *domain) reportRun() error {
 		d.reporter.pending, d.reporter.sentAt = pending, time.Now()
 		d.reporter.mayHaveStartedRun = len(request.RunId) > 0 && d.follower.Load() == nil
 		d.manager.goroutines.Go(func() {
-			vm, err := d.manager.Controls.ReportDomain(d.manager.ctx, d.manager.addClaim(request))
+			vm, err := d.manager.sendReport(request)
 			pending <- reportAnswer{vm, err}
 			d.signal.Notify()
 		})
