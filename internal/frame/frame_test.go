@@ -103,3 +103,19 @@ func TestWindowGrowsOnlyWhenCreditIsTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeWindowReturnsASlowConsumersCreditInSmallSteps(t *testing.T) {
+	var window Window
+	window.Extend(MaxWindow)
+	if err := window.Receive(MaxWindow); err != nil {
+		t.Fatal(err)
+	}
+	const rate, maxWait = 1000, 20
+	for second, creditAt := 0, 0; second < 1000; second++ {
+		if window.Consume(rate, time.Duration(second)*time.Second, MaxWindow) > 0 {
+			creditAt = second
+		} else if second-creditAt > maxWait {
+			t.Fatalf("no credit from %d s to %d s at %d bytes per second", creditAt, second, rate)
+		}
+	}
+}

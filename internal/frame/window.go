@@ -57,7 +57,12 @@ func (window *Window) Consume(size int, now time.Duration, maxSize int) int {
 		}
 		window.periodBytes = 0
 	}
-	if int(window.unreturned) < window.Size()/4 {
+	threshold := window.Size() / 4
+	if now-window.periodStart >= shrinkPeriod {
+		// Linux discards a closed socket whose peer's window stays zero for a few minutes.
+		threshold = InitialCredit / 4
+	}
+	if int(window.unreturned) < threshold {
 		return 0
 	}
 	return window.TakeIncrement()
