@@ -13,3 +13,7 @@
 **Cost.** Such an undrain of a cut-off gateway must be repeated to get exit status 0. Sessions can still be reset while the command runs.
 
 **Tests.** `TestCutOffGatewayPostponesItsDeadline`, which expected exit status 0 and now expects the error, `TestRestoreEnforcesNoDeadlineThatItUndoes` and `TestDeadlineCountsOnlyWhileTheStoreHasIt`. The restore case is a race, so its end-to-end test can pass without the fix, and did in one run.
+
+## The fix made harmless undrains fail
+
+**Found by** the independent check of clients' histories. An undrain of a cut-off gateway failed after 8 s whenever the previous decision was unconfirmed, even if there had never been a deadline. The record now notes a canceled deadline until a later decision finds it confirmed, and only that or a known deadline needs the confirmation (`TestUndrainNeedsConfirmationOnlyAfterADeadline`).

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
@@ -90,8 +92,19 @@ func (g *gate) applyDrain(drain *ovgatev1.Drain) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.status.isDrainStored = !feed.IsOlderDrain(drain, g.status.drain); g.status.isDrainStored {
-		g.status.drain = drain
+		g.status.drain = removeCanceledDeadline(drain, g.status.drain)
 	}
+}
+
+// removeCanceledDeadline returns drain without its deadline, if it has taken that from a decision that known has replaced.
+func removeCanceledDeadline(drain, known *ovgatev1.Drain) *ovgatev1.Drain {
+	decidedAt := drain.DeadlineDecidedUnixUs
+	if decidedAt == 0 || known.GetDecidedUnixUs() <= decidedAt || known.DeadlineUnixMs == drain.DeadlineUnixMs {
+		return drain
+	}
+	drain = proto.CloneOf(drain)
+	drain.DeadlineUnixMs, drain.DeadlineDecidedUnixUs = 0, 0
+	return drain
 }
 
 // suspendDeadline follows a snapshot without a drain record, until the next applyDrain.

@@ -202,8 +202,12 @@ type Drain struct {
 	// Orders the decisions on one gateway node, also across a rollback of the store: the control node's
 	// clock, raised above every earlier value that it knows. Zero from a control node that predates it.
 	DecidedUnixUs int64 `protobuf:"varint,5,opt,name=decided_unix_us,json=decidedUnixUs,proto3" json:"decided_unix_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If nonzero, the deadline is that of the earlier decision with this decided_unix_us. A gateway that
+	// knows a later decision without that deadline ignores it. Without deadline_unix_ms, that deadline is
+	// canceled, but a process that has not applied this state may still have it.
+	DeadlineDecidedUnixUs int64 `protobuf:"varint,6,opt,name=deadline_decided_unix_us,json=deadlineDecidedUnixUs,proto3" json:"deadline_decided_unix_us,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -267,6 +271,13 @@ func (x *Drain) GetDeadlineUnixMs() int64 {
 func (x *Drain) GetDecidedUnixUs() int64 {
 	if x != nil {
 		return x.DecidedUnixUs
+	}
+	return 0
+}
+
+func (x *Drain) GetDeadlineDecidedUnixUs() int64 {
+	if x != nil {
+		return x.DeadlineDecidedUnixUs
 	}
 	return 0
 }
@@ -1361,13 +1372,14 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"L\n" +
 	"\x13RegisterHostRequest\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x16\n" +
-	"\x14RegisterHostResponse\"\xab\x01\n" +
+	"\x14RegisterHostResponse\"\xe4\x01\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
-	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\"\x95\a\n" +
+	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
+	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\x95\a\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +

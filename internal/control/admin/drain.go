@@ -13,6 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
@@ -51,11 +52,16 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 	var needsConfirmation bool
 	if err := server.writeTenant(ctx, "", drain.Gateway, func(transaction *directory.Transaction, _ string) error {
 		previous, gateways := transaction.Drains[drain.Gateway], server.listIncarnations(transaction.State, drain.Gateway)
-		// A process enforces the last deadline that it has received until it receives the undrain.
-		needsConfirmation = !drain.Draining && (previous.GetDeadlineUnixMs() != 0 || !isDrainConfirmed(previous, gateways))
+		hasDeadline := mayHaveDeadline(previous, gateways)
+		needsConfirmation = !drain.Draining && hasDeadline
 		decision := proto.CloneOf(drain)
-		if decision.Draining {
-			decision.DeadlineUnixMs = cmp.Or(drain.DeadlineUnixMs, previous.GetDeadlineUnixMs())
+		if drain.DeadlineUnixMs == 0 && hasDeadline {
+			// The store may have lost an undrain that only an unheard gateway knows.
+			decision.DeadlineDecidedUnixUs = cmp.Or(previous.GetDeadlineDecidedUnixUs(), previous.GetDecidedUnixUs(), 1)
+			isSuperseded := slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return feed.IsOlderDrain(previous, gateway.Report.GetDrain()) })
+			if drain.Draining && !isSuperseded {
+				decision.DeadlineUnixMs = previous.GetDeadlineUnixMs()
+			}
 		}
 		decision.DecidedUnixUs = time.Now().UnixMicro()
 		for _, gateway := range gateways {
@@ -84,6 +90,13 @@ func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWa
 			return directory.NewError(connect.CodeDeadlineExceeded, "the drain state of gateway %q is stored, but the gateway has not confirmed it", drain.Gateway)
 		}
 	}
+}
+
+// mayHaveDeadline reports whether one of gateways may have a deadline. A process enforces the last one
+// that it has received until it receives the undrain.
+func mayHaveDeadline(stored *ovgatev1.Drain, gateways []broker.Gateway) bool {
+	return stored.GetDeadlineUnixMs() != 0 || (stored.GetDeadlineDecidedUnixUs() != 0 && !isDrainConfirmed(stored, gateways)) ||
+		slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return gateway.Report.GetDrain().GetDeadlineUnixMs() != 0 })
 }
 
 // isDrainConfirmed reports whether each of gateways has applied drain. One that

@@ -21,7 +21,7 @@ func (transaction *Transaction) SetDrain(drain *ovgatev1.Drain) error {
 		return newNotFoundError("gateway", drain.Gateway)
 	}
 	transaction.setRecord(drainKey+drain.Gateway, &ovgatev1.Record{Body: &ovgatev1.Record_Drain{Drain: &ovgatev1.Drain{
-		Gateway: drain.Gateway, Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs,
+		Gateway: drain.Gateway, Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DeadlineDecidedUnixUs: drain.DeadlineDecidedUnixUs,
 		DecidedUnixUs: max(drain.DecidedUnixUs, stored.GetDecidedUnixUs()+1),
 	}}})
 	return nil
@@ -44,7 +44,10 @@ func (transaction *Transaction) ReconcileDrain(name string, report *ovgatev1.Rep
 		winner = transaction.Drains[name]
 		decidedAt = restoredAt + 1
 	}
-	return transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: winner.GetDraining(), DeadlineUnixMs: winner.GetDeadlineUnixMs(), DecidedUnixUs: decidedAt})
+	return transaction.SetDrain(&ovgatev1.Drain{
+		Gateway: name, Draining: winner.GetDraining(), DecidedUnixUs: decidedAt,
+		DeadlineUnixMs: winner.GetDeadlineUnixMs(), DeadlineDecidedUnixUs: winner.GetDeadlineDecidedUnixUs(),
+	})
 }
 
 // RecordRestore prepares the records of a backup for use at now. A drain loses its deadline, which

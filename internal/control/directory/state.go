@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/model"
@@ -208,7 +210,9 @@ func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 // getDrain returns the entry's drain record with its revision.
 func (entry Entry) getDrain() *ovgatev1.Drain {
 	drain := entry.Record.GetDrain()
-	return &ovgatev1.Drain{Gateway: drain.Gateway, Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs: drain.DecidedUnixUs, Revision: entry.Revision}
+	drain = proto.CloneOf(drain)
+	drain.Revision = entry.Revision
+	return drain
 }
 
 // GetVMID returns the VM ID of a location that has been validated.
