@@ -6,10 +6,12 @@
 
 **Cause.** The agent tunneled such segments without a limit, 1,355 datagrams for a frame. A gateway's windows cover only its open connections, so they overflowed the loop's socket, where the kernel drops all tenants' packets alike.
 
-**Fix.** Each VM has a token bucket of 1,024 datagrams and 200 a second for what no window covers: ICMP, and segments of an unknown or closed connection or far from the gateway's window. Each segment from a gateway, except a RST, returns one token. So an agent that has lost its connections learns them as fast as the gateways answer. With the fix, the slowest echo of the same test took 0.01 s (one run).
+**Fix.** Each VM has a token bucket of 1,024 datagrams and 200 a second for what no window covers: ICMP, and segments of an unknown or reset connection or far from the gateway's window. Each segment from a gateway, except a RST, returns one token. So an agent that has lost its connections learns them as fast as the gateways answer. With the fix, the slowest echo of the same test took 0.01 s (one run).
+
+**The first version had two regressions**, found by the independent test of the fix. It counted a connection as closed once both FINs had been seen, so the retransmissions of 1,000 finished replies took 11 s after a cut. And an agent without its state file dropped a guest's RSTs beyond the burst, which nothing repeats, so 2,950 of 4,000 clients hung. Only the gateway's RST now closes a connection, and RSTs have their own bucket of 65,536 and 2,000 a second.
 
 **Rejected.** Dropping all such segments: an agent without its state file needs them, and so does the reset of a connection that a gateway does not have. A fixed rate alone would be too low for 18,000 sessions after such a restart, or too high for a tenant with many VMs.
 
 **Still open.** A guest that has a session can repeat segments inside that session's window without a limit. Counting them needs a bound on legitimate retransmissions and ACKs, which was not attempted.
 
-**Tests.** `TestOnlyOpenConnectionsMaySendWithoutLimit` and `TestAnsweredSegmentsOfUnknownConnectionsAllPass`.
+**Tests.** `TestOnlyOpenConnectionsMaySendWithoutLimit`, `TestResetsOfUnknownConnectionsAllPass` and `TestAnsweredSegmentsOfUnknownConnectionsAllPass`.

@@ -64,6 +64,8 @@ type entry struct {
 	hasUnansweredACK bool
 	// isClosing lasts from the guest's FIN, or a retransmission after it, until the gateway's next packet.
 	isClosing bool
+	// isReset is set once this host has seen the gateway's RST.
+	isReset bool
 	// initialSequence is that of the SYN that TrackSYN has seen on this host, or 0.
 	initialSequence seqnum.Value
 	// guestNext is the highest end that TrackGuestSequence has seen on this host, at the time guestSentAt, unless that is 0.
@@ -119,7 +121,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
 		next.initialSequence = previous.initialSequence
-		next.guestAck = previous.guestAck
+		next.guestAck, next.isReset = previous.guestAck, previous.isReset
 		next.gatewaySequence, next.gatewayAck, next.hasGatewayNumbers = previous.gatewaySequence, previous.gatewayAck, previous.hasGatewayNumbers
 	}
 	switch {
@@ -131,6 +133,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 			next.initialSequence = 0 // The gateway repeats its SYN after it has reset an older connection.
 		}
 		next.flags |= flagsClosed
+		next.isReset = true
 	case flags.Contains(header.TCPFlagFin):
 		next.flags |= flagGatewayFin
 	case flags.Contains(header.TCPFlagSyn):

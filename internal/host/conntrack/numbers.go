@@ -21,11 +21,11 @@ func (table *Table) TrackGatewayNumbers(key Key, sequence, ack seqnum.Value) {
 	}
 }
 
-// IsOpenAt reports whether the Table has the connection, no RST or second FIN has closed it, and the
-// guest's sequence number may be inside the gateway's window.
+// IsOpenAt reports whether the Table has the connection, the gateway has not reset it, and the guest's
+// sequence number may be inside the gateway's window. After both FINs, data may still be unacknowledged.
 func (table *Table) IsOpenAt(key Key, sequence seqnum.Value) bool {
 	value, found := table.entries[key]
-	return found && value.flags&flagsClosed != flagsClosed && (!value.hasGatewayNumbers || value.isNearGatewayAck(sequence))
+	return found && !value.isReset && (!value.hasGatewayNumbers || value.isNearGatewayAck(sequence))
 }
 
 func (value entry) isNearGatewayAck(sequence seqnum.Value) bool {

@@ -107,7 +107,7 @@ func (batch *outboundBatch) sendPacket(data []byte, offload tap.Offload) (dropRe
 	}
 	gatewayPort := outbound.GetDestinationPort()
 	mtu := batch.getInnerMTU(gatewayPort)
-	if (outbound.TCP == nil || !batch.isSolicited) && !attached.admitUnsolicited(countDatagrams(&outbound, mtu, offload.SegmentSize)) {
+	if (outbound.TCP == nil || !batch.isSolicited) && !attached.admitUnsolicited(&outbound, countDatagrams(&outbound, mtu, offload.SegmentSize)) {
 		batch.isRetransmission = false
 		return "unsolicited"
 	}

@@ -1,6 +1,12 @@
 package datapath
 
-import "time"
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/packet"
+)
 
 // A gateway's windows limit only the packets of its open connections. Other packets of a guest would
 // fill the socket that a loop's tenants share. See journal/bug-guest-flood.md.
@@ -8,31 +14,42 @@ const (
 	// unsolicitedRate is the number of such datagrams that a guest may send in a second.
 	unsolicitedRate  = 200
 	unsolicitedBurst = 1024
+	// A RST is neither answered nor repeated, and a server that exits sends one on each connection.
+	resetRate  = 2000
+	resetBurst = 1 << 16
 )
 
-// unsolicitedBudget is a token bucket. Its zero value is full.
-type unsolicitedBudget struct {
+// tokenBucket is full in its zero value.
+type tokenBucket struct {
 	usedCount float64
 	updatedAt time.Duration
 }
 
-// takeDatagrams reports whether a frame that makes count datagrams may leave. The last one may exceed the budget.
-func (budget *unsolicitedBudget) takeDatagrams(count int, now time.Duration) bool {
-	budget.usedCount = max(0, budget.usedCount-(now-budget.updatedAt).Seconds()*unsolicitedRate)
-	budget.updatedAt = now
-	if budget.usedCount >= unsolicitedBurst {
+// takeTokens reports whether a token was left. It may take more than that.
+func (bucket *tokenBucket) takeTokens(count int, rate, burst float64, now time.Duration) bool {
+	bucket.usedCount = max(0, bucket.usedCount-(now-bucket.updatedAt).Seconds()*rate)
+	bucket.updatedAt = now
+	if bucket.usedCount >= burst {
 		return false
 	}
-	budget.usedCount += float64(count)
+	bucket.usedCount += float64(count)
 	return true
 }
 
+type unsolicitedBudget struct{ resets, others tokenBucket }
+
 // allowAnswer follows a gateway's segment other than a RST. So the connections that the agent has lost
 // return as fast as the gateway answers.
-func (budget *unsolicitedBudget) allowAnswer() { budget.usedCount = max(0, budget.usedCount-1) }
+func (budget *unsolicitedBudget) allowAnswer() {
+	budget.others.usedCount = max(0, budget.others.usedCount-1)
+}
 
-func (attached *Attachment) admitUnsolicited(datagramCount int) bool {
+func (attached *Attachment) admitUnsolicited(outbound *packet.Packet, datagramCount int) bool {
 	attached.mutex.Lock()
 	defer attached.mutex.Unlock()
-	return attached.unsolicited.takeDatagrams(datagramCount, attached.plane.getUptime())
+	budget, now := &attached.unsolicited, attached.plane.getUptime()
+	if tcp := outbound.TCP; tcp != nil && tcp.Flags().Contains(header.TCPFlagRst) && datagramCount == 1 {
+		return budget.resets.takeTokens(1, resetRate, resetBurst, now)
+	}
+	return budget.others.takeTokens(datagramCount, unsolicitedRate, unsolicitedBurst, now)
 }

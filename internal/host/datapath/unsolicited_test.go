@@ -30,6 +30,7 @@ func TestOnlyOpenConnectionsMaySendWithoutLimit(t *testing.T) {
 	}{
 		"open connection":    {[]header.TCPFlags{header.TCPFlagAck}, guestSegment{payload: payload}, false},
 		"half-closed":        {[]header.TCPFlags{header.TCPFlagAck | header.TCPFlagFin}, guestSegment{payload: payload}, false},
+		"after both FINs":    {[]header.TCPFlags{header.TCPFlagAck | header.TCPFlagFin}, guestSegment{payload: payload, flags: header.TCPFlagFin}, false},
 		"no connection":      {nil, guestSegment{payload: payload}, true},
 		"reset connection":   {[]header.TCPFlags{header.TCPFlagAck, header.TCPFlagRst}, guestSegment{payload: payload}, true},
 		"outside the window": {[]header.TCPFlags{header.TCPFlagAck}, guestSegment{sequence: 1 << 30, payload: payload}, true},
@@ -44,7 +45,7 @@ func TestOnlyOpenConnectionsMaySendWithoutLimit(t *testing.T) {
 		start, batch := time.Now(), outboundBatch{attached: path.attached}
 		for index := range frameCount {
 			segment := test.segment
-			segment.sequence += uint32(index * len(payload))
+			segment.sequence += uint32(index * (len(payload) + 1)) // A FIN takes one number.
 			batch.HandlePacket(segment.encode(), tap.Offload{SegmentSize: minSegmentSize})
 		}
 		batch.EndBatch()
@@ -68,6 +69,21 @@ func TestAnsweredSegmentsOfUnknownConnectionsAllPass(t *testing.T) {
 		header.TCP(answer.Payload()).SetSourcePort(port)
 		path.attached.SendPackets([][]byte{segment})
 		path.receiveDatagram(path.encodeDatagram(answer))
+	}
+	if counter.count != connectionCount {
+		t.Errorf("%d datagrams left, expected %d", counter.count, connectionCount)
+	}
+}
+
+// A RST gets no answer and is not repeated, so its loss would leave the client waiting.
+func TestResetsOfUnknownConnectionsAllPass(t *testing.T) {
+	const connectionCount = 20000
+	counter := &datagramCounter{}
+	path := newTestPath(t, NewMemoryPort(func([][]byte) {}), counter)
+	for port := range uint16(connectionCount) {
+		segment := header.IPv4(guestSegment{flags: header.TCPFlagRst}.encode())
+		header.TCP(segment.Payload()).SetDestinationPort(port)
+		path.attached.SendPackets([][]byte{segment})
 	}
 	if counter.count != connectionCount {
 		t.Errorf("%d datagrams left, expected %d", counter.count, connectionCount)
