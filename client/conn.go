@@ -51,6 +51,8 @@ type Conn struct {
 	gatewayWitnesses unique.Handle[string]
 	// gatewayTimeoutMillis is Opened.ClientTimeoutMs.
 	gatewayTimeoutMillis uint32
+	// suspectedAt is 0, or the time of the last Suspected frame that the monitor was told of.
+	suspectedAt time.Duration
 
 	// writeMutex orders Write and CloseWrite. It precedes the locks of crypto/tls, which precede
 	// mutex: no method of the TLS connection may be called with mutex held.

@@ -23,6 +23,8 @@ const (
 	silenceThreshold = 2500 * time.Millisecond
 	queryInterval    = 250 * time.Millisecond
 	queryTimeout     = time.Second
+	// suspicionLifetime lets the queries continue from a Suspected frame until its session is silent.
+	suspicionLifetime = silenceThreshold + 2*queryInterval
 	// warningDelay is the time without an answer from anybody after which the user is told.
 	warningDelay = 5 * time.Second
 )
@@ -54,14 +56,16 @@ type rotationAuthorities struct {
 	source *x509.Certificate
 }
 
-// watch exists, with one goroutine, while an incarnation has silent sessions.
+// watch exists, with one goroutine, while an incarnation has silent sessions, or sends Suspected frames.
 type watch struct {
 	gateway     string
 	endpoint    string
 	incarnation uint64
 
 	// Guarded by the monitor's mutex.
-	sessions     map[*Conn]*silence
+	sessions map[*Conn]*silence
+	// suspicions has the time of each session's last Suspected frame. Only a verdict ends such a session.
+	suspicions   map[*Conn]time.Duration
 	witnessLists [2]string // from brokers and from the gateway, each of the last session that had one
 	witnesses    []string
 }
@@ -101,17 +105,12 @@ func (monitor *monitor) getRotationAuthorities() *rotationAuthorities {
 	return nil
 }
 
-// add is called by conn's receiving goroutine after silenceThreshold without a frame, or after a
-// Suspected frame. heardAt is the time of the last frame.
+// add is called by conn's receiving goroutine after silenceThreshold without a frame. heardAt is
+// the time of the last frame.
 func (monitor *monitor) add(conn *Conn, heardAt time.Duration) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	current := monitor.watches[conn.info.Incarnation]
-	if current == nil {
-		current = &watch{gateway: conn.info.Gateway, endpoint: conn.info.GatewayEndpoint, incarnation: conn.info.Incarnation, sessions: map[*Conn]*silence{}}
-		monitor.watches[current.incarnation] = current
-		go monitor.runWatch(current)
-	}
+	current := monitor.acquireWatchLocked(conn)
 	start := max(readClock()-silenceThreshold, heardAt)
 	current.sessions[conn] = &silence{
 		start: start, probedAt: start, clientAddress: conn.clientAddress, localAddress: getLocalAddress(conn),
@@ -121,13 +120,37 @@ func (monitor *monitor) add(conn *Conn, heardAt time.Duration) {
 		// The gateway sends no frame until a probe ends the subscription.
 		current.sessions[conn].probedAt -= probeInterval
 	}
+}
+
+// addSuspicion is called by conn's receiving goroutine after a Suspected frame.
+func (monitor *monitor) addSuspicion(conn *Conn) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.acquireWatchLocked(conn).suspicions[conn] = readClock()
+}
+
+// acquireWatchLocked returns the watch of conn's incarnation, with conn's witnesses.
+func (monitor *monitor) acquireWatchLocked(conn *Conn) *watch {
+	current := monitor.watches[conn.info.Incarnation]
+	if current == nil {
+		current = &watch{
+			gateway: conn.info.Gateway, endpoint: conn.info.GatewayEndpoint, incarnation: conn.info.Incarnation,
+			sessions: map[*Conn]*silence{}, suspicions: map[*Conn]time.Duration{},
+		}
+		monitor.watches[current.incarnation] = current
+		go monitor.runWatch(current)
+	}
+	previousLists := current.witnessLists
 	for index, list := range [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses} {
 		// A session that has not opened has no list from its gateway.
 		if list.Value() != "" {
 			current.witnessLists[index] = list.Value()
 		}
 	}
-	current.witnesses = current.mergeWitnesses()
+	if current.witnesses == nil || current.witnessLists != previousLists {
+		current.witnesses = current.mergeWitnesses()
+	}
+	return current
 }
 
 func (monitor *monitor) remove(conn *Conn) {
@@ -226,12 +249,20 @@ func (monitor *monitor) verifyVerdict(signed *ovgatev1.Signed, incarnation uint6
 	return verdict
 }
 
-// applyEvidence probes or resets the silent sessions. It ends the watch and returns false if there is none.
+// applyEvidence probes or resets the watch's sessions. It ends the watch and returns false if there is none.
 func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 	now := readClock()
 	actions := map[*Conn]action{}
 	monitor.mutex.Lock()
-	if ok = len(watch.sessions) > 0; !ok {
+	for conn, suspectedAt := range watch.suspicions {
+		if state.isDead {
+			actions[conn] = actionResetDead
+		}
+		if state.isDead || now-suspectedAt >= suspicionLifetime {
+			delete(watch.suspicions, conn)
+		}
+	}
+	if ok = len(watch.sessions)+len(watch.suspicions) > 0; !ok {
 		delete(monitor.watches, watch.incarnation)
 	}
 	for conn, silence := range watch.sessions {

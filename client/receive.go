@@ -137,6 +137,13 @@ func (conn *Conn) handleHeartbeat() {
 	}
 }
 
+func (conn *Conn) handleSuspected() {
+	if now := readClock(); conn.suspectedAt == 0 || now-conn.suspectedAt >= queryInterval {
+		conn.suspectedAt = now
+		conn.monitor.addSuspicion(conn)
+	}
+}
+
 func (conn *Conn) handleDisconnect(err error, heard *contacts) {
 	conn.mutex.Lock()
 	isComplete := conn.finSent && (conn.finReceived || conn.isClosed)
@@ -167,7 +174,7 @@ func (conn *Conn) handleFrames(input []byte) error {
 		case frame.TypeHeartbeat:
 			conn.handleHeartbeat()
 		case frame.TypeSuspected:
-			conn.setSocketReadDeadline(readClock()) // The next silence starts at once.
+			conn.handleSuspected()
 		case frame.TypeReclaim:
 			err = conn.releaseCredit(received.Payload)
 		case frame.TypeRemainder:

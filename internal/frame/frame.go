@@ -13,6 +13,7 @@
 // Remainder asks for credit for the last bytes of a lost guest, so that Reset need not wait for a reader.
 // A gateway that may be suspected sends Heartbeat only after SuspectedInterval. If the client has
 // sent Suspected, it sends that instead at the usual interval, and the client still asks the witnesses.
+// Such a gateway also sends Suspected with its other frames, so that a busy session's client asks too.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream

@@ -1,11 +1,16 @@
 package failures
 
 import (
+	"context"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 // The side with most hosts has no quorum, so it has no verdict to spread when the partition heals.
@@ -75,5 +80,41 @@ func TestLosingSideOfAPartitionResetsBothEnds(t *testing.T) {
 			fleet.RunSim("fault", "heal")
 			exchangeFor(t, survivors, 2*time.Second)
 		})
+	}
+}
+
+// The gateway also reaches the VM's host, so it keeps relaying, and the sessions are never silent.
+func TestLosingSideOfAPartitionResetsBusySessions(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t)
+	var sessions []*duplex.Session
+	var transfers sync.WaitGroup
+	defer transfers.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, interval := range []time.Duration{10 * time.Millisecond, 2 * time.Second} {
+		session := fleet.Guest.OpenThrough(fleet.NewClient(client.Options{}), victim)
+		sessions = append(sessions, session)
+		transfers.Go(func() {
+			for ctx.Err() == nil && session.Download(1, resetLimit) == nil {
+				time.Sleep(interval)
+			}
+		})
+	}
+	start := time.Now()
+	fleet.RunSim("fault", "partition", victim+",host-0", "gateways,controls,hosts")
+	for _, session := range sessions {
+		harness.WaitUntil(t, 2*resetLimit, func() error {
+			if clientEndAt, guestEndAt := session.GetEndTimes(); clientEndAt.IsZero() || guestEndAt.IsZero() {
+				return fmt.Errorf("%s is open, expected a reset at both ends", session)
+			}
+			return nil
+		})
+		clientEndAt, guestEndAt := session.GetEndTimes()
+		clientDelay, guestDelay := clientEndAt.Sub(start), guestEndAt.Sub(start)
+		t.Logf("the client was reset after %s, and the guest after %s", clientDelay, guestDelay)
+		if err := session.Client.Err(); client.GetCode(err) != client.CodeGatewayLost || max(clientDelay, guestDelay) > resetLimit {
+			t.Errorf("%s ended with %v, expected %s within %s", session, err, client.CodeGatewayLost, resetLimit)
+		}
 	}
 }

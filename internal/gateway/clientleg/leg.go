@@ -73,8 +73,8 @@ type Handler interface {
 // Group holds the buffers of one loop's legs, so that an idle leg has none. It stages consecutive
 // output for one leg, which then shares TLS records and one system call.
 type Group struct {
-	getTime  func() time.Duration
-	isFenced func() bool
+	getTime                  func() time.Duration
+	isFenced, mayBeSuspected func() bool
 
 	readBuffer, recordBuffer []byte
 	// plaintext is the staged output of the leg whose socket is staged and whose encoding is encoder.
@@ -89,8 +89,12 @@ type encoder interface {
 }
 
 // NewGroup takes the loop's monotonic clock. No leg writes to its socket once isFenced has reported true.
-func NewGroup(getTime func() time.Duration, isFenced func() bool) *Group {
-	return &Group{getTime: getTime, isFenced: isFenced, readBuffer: make([]byte, MaxReadSize), recordBuffer: make([]byte, maxRecordSize)}
+// While mayBeSuspected reports true, a Suspected frame precedes each write of frames.
+func NewGroup(getTime func() time.Duration, isFenced, mayBeSuspected func() bool) *Group {
+	return &Group{
+		getTime: getTime, isFenced: isFenced, mayBeSuspected: mayBeSuspected,
+		readBuffer: make([]byte, MaxReadSize), recordBuffer: make([]byte, maxRecordSize),
+	}
 }
 
 // Flush writes the staged output.

@@ -149,8 +149,20 @@ func (leg *tlsLeg) handleFrame(received frame.Frame) error {
 	return nil
 }
 
+// stageFrames is stageOutput for frames. Any output keeps a client from finding its gateway silent, so
+// that of a gateway that may be suspected starts with a Suspected frame.
+func (leg *tlsLeg) stageFrames() bool {
+	if !leg.stageOutput(leg) {
+		return false
+	}
+	if group := leg.group; len(group.plaintext) == 0 && group.mayBeSuspected() {
+		group.plaintext = frame.AppendHeader(group.plaintext, frame.TypeSuspected, 0)
+	}
+	return true
+}
+
 func (leg *tlsLeg) SendData(data []byte) {
-	if leg.stageOutput(leg) {
+	if leg.stageFrames() {
 		leg.group.plaintext = frame.AppendHeader(leg.group.plaintext, frame.TypeData, len(data))
 		leg.group.appendData(data)
 	}
@@ -181,7 +193,7 @@ func (leg *tlsLeg) SendHeartbeat(interval time.Duration) time.Duration {
 }
 
 func (leg *tlsLeg) SendControl(encoded []byte) {
-	if leg.stageOutput(leg) {
+	if leg.stageFrames() {
 		leg.group.plaintext = append(leg.group.plaintext, encoded...)
 	}
 }

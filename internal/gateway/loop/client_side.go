@@ -31,6 +31,7 @@ func (loop *Loop) initializeClientSide() {
 	loop.clientGroup = clientleg.NewGroup(
 		func() time.Duration { return loop.now },
 		func() bool { return loop.config.Gateway.IsFenced(time.Since(loop.config.StartTime)) },
+		func() bool { return loop.config.Gateway.MayBeSuspected() },
 	)
 }
 
