@@ -33,11 +33,15 @@ func parsePacket(t testing.TB, data []byte) *Packet {
 // requireChecksums verifies both checksums with gVisor's implementation.
 func requireChecksums(t *testing.T, data []byte) {
 	t.Helper()
-	ip := header.IPv4(data)
-	tcp := header.TCP(ip.Payload())
-	if !ip.IsChecksumValid() || !tcp.IsChecksumValid(ip.SourceAddress(), ip.DestinationAddress(), checksum.Checksum(tcp.Payload(), 0), uint16(len(tcp.Payload()))) {
+	if verifyChecksums(data) != [2]bool{true, true} {
 		t.Fatalf("packet %x has a wrong checksum", data)
 	}
+}
+
+// verifyChecksums returns the validity of the IPv4 and of the TCP checksum, by gVisor's implementation.
+func verifyChecksums(ip header.IPv4) [2]bool {
+	tcp := header.TCP(ip.Payload())
+	return [2]bool{ip.IsChecksumValid(), tcp.IsChecksumValid(ip.SourceAddress(), ip.DestinationAddress(), checksum.Checksum(tcp.Payload(), 0), uint16(len(tcp.Payload())))}
 }
 
 func splitPacket(whole *Packet, segmentSize int) (segments [][]byte) {
@@ -123,8 +127,8 @@ func FuzzParse(f *testing.F) {
 		}
 		first.GetDestinationPort()
 		first.ParseFragmentationNeeded()
-		if wasValid := hasValidChecksums(first.Data); first.ClampMSS(1000) && hasValidChecksums(first.Data) != wasValid {
-			t.Fatalf("ClampMSS has changed the validity of %x from %t", first.Data, wasValid)
+		if original := bytes.Clone(first.Data); first.ClampMSS(1000) && verifyChecksums(first.Data) != verifyChecksums(original) {
+			t.Fatalf("ClampMSS has changed the validity of a checksum of %x", original)
 		}
 		if first.TCP != nil {
 			first.ListSACKBlocks()

@@ -149,6 +149,24 @@ func TestListenerIsResetAfterTheGuestDisownedTheConnection(t *testing.T) {
 	}
 }
 
+// The RST answers the tickle ACK after the tickle SYN was sent, so it confirms nothing.
+func TestListenerIsResetAfterALateResetForTheTickleACK(t *testing.T) {
+	source := newOpenTable()
+	listTickles(source)
+	listTickles(source)
+	source.TrackOutbound(testKey, header.TCPFlagRst)
+	var table Table
+	if err := table.Decode(source.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	if _, isDead := table.TrackOutbound(testKey, header.TCPFlagSyn|ack); !isDead {
+		t.Error("the SYN-ACK gets no RST")
+	}
+	if tickles := slices.Concat(listTickles(&table), table.Sweep(), table.Sweep()); len(tickles) > 0 || len(table.Encode()) != 0 {
+		t.Errorf("after two sweeps the tickles are %v and the table has %d bytes, expected none", tickles, len(table.Encode()))
+	}
+}
+
 func TestSavedEntryDoesNotReplaceATrackedOne(t *testing.T) {
 	var table Table
 	table.TrackInbound(testKey, 2, ack)
