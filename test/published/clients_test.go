@@ -27,6 +27,7 @@ func generateDownload() []byte {
 }
 
 func TestMain(m *testing.M) {
+	harness.RunGuestProgramIfRequested()
 	if len(os.Args) == 2 && os.Args[1] == webServerArgument {
 		download := generateDownload()
 		http.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "ok") })

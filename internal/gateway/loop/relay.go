@@ -57,6 +57,9 @@ func (s *relay) start() {
 func (s *relay) connect(timeout time.Duration) {
 	s.startedAt = s.loop.now
 	s.machine.Start(s.client, s, s.loop.config.Limits.GetAccount(s.request.Tenant), timeout, s.loop.now)
+	if s.request.Plain != nil && s.client.Descriptor() >= 0 {
+		s.machine.WaitForGuest(s.loop.now)
+	}
 	s.connectTarget()
 }
 

@@ -10,9 +10,12 @@ import (
 
 func (s *relay) getTarget() *Target { return &s.request.Targets[0] }
 
-func (s *relay) HasNextTarget() bool { return len(s.request.Targets) > 1 }
+func (s *relay) CountNextTargets() int { return len(s.request.Targets) - 1 }
 
-func (s *relay) ConnectNextTarget() {
+func (s *relay) ConnectNextTarget(keepsPresent bool) {
+	if keepsPresent {
+		s.request.Targets = append(s.request.Targets, *s.getTarget())
+	}
 	s.request.Targets = s.request.Targets[1:]
 	s.connectTarget()
 }

@@ -36,9 +36,10 @@ type Client interface {
 // Owner is the event loop's side of a session: its guest leg, its timer and its bulk turns.
 // Only ConnectNextTarget may call the Session.
 type Owner interface {
-	// HasNextTarget reports whether a backend remains after the present one.
-	HasNextTarget() bool
-	ConnectNextTarget()
+	// CountNextTargets returns the number of backends that remain after the present one.
+	CountNextTargets() int
+	// ConnectNextTarget makes the present backend the last one if keepsPresent is set, and drops it otherwise.
+	ConnectNextTarget(keepsPresent bool)
 	// DiagnoseConnectTimeout explains why the present target has not answered.
 	DiagnoseConnectTimeout() *ovgatev1.Failure
 	GetGuestStatus() GuestStatus

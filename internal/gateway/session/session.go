@@ -2,7 +2,7 @@
 // connection attempts, the two byte streams with their credit and memory, and the end.
 //
 //	State          Waits for                                Timeout              Outcome of the timeout
-//	Connecting     the guest's SYN-ACK                      5 s after any pause  next backend, or failure
+//	Connecting     the guest's SYN-ACK                      see checkAttempt     next backend, or failure
 //	Open           the end of both streams                  client unreachable   client_timeout
 //	Delivering     the guest to acknowledge the last bytes  client unreachable   client_timeout
 //	Orphaned       the same, without a client               see checkProgress    client_timeout
@@ -70,6 +70,8 @@ type Session struct {
 	isClientUnreachable bool
 	isEvicted           bool
 	hasRequestedCredit  bool
+	// isClientConnected is set if the client cannot try another gateway. While keepsSilentTargets is set, it returns to a backend that has not answered.
+	isClientConnected, keepsSilentTargets bool
 }
 
 // Start enters Connecting, for at most timeout. The owner then connects to the first target.
@@ -77,6 +79,13 @@ func (s *Session) Start(client Client, owner Owner, account *Account, timeout, n
 	*s = Session{stream: stream{client: client, owner: owner, account: account, clientCredit: frame.InitialCredit}}
 	s.connectDeadline = now + timeout
 	s.startAttempt(now)
+}
+
+// WaitForGuest follows Start if the client's connect has already succeeded. The session then waits
+// for a silent host as an open one does, and for acceptTimeout for an answer to its SYN.
+func (s *Session) WaitForGuest(now time.Duration) {
+	s.isClientConnected, s.keepsSilentTargets = true, true
+	s.connectDeadline = now + acceptTimeout
 }
 
 // State returns the present state.
@@ -89,10 +98,8 @@ func (s *Session) IsClientUnreachable() bool { return s.isClientUnreachable }
 // for another backend, or must first deliver the guest's complete stream.
 func (s *Session) FailAttempt(failure *ovgatev1.Failure, now time.Duration) {
 	switch {
-	case s.state == Connecting && s.owner.HasNextTarget() && now < s.connectDeadline:
-		s.owner.AbortGuest()
-		s.startAttempt(now)
-		s.owner.ConnectNextTarget()
+	case s.state == Connecting && s.owner.CountNextTargets() > 0 && now < s.connectDeadline:
+		s.startNextAttempt(false, now)
 	case s.state == Open && s.ToClient.HasEnded && (!s.IsFlushed() || !s.client.CanEnd()):
 		s.owner.AbortGuest()
 		s.guestFailure = failure

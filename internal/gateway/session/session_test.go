@@ -86,7 +86,7 @@ func (s *script) CloseAfterFin() bool {
 
 func (s *script) Close() { s.isClientClosed = true }
 
-func (s *script) HasNextTarget() bool         { return s.targetCount > 1 }
+func (s *script) CountNextTargets() int       { return s.targetCount - 1 }
 func (s *script) GetGuestStatus() GuestStatus { return s.guestStatus }
 func (s *script) WriteToGuest([]byte)         { s.recordUnless(s.isGuestClosed, "guest-data") }
 func (s *script) SendFinToGuest()             { s.recordUnless(s.isGuestClosed, "guest-fin") }
@@ -95,8 +95,10 @@ func (*script) ShrinkGuestWindow(int) bool    { return true }
 func (s *script) RecordSummary()              { s.summaryCount++ }
 func (s *script) Release(reason string)       { s.actions = append(s.actions, "release:"+reason) }
 
-func (s *script) ConnectNextTarget() {
-	s.targetCount--
+func (s *script) ConnectNextTarget(keepsPresent bool) {
+	if !keepsPresent {
+		s.targetCount--
+	}
 	s.isGuestClosed = false
 	s.actions = append(s.actions, "next-target")
 }
@@ -174,19 +176,21 @@ var events = map[string]func(*script){
 		}
 	},
 
-	"plain":       func(s *script) { s.isPlain = true },
-	"unread-fin":  func(s *script) { s.hasUnreadFin = true },
-	"queued-more": func(s *script) { s.queuedSize = 2 },
-	"blocked":     func(s *script) { s.isBlocked = true },
-	"queued":      func(s *script) { s.queuedSize = 1 },
-	"delivered":   func(s *script) { s.queuedSize = 0 },
-	"unreachable": func(s *script) { s.unreachableSince = s.now },
-	"reachable":   func(s *script) { s.unreachableSince = 0 },
-	"draining":    func(s *script) { s.isDraining = true },
-	"backends":    func(s *script) { s.targetCount = 4 },
-	"paused":      func(s *script) { s.guestStatus = GuestPaused },
-	"host-silent": func(s *script) { s.guestStatus = GuestHostSilent },
-	"running":     func(s *script) { s.guestStatus = GuestRunning },
+	"plain":        func(s *script) { s.isPlain = true },
+	"unread-fin":   func(s *script) { s.hasUnreadFin = true },
+	"queued-more":  func(s *script) { s.queuedSize = 2 },
+	"blocked":      func(s *script) { s.isBlocked = true },
+	"queued":       func(s *script) { s.queuedSize = 1 },
+	"delivered":    func(s *script) { s.queuedSize = 0 },
+	"unreachable":  func(s *script) { s.unreachableSince = s.now },
+	"reachable":    func(s *script) { s.unreachableSince = 0 },
+	"draining":     func(s *script) { s.isDraining = true },
+	"backends":     func(s *script) { s.targetCount = 4 },
+	"two-backends": func(s *script) { s.targetCount = 2 },
+	"published":    func(s *script) { s.WaitForGuest(s.now) },
+	"paused":       func(s *script) { s.guestStatus = GuestPaused },
+	"host-silent":  func(s *script) { s.guestStatus = GuestHostSilent },
+	"running":      func(s *script) { s.guestStatus = GuestRunning },
 }
 
 // runSteps returns the actions that steps cause, and then the new state if that has changed.
@@ -290,8 +294,15 @@ func TestEachEventInEachState(t *testing.T) {
 func TestScripts(t *testing.T) {
 	// A line is "steps => outcome".
 	for name, lines := range map[string][]string{
-		"each backend gets 2 s, and all get 5 s": {
-			"backends 1900ms =>", "100ms => guest-rst next-target", "2s => guest-rst next-target", "1s => guest-rst connection_refused Failed",
+		"the first backend gets 2 s, and the others share the rest of 5 s": {
+			"backends 1900ms =>", "100ms => guest-rst next-target", "900ms =>", "100ms => guest-rst next-target", "1s => guest-rst next-target",
+			"900ms =>", "100ms => guest-rst connection_refused Failed",
+		},
+		"a published client waits 2 min for the guest": {"published 119s =>", "1s => guest-rst connection_refused Failed"},
+		"a published client waits for a silent host":   {"published host-silent 4m running 119s =>", "connected => Open"},
+		"a published client returns to a silent backend": {
+			"published two-backends 1900ms =>", "100ms => guest-rst next-target", "1900ms =>", "100ms => guest-rst next-target",
+			"fail => guest-rst next-target", "1m =>", "connected => Open",
 		},
 		"a refusal moves on to the next backend": {"backends fail => guest-rst next-target", "connected fail => guest-rst vm_gone Failed"},
 		"a pause restarts the connect timeout":   {"paused 1m running 4900ms =>", "100ms => guest-rst connection_refused Failed"},

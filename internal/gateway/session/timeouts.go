@@ -9,6 +9,8 @@ import (
 const (
 	// ConnectTimeout bounds all attempts of a session to connect. A pause restarts it.
 	ConnectTimeout = 5 * time.Second
+	// acceptTimeout replaces ConnectTimeout after WaitForGuest. Linux repeats the SYN of a direct connection for about as long.
+	acceptTimeout = 2 * time.Minute
 	// BackendTimeout bounds one attempt while a service has further backends, or the host is silent.
 	BackendTimeout = 2 * time.Second
 	// guestResetTimeout is the time that a client has to take more of the bytes that preceded the guest's RST.
@@ -78,18 +80,41 @@ func (s *Session) OnTimer(now time.Duration) {
 	}
 }
 
+// startNextAttempt shares the remaining time among the remaining backends, so that each is tried.
+func (s *Session) startNextAttempt(keepsPresent bool, now time.Duration) {
+	s.owner.AbortGuest()
+	s.startAttempt(now)
+	s.deadline = min(s.deadline, now+(s.connectDeadline-now)/time.Duration(s.owner.CountNextTargets()))
+	s.owner.ScheduleTimer(s.deadline)
+	s.owner.ConnectNextTarget(keepsPresent)
+}
+
+// checkAttempt moves to the next backend at s.deadline, and fails at s.connectDeadline. The host
+// timeout ends the waits that restart both.
 func (s *Session) checkAttempt(now time.Duration) {
-	status := s.owner.GetGuestStatus()
-	// The client's next offer may have a working path to a host that is silent here.
-	hasAlternative := s.owner.HasNextTarget() || status == GuestHostSilent
+	status, hasNextTarget := s.owner.GetGuestStatus(), s.owner.CountNextTargets() > 0
+	isHostSilent, timeout := status == GuestHostSilent, ConnectTimeout
+	if s.isClientConnected {
+		timeout = acceptTimeout
+	}
 	switch {
-	case status == GuestPaused:
-		s.connectDeadline = now + ConnectTimeout
+	case status == GuestPaused || (s.isClientConnected && isHostSilent && !hasNextTarget):
+		s.connectDeadline = now + timeout
 		s.startAttempt(now)
-	case now >= s.connectDeadline || (now >= s.deadline && hasAlternative):
-		s.FailAttempt(s.owner.DiagnoseConnectTimeout(), now)
+	case now >= s.connectDeadline && s.keepsSilentTargets && isHostSilent:
+		// One more round leaves a single backend, for whose host the session can wait.
+		s.connectDeadline, s.keepsSilentTargets = now+timeout, false
+		s.startNextAttempt(false, now)
+	case now < s.connectDeadline && now >= s.deadline && hasNextTarget:
+		s.startNextAttempt(s.keepsSilentTargets, now)
+	case now >= s.connectDeadline || (now >= s.deadline && isHostSilent):
+		// The client's next offer may have a working path to a host that is silent here.
+		s.Fail(s.owner.DiagnoseConnectTimeout(), now)
 	default:
 		s.owner.ScheduleTimer(now + pauseCheckInterval)
+		if now < s.deadline {
+			s.owner.ScheduleTimer(s.deadline)
+		}
 	}
 }
 

@@ -1,0 +1,73 @@
+package published
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// createSilentVMs returns VMs on host-0 that drop the SYNs for echoPort, as a full accept queue does.
+func createSilentVMs(t *testing.T, count int) (c *harness.Cluster, names []string) {
+	t.Helper()
+	testenv.RequireRoot(t)
+	nft := testenv.RequireProgram(t, "nft")
+	t.Parallel()
+	c = harness.Start(t, "--publish", "--controls", "1", "--gateways", "1")
+	for index := range count {
+		name := fmt.Sprint("silent-", index)
+		c.RunSim("vm", "create", name, "--kind", "linux", "--host", "host-0")
+		c.RunSim("vm", "exec", name, "--", nft, fmt.Sprintf("table ip cut { chain input { type filter hook input priority 0; tcp dport %d drop; }; }", echoPort))
+		names = append(names, name)
+	}
+	return c, names
+}
+
+func TestConnectedClientWaitsForHostAndGuest(t *testing.T) {
+	c, names := createSilentVMs(t, 2)
+	c.StartLinuxEchoServer(names[0])
+	var clients []net.Conn
+	for count := range names {
+		_, endpoints := publishService(t, c, fmt.Sprint("echo-", count), echoPort, names[:count+1], 1, "--health-interval", "0")
+		clients = append(clients, dialEndpoint(t, endpoints[0]), dialEndpoint(t, endpoints[0]))
+	}
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := len(c.ListSessions()); count != len(clients) {
+			return fmt.Errorf("the gateway has %d sessions, expected %d", count, len(clients))
+		}
+		return nil
+	})
+	c.RunSim("fault", "partition", "host-0", "gateways")
+	time.Sleep(4 * time.Second)
+	c.RunSim("fault", "heal")
+	time.Sleep(6 * time.Second)
+	c.RunSim("vm", "exec", names[0], "--", testenv.RequireProgram(t, "nft"), "delete table ip cut")
+	for _, conn := range clients {
+		harness.RequireEcho(t, conn)
+	}
+}
+
+func TestSessionsTryEightBackends(t *testing.T) {
+	c, names := createSilentVMs(t, 7)
+	c.RunSim("vm", "create", "server")
+	_, endpoints := publishService(t, c, "echo", echoPort, append(names, "server"), 1, "--health-interval", "0")
+	var clients sync.WaitGroup
+	for range 8 {
+		conn := dialEndpoint(t, endpoints[0])
+		clients.Go(func() {
+			if err := harness.CheckEcho(conn, waitTimeout); err != nil {
+				t.Errorf("published session: %v", err)
+			}
+		})
+		clients.Go(func() {
+			if output, err := c.Connect("service/echo", echoPort, "text"); err != nil || output != "text" {
+				t.Errorf("connect returned %q and error %v", output, err)
+			}
+		})
+	}
+	clients.Wait()
+}
