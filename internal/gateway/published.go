@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 
@@ -17,7 +18,8 @@ func (inc *incarnation) createPublicServer() (err error) {
 	if inc.config.Public.Address != "" {
 		inc.public, err = public.NewServer(public.Config{
 			Settings: inc.config.Public, Gateway: inc, Mesh: inc.mesh, Registration: inc.registration,
-			ClientTimeout: inc.config.getClientTimeout(), GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
+			ClientTimeout: inc.config.getClientTimeout(), IdleClientTimeout: cmp.Or(inc.config.ClientTimeout, model.IdleClientTimeout),
+			GetTime: inc.getTime, OnPortsChanged: inc.reporter.Trigger,
 		})
 	}
 	return err

@@ -45,6 +45,11 @@ type protectedGateway struct {
 	holderExpiry time.Duration
 }
 
+// isTakeoverComplete keeps a dead gateway's address for the client timeout, and then while a client may still return.
+func (protected *protectedGateway) isTakeoverComplete(now, clientTimeout time.Duration) bool {
+	return now-protected.updatedAt > clientTimeout && protected.resetter.hasEnded.Load()
+}
+
 // HandleMessage takes a mesh message from another gateway.
 func (server *Server) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
 	switch body := message.Body.(type) {
@@ -114,7 +119,7 @@ func (server *Server) reviewProtected(peers []*mesh.Peer, now time.Duration) (ad
 		switch age := now - protected.updatedAt; {
 		case !protected.isDead && !nodes.IsHeard(protected.peer):
 			protected.updatedAt = now
-		case !protected.isDead && age > replicaTimeout, protected.isDead && age > server.config.ClientTimeout:
+		case !protected.isDead && age > replicaTimeout, protected.isDead && protected.isTakeoverComplete(now, server.config.ClientTimeout):
 			delete(server.protected, id)
 		case protected.isDead:
 			holderIndex := slices.IndexFunc(protected.backups, func(backup uint64) bool {
@@ -173,9 +178,9 @@ func (server *Server) runTakeovers(ctx context.Context) {
 		}
 		for _, next := range resetters {
 			server.workers.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, server.config.ClientTimeout)
+				ctx, cancel := context.WithTimeout(ctx, server.config.IdleClientTimeout)
 				defer cancel()
-				if err := next.run(ctx); err != nil {
+				if err := next.run(ctx, server.config.ClientTimeout); err != nil {
 					slog.Error("public connections not reset", "address", next.address, "error", err)
 				}
 			})

@@ -262,3 +262,15 @@ func TestHealthChecksLeaveThePortsToSessions(t *testing.T) {
 		t.Error("the refused checks did not start after the others had ended")
 	}
 }
+
+func TestTakeoverWaitsForAbsentClients(t *testing.T) {
+	const clientTimeout = 10 * time.Minute
+	protected := protectedGateway{isDead: true, resetter: &resetter{}}
+	if protected.isTakeoverComplete(time.Hour, clientTimeout) {
+		t.Error("the takeover ends before its resetter")
+	}
+	protected.resetter.hasEnded.Store(true)
+	if protected.isTakeoverComplete(time.Minute, clientTimeout) || !protected.isTakeoverComplete(time.Hour, clientTimeout) {
+		t.Error("a takeover without clients does not last for the client timeout")
+	}
+}

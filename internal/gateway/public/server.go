@@ -59,7 +59,9 @@ type Config struct {
 	Mesh          *mesh.Mesh
 	Registration  *ovgatev1.Registration
 	ClientTimeout time.Duration
-	GetTime       func() time.Duration
+	// IdleClientTimeout is the time for which an idle session waits for its client, and so a backup too.
+	IdleClientTimeout time.Duration
+	GetTime           func() time.Duration
 	// OnPortsChanged follows each change of Server.GetPorts.
 	OnPortsChanged func()
 }

@@ -82,6 +82,7 @@ type resetter struct {
 	// hasSuccessor leaves the RSTs to the kernel while a live gateway has the address.
 	// That gateway may have accepted a listed tuple again, with a SYN that the resetter has not seen.
 	hasSuccessor atomic.Bool
+	hasEnded     atomic.Bool
 	// confirmationSequence is the acknowledgment number of each SYN-ACK tickle, and so the sequence number of a RST for it.
 	confirmationSequence uint32
 
@@ -91,8 +92,11 @@ type resetter struct {
 	unanswered map[tuple]struct{}
 }
 
-// run returns when every client has confirmed that it has no connection, or when ctx ends.
-func (r *resetter) run(ctx context.Context) error {
+// run returns when every client has confirmed that it has no connection, or when ctx ends. After
+// clientTimeout, its rounds are as far apart as the keepalives of a live gateway.
+func (r *resetter) run(ctx context.Context, clientTimeout time.Duration) error {
+	defer r.hasEnded.Store(true)
+	start := time.Now()
 	socket, err := openRawSocket(r.address)
 	if err != nil {
 		return err
@@ -130,6 +134,9 @@ func (r *resetter) run(ctx context.Context) error {
 		r.sendTickles(socket, header.TCPFlagSyn|header.TCPFlagAck)
 		if round == fastRoundCount {
 			interval = slowTickleInterval
+		}
+		if time.Since(start) > clientTimeout {
+			interval = max(interval, clientTimeout/keepaliveProbeCount)
 		}
 		select {
 		case <-ctx.Done():
