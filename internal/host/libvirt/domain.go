@@ -80,6 +80,9 @@ func (d *domain) handleLifecycleEvent(event golibvirt.DomainEventLifecycleMsg) {
 	switch golibvirt.DomainEventType(event.Event) {
 	case golibvirt.DomainEventSuspended:
 		d.setFollowerState(qemu.StateStopped)
+		if follower := d.follower.Load(); follower != nil && golibvirt.DomainEventSuspendedDetailType(event.Detail) == golibvirt.DomainEventSuspendedPostcopy {
+			d.manager.Followers.AddDeparture(follower.GetRecord())
+		}
 	case golibvirt.DomainEventStopped:
 		// A live follower has a later process than that of the event.
 		if follower := d.follower.Load(); follower == nil || follower.HasEnded() {

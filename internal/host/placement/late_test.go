@@ -54,3 +54,21 @@ func TestAttachmentOutranksItsHostsFormerEndpoint(t *testing.T) {
 		}
 	}
 }
+
+// The source has announced no pause, because it has not replaced the offer with which the guest arrived.
+func TestSourceOfAPostCopyMigrationGrantsTheVM(t *testing.T) {
+	source, destination := newRunningTable(t, 1001), NewTable(newTestHost(1), skipSignature)
+	known := source.GetEntry(testVM).Location
+	requireResult(t, destination.Resume(startTime, Transfer{VM: testVM, Epoch: 1001}), nil)
+	destination.HandleAck(startTime, 1, Answer{Location: known})
+	if owner, isRefused := destination.FindRefusingOwner(testVM); !isRefused || owner != newTestHost(0) {
+		t.Fatalf("FindRefusingOwner returned %v and %t, expected the source", owner, isRefused)
+	}
+	grant, err := source.SignRequestedGrant(known, newTestHost(1).Name, 0)
+	requireResult(t, err, nil)
+	destination.ApplyRequestedGrant(startTime, grant)
+	_, err = model.Ownership{Location: known}.ApplyClaim(destination.GetClaim(testVM), func(string) model.HostRegistration {
+		return model.HostRegistration{Endpoint: newTestHost(1).Endpoint}
+	})
+	requireResult(t, err, nil)
+}

@@ -18,8 +18,7 @@ func (table *Table) FindRefusingOwner(id model.VMID) (owner model.Host, isFound 
 // SignRequestedGrant gives a VM whose guest has left this host to the host requester, from minEpoch or above. known is the other nodes' location.
 func (table *Table) SignRequestedGrant(known model.Location, requester string, minEpoch model.Epoch) (model.Grant, error) {
 	entry := table.GetEntry(known.VM)
-	if known.GetOwner() != table.self.Name || known.Host.Name != table.self.Name || known.Epoch > model.MaxEpoch ||
-		entry.Deleted || entry.Prepared || (entry.Role == RoleRunning && !entry.Suspended) {
+	if known.GetOwner() != table.self.Name || known.Host.Name != table.self.Name || known.Epoch > model.MaxEpoch || entry.Deleted || entry.Prepared {
 		return model.Grant{}, fmt.Errorf("grant VM %s to host %s: its location is %v, and its role here %s: %w", known.VM, requester, known, entry.Role, ErrConflict)
 	}
 	return table.sign(model.Grant{VM: known.VM, Generation: known.Generation, Epoch: max(known.Epoch+1, minEpoch), From: table.self.Name, To: requester})

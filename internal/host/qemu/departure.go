@@ -105,6 +105,10 @@ func (set *Set) SignRequestedGrant(requester string, id model.VMID, runID []byte
 	if err == nil {
 		// At the epoch of the current offer, the grant leaves that offer valid.
 		err = set.Agent.UpdateTable(func(table *placement.Table, _ time.Time) (err error) {
+			// The source of a post-copy migration still has its follower. Without one, the hypervisor's API has attached the VM.
+			if table.GetEntry(id).Role == placement.RoleRunning && set.GetFollower(id) == nil {
+				return fmt.Errorf("VM %s runs here again: %w", id, placement.ErrConflict)
+			}
 			grant, err = table.SignRequestedGrant(known, requester, model.Epoch(left.record.ReservedEpoch))
 			return err
 		})
