@@ -3,6 +3,7 @@ package tunnel
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -203,15 +204,44 @@ func (sender *Sender) sendHeaders(raw syscall.RawConn, count int) {
 	}
 }
 
-// sendMessages does not block. An ordinary system call would wake the runtime's monitor thread in an idle process.
+// sendmmsgFunc returns the number of messages sent, or the error of the first.
+type sendmmsgFunc func(descriptor uintptr, ready []messageHeader) (int, unix.Errno)
+
+// callSendmmsg does not block. An ordinary system call would wake the runtime's monitor thread in an idle process.
+func callSendmmsg(descriptor uintptr, ready []messageHeader) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&ready[0])), uintptr(len(ready)), unix.MSG_DONTWAIT, 0, 0)
+	return int(count), errno
+}
+
 func sendMessages(descriptor uintptr, ready []messageHeader) {
+	sendMessagesWith(callSendmmsg, descriptor, ready)
+}
+
+func sendMessagesWith(sendmmsg sendmmsgFunc, descriptor uintptr, ready []messageHeader) {
 	for len(ready) > 0 {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&ready[0])), uintptr(len(ready)), unix.MSG_DONTWAIT, 0, 0)
-		if errno != 0 {
-			// The error belongs to the first message. The others may have other destinations.
+		count, errno := sendmmsg(descriptor, ready)
+		switch {
+		case errno == unix.EIO && ready[0].header.Controllen != 0:
+			// Linux refuses UDP_SEGMENT on IPsec routes and, before 6.11, on devices without checksum offload.
+			sendMessagesWith(sendmmsg, descriptor, splitMessage(&ready[0].header))
+			count = 1
+		case errno != 0:
+			// The other messages may have other destinations.
 			sendErrorCount.Add(1)
 			count = 1
 		}
 		ready = ready[count:]
 	}
+}
+
+// splitMessage returns one message for each segment of message, which linkSendSlot has linked.
+func splitMessage(message *unix.Msghdr) (segments []messageHeader) {
+	slot := (*messageSlot)(unsafe.Pointer(message.Name)) // The address is the slot's first field.
+	data := unsafe.Slice(slot.vector.Base, slot.vector.Len)
+	for segment := range slices.Chunk(data, int(binary.NativeEndian.Uint16(slot.segmentSize[:]))) {
+		vector := &unix.Iovec{Base: unsafe.SliceData(segment)}
+		vector.SetLen(len(segment))
+		segments = append(segments, messageHeader{header: unix.Msghdr{Name: message.Name, Namelen: message.Namelen, Iov: vector, Iovlen: 1}})
+	}
+	return segments
 }
