@@ -43,7 +43,7 @@ type suspicion struct {
 	// quorumSince and lastQuorum are the first and the last running time of the latest quorum.
 	quorumSince, lastQuorum time.Duration
 
-	// confirmations maps a witness to the monotonic time of the last query that it has confirmed.
+	// confirmations maps a witness to getLifetimeStart of its last confirmation.
 	confirmations map[model.IncarnationID]time.Duration
 	// hostConfirmationExpiry is the monotonic time until which some host's confirmation is valid.
 	hostConfirmationExpiry time.Duration
@@ -104,10 +104,11 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 	if answer.IsNewNode {
 		suspect.recordMembershipChange(&witness.Node, true)
 	}
-	state.confirmations[from] = max(state.confirmations[from], answer.AskedAt)
+	start := getLifetimeStart(answer.AskedAt, now)
+	state.confirmations[from] = max(state.confirmations[from], start)
 	if witness.Role == ovgatev1.Role_ROLE_HOST {
 		isFirst := now >= state.hostConfirmationExpiry
-		state.hostConfirmationExpiry = max(state.hostConfirmationExpiry, answer.AskedAt+ConfirmationLifetime)
+		state.hostConfirmationExpiry = max(state.hostConfirmationExpiry, start+ConfirmationLifetime)
 		state.roundTrip = max(state.roundTrip, now-answer.AskedAt)
 		// A tally for each answer to a poll would take quadratic time.
 		if !isFirst && 2*len(state.confirmations) <= len(monitor.hosts) {
@@ -115,6 +116,15 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 		}
 	}
 	return monitor.appendDecision(nil, suspect, now)
+}
+
+// getLifetimeStart returns the monotonic time from which ConfirmationLifetime counts. That is askedAt, unless the
+// answer is late: it then lasts for another round trip. One that may precede the suspicion gets no extension.
+func getLifetimeStart(askedAt, now time.Duration) time.Duration {
+	if roundTrip := now - askedAt; roundTrip < SilenceThreshold {
+		return max(askedAt, now+roundTrip-ConfirmationLifetime)
+	}
+	return askedAt
 }
 
 // SetLacksMajority records whether an observer's heartbeat states that it hears no majority of the hosts.
