@@ -24,19 +24,22 @@ const (
 var errHandshakeSize = errors.New("the handshake exceeds its size limit")
 
 // admittedConn lies below a client's tls.Conn. It releases the handshake's slot when the server
-// has computed its first flight, or needs more input for that.
+// has computed its first flight, or needs more input for that. It then takes another.
 type admittedConn struct {
 	net.Conn
 	controller *Controller
 	// Guarded by the controller's mutex.
 	counted, waiting entry[*admittedConn]
 	waitTimer        *time.Timer
+	tenant           string
+	// slotResult is nil until the handshake needs a second slot. It has capacity one and is never closed.
+	slotResult chan bool
 
 	// One goroutine at a time writes these, and only until the handshake ends.
-	hello         []byte // received, and not yet read by crypto/tls
-	receivedSize  int
-	slotStart     time.Time
-	isEstablished bool
+	hello                           []byte // received, and not yet read by crypto/tls
+	receivedSize                    int
+	slotStart                       time.Time
+	hasExchangedKeys, isEstablished bool
 }
 
 // Unwrap returns the accepted connection below conn, which must come from a Controller.
@@ -101,10 +104,39 @@ func (conn *admittedConn) Read(buffer []byte) (int, error) {
 		return conn.Conn.Read(buffer)
 	}
 	conn.releaseSlot()
-	return conn.receiveHandshake(buffer)
+	count, err := conn.receiveHandshake(buffer)
+	if err == nil && !conn.hasExchangedKeys && !conn.waitForSlot() {
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+// waitForSlot reports false if the connection has been refused or evicted instead.
+func (conn *admittedConn) waitForSlot() bool {
+	controller := conn.controller
+	conn.slotResult = make(chan bool, 1)
+	if excess := controller.requestSlot(conn, conn.tenant, controller.getConnectionLimit()); excess != nil {
+		excess.refuseSlot(ReasonQueueFull)
+	}
+	return <-conn.slotResult
+}
+
+// refuseSlot ends a connection that has left the queue without a slot.
+func (conn *admittedConn) refuseSlot(reason Reason) {
+	conn.sendRefusal(reason)
+	conn.reportNoSlot()
+}
+
+func (conn *admittedConn) reportNoSlot() {
+	if conn.slotResult != nil {
+		conn.slotResult <- false
+	}
 }
 
 func (conn *admittedConn) Write(data []byte) (int, error) {
+	if !conn.hasExchangedKeys && isServerHello(data) {
+		conn.hasExchangedKeys = true
+	}
 	conn.releaseSlot()
 	return conn.Conn.Write(data)
 }

@@ -160,7 +160,7 @@ func (controller *Controller) admitConnection(conn *admittedConn) {
 		return
 	}
 	if excess := controller.requestSlot(conn, tenant, controller.getConnectionLimit()); excess != nil {
-		excess.sendRefusal(ReasonQueueFull)
+		excess.refuseSlot(ReasonQueueFull)
 	}
 }
 
@@ -169,8 +169,10 @@ func (controller *Controller) requestSlot(conn *admittedConn, tenant string, con
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	if isEvicted := !controller.connections.remove(&conn.counted); isEvicted {
+		conn.reportNoSlot()
 		return nil
 	}
+	conn.tenant = tenant
 	controller.connections.push(tenant, &conn.counted)
 	if controller.activeCount < controller.config.MaxActive {
 		controller.activeCount++
@@ -192,7 +194,7 @@ func (controller *Controller) requestSlot(conn *admittedConn, tenant string, con
 		isWaiting := controller.waiters.remove(&conn.waiting)
 		controller.mutex.Unlock()
 		if isWaiting {
-			conn.sendRefusal(ReasonQueueTimeout)
+			conn.refuseSlot(ReasonQueueTimeout)
 		}
 	})
 	return excess
@@ -214,6 +216,10 @@ func (controller *Controller) startHandshake(conn *admittedConn) {
 			// Runnable goroutines go first. Otherwise the backlog would move to the scheduler's run
 			// queue, which has no bound and no fairness among tenants.
 			runtime.Gosched()
+		}
+		if conn.slotResult != nil {
+			conn.slotResult <- true
+			return
 		}
 		conn.runHandshake()
 	})

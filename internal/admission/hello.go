@@ -3,6 +3,8 @@
 package admission
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -13,6 +15,16 @@ const (
 	recordTypeHandshake = 22
 	extensionServerName = 0
 )
+
+// helloRetryRandom marks a ServerHello as a HelloRetryRequest (RFC 8446, section 4.1.3).
+var helloRetryRandom = sha256.Sum256([]byte("HelloRetryRequest"))
+
+// isServerHello reports whether a server's output starts with the handshake record that follows its key exchange.
+func isServerHello(output []byte) bool {
+	// The message's type and length, and its legacy version.
+	const randomOffset = recordHeaderSize + 1 + 3 + 2
+	return len(output) > randomOffset && output[0] == recordTypeHandshake && !bytes.HasPrefix(output[randomOffset:], helloRetryRandom[:])
+}
 
 // hasFirstRecord reports whether input holds a whole TLS record, or cannot be the start of a handshake.
 func hasFirstRecord(input []byte) bool {
