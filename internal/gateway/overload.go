@@ -28,6 +28,8 @@ const (
 	minRecoveryRate         = 20
 	maxRecoveryRate         = 10000
 	recoveryGrowthFactor    = 1.15
+	// A longer delay suspends the recovery for maxPauseSampleCount samples, and afterwards only its growth.
+	maxPauseSampleCount = 150
 
 	// maxLimitedTenantCount bounds the list in a report. An overload with more causes limits all tenants.
 	maxLimitedTenantCount = 32
@@ -91,17 +93,23 @@ type loadControl struct {
 	// recoveryRate is zero once the recovery has ended. isRecoveryPaused suspends it for one sample.
 	recoveryRate     rate.Limit
 	isRecoveryPaused bool
+	// delayedSampleCount counts the consecutive samples from maxRecoveryDelay on, without an overload.
+	delayedSampleCount int
 	// limitedTenants names the causes of the latest overload. If it is nil, the limit applies to all tenants.
 	limitedTenants []string
 }
 
 func (control *loadControl) addSample(sample loadSample, sessionCount int) {
-	control.isOverloaded, control.isRecoveryPaused = sample.isOverloaded, sample.medianDelay >= maxRecoveryDelay
+	isDelayed := sample.medianDelay >= maxRecoveryDelay
+	if control.delayedSampleCount++; sample.isOverloaded || !isDelayed {
+		control.delayedSampleCount = 0
+	}
+	control.isOverloaded, control.isRecoveryPaused = sample.isOverloaded, isDelayed && control.delayedSampleCount <= maxPauseSampleCount
 	switch {
 	case sample.isOverloaded:
 		control.limitedTenants = sample.causes
 		control.recoveryRate = max(minRecoveryRate, initialRecoveryFraction*rate.Limit(sessionCount))
-	case control.isRecoveryPaused:
+	case isDelayed:
 	case control.recoveryRate >= maxRecoveryRate:
 		control.recoveryRate = 0
 	default:
