@@ -51,6 +51,8 @@ const (
 	// flagDisowned marks a dead connection that the guest has disowned. Its entry stays until the second Sweep,
 	// because a tickle SYN may still reach the listener, whose SYN-ACKs need a RST.
 	flagDisowned
+	// flagUnansweredACK encodes hasUnansweredACK of a dead connection. No entry has it.
+	flagUnansweredACK
 	flagsClosed = flagGatewayFin | flagGuestFin
 )
 
@@ -286,6 +288,9 @@ func appendRecord(buffer []byte, key Key, value entry) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, key.GatewayPort)
 	buffer = binary.BigEndian.AppendUint16(buffer, key.GuestPort)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(value.incarnation))
+	if value.isDead() && value.hasUnansweredACK {
+		value.flags |= flagUnansweredACK
+	}
 	return append(buffer, value.flags, value.idleCount)
 }
 
@@ -310,7 +315,9 @@ func (table *Table) Decode(data []byte) error {
 	}
 	for ; len(data) > 0; data = data[RecordSize:] {
 		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
-		table.setEntry(key, entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16], idleCount: data[17]})
+		value := entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16] &^ flagUnansweredACK, idleCount: data[17]}
+		value.hasUnansweredACK = value.isDead() && data[16]&flagUnansweredACK != 0
+		table.setEntry(key, value)
 	}
 	return nil
 }
