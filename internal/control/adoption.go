@@ -23,6 +23,9 @@ const (
 	initialDiscoveryInterval   = 250 * time.Millisecond
 
 	maxConcurrentAdoptionCount = 256
+
+	// hostReportDelay covers a host's longest wait before it subscribes again, and its reports after the snapshot.
+	hostReportDelay = 4 * time.Second
 )
 
 // storeListing describes a listing of the store by the mirror.
@@ -39,6 +42,13 @@ func (n *node) recordListing() {
 		isNew := len(state.Controls) == 0
 		n.lastListing.Store(&storeListing{listedAt: time.Now(), mayLackWrites: state.IsRestored() || (len(n.storeConfig.Members) < 2 && !isNew)})
 	})
+}
+
+// waitForHostReports returns once the hosts have had the time to report the VMs that the store may lack, or ctx has ended.
+func (n *node) waitForHostReports(ctx context.Context) {
+	if listing := n.lastListing.Load(); listing.mayLackWrites {
+		wait.Sleep(ctx, hostReportDelay-time.Since(listing.listedAt))
+	}
 }
 
 // runDiscovery asks other nodes for the gateways that they hear, until ctx ends.

@@ -40,6 +40,7 @@ func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev
 			return err
 		}
 		results[index], refusals[index] = transaction.ApplyClaim(claims[index])
+		transaction.RecordUnregisteredVM(claims[index], time.Now())
 		return nil
 	}); err != nil {
 		return nil, err

@@ -81,6 +81,11 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	reports := agent.table.ListReports()
 	agent.mutex.Unlock()
 	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return !reporter.retryAt[report.Location].IsZero() })
+	for index, report := range reports {
+		if attached := agent.plane.GetAttachment(report.Location.VM); attached != nil {
+			reports[index].VNI, reports[index].Address = attached.VM().VNI, attached.VM().Address
+		}
+	}
 	stops := slices.DeleteFunc(slices.Clone(reports), func(report model.Claim) bool { return !report.IsStop })
 	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return report.IsStop })
 	for len(reports) > 0 {

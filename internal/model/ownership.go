@@ -26,6 +26,9 @@ type Claim struct {
 	IsStop bool
 	// Grants is any part of the VM's chain. A receiver verifies the signatures before ApplyClaim.
 	Grants []Grant
+	// VNI and Address are those of the attached VM, and only in a report to the directory.
+	VNI     VNI
+	Address netip.Addr
 }
 
 // HostRegistration is what the ownership rule needs to know of a host.

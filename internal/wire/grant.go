@@ -78,6 +78,9 @@ func EncodeClaim(claim model.Claim) *ovgatev1.Location {
 	message := EncodeLocation(claim.Location)
 	message.Unconfirmed = claim.IsUnconfirmed
 	message.Grants = EncodeGrants(claim.Grants...)
+	if claim.Address.IsValid() {
+		message.Vni, message.Address = uint32(claim.VNI), claim.Address.String()
+	}
 	return message
 }
 
@@ -88,7 +91,12 @@ func DecodeClaim(sender string, message *ovgatev1.Location) (model.Claim, error)
 		return model.Claim{}, err
 	}
 	grants, err := DecodeGrants(location.VM, message.Grants)
-	return model.Claim{Sender: sender, Location: location, IsUnconfirmed: message.Unconfirmed, Grants: grants}, err
+	claim := model.Claim{Sender: sender, Location: location, IsUnconfirmed: message.Unconfirmed, Grants: grants}
+	if message.Address != "" {
+		claim.VNI = model.VNI(message.Vni)
+		claim.Address, _ = netip.ParseAddr(message.Address) // An invalid address reserves nothing.
+	}
+	return claim, err
 }
 
 // DecodeHostRegistration converts a verified registration, which is nil for an unknown host.

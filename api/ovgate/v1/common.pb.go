@@ -276,7 +276,10 @@ type Location struct {
 	// From a host: the location rests on a hypervisor's Attach alone.
 	Unconfirmed bool `protobuf:"varint,8,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// From or to a host: signed Grants of the VM's chain, oldest first.
-	Grants        []*Signed `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Signed `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
+	// From a host to the directory: what the attached VM uses, in case the directory does not know it.
+	Vni           uint32 `protobuf:"varint,20,opt,name=vni,proto3" json:"vni,omitempty"`
+	Address       string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +375,20 @@ func (x *Location) GetGrants() []*Signed {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Location) GetVni() uint32 {
+	if x != nil {
+		return x.Vni
+	}
+	return 0
+}
+
+func (x *Location) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Grant lets a host run a VM from an epoch on. The VM's owner signs it. A grant that a control node
@@ -967,7 +984,7 @@ var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\x92\x02\n" +
+	"\x16ovgate/v1/common.proto\x12\tovgate.v1\"\xbe\x02\n" +
 	"\bLocation\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -979,7 +996,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12 \n" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xfe\x01\n" +
+	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x10\n" +
+	"\x03vni\x18\x14 \x01(\rR\x03vni\x12\x18\n" +
+	"\aaddress\x18\x15 \x01(\tR\aaddress\"\xfe\x01\n" +
 	"\x05Grant\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
 	"\n" +

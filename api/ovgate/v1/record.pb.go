@@ -40,6 +40,7 @@ type Record struct {
 	//	*Record_RestoredUnixUs
 	//	*Record_Authorities
 	//	*Record_ExpiredPortUseUnixMs
+	//	*Record_UnregisteredVm
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -210,6 +211,15 @@ func (x *Record) GetExpiredPortUseUnixMs() int64 {
 	return 0
 }
 
+func (x *Record) GetUnregisteredVm() *UnregisteredVM {
+	if x != nil {
+		if x, ok := x.Body.(*Record_UnregisteredVm); ok {
+			return x.UnregisteredVm
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -282,6 +292,10 @@ type Record_ExpiredPortUseUnixMs struct {
 	ExpiredPortUseUnixMs int64 `protobuf:"varint,40,opt,name=expired_port_use_unix_ms,json=expiredPortUseUnixMs,proto3,oneof"`
 }
 
+type Record_UnregisteredVm struct {
+	UnregisteredVm *UnregisteredVM `protobuf:"bytes,41,opt,name=unregistered_vm,json=unregisteredVm,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -309,6 +323,8 @@ func (*Record_RestoredUnixUs) isRecord_Body() {}
 func (*Record_Authorities) isRecord_Body() {}
 
 func (*Record_ExpiredPortUseUnixMs) isRecord_Body() {}
+
+func (*Record_UnregisteredVm) isRecord_Body() {}
 
 type StoredToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -362,6 +378,84 @@ func (x *StoredToken) GetSecretSha256() []byte {
 	return nil
 }
 
+// UnregisteredVM is a running VM that only its host knows. It has the key of the StoredVM that replaces it.
+type UnregisteredVM struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 hexadecimal digits.
+	Id             string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Vni            uint32 `protobuf:"varint,2,opt,name=vni,proto3" json:"vni,omitempty"`
+	Address        string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Host           string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	ReportedUnixMs int64  `protobuf:"varint,5,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UnregisteredVM) Reset() {
+	*x = UnregisteredVM{}
+	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnregisteredVM) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnregisteredVM) ProtoMessage() {}
+
+func (x *UnregisteredVM) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnregisteredVM.ProtoReflect.Descriptor instead.
+func (*UnregisteredVM) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnregisteredVM) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UnregisteredVM) GetVni() uint32 {
+	if x != nil {
+		return x.Vni
+	}
+	return 0
+}
+
+func (x *UnregisteredVM) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *UnregisteredVM) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *UnregisteredVM) GetReportedUnixMs() int64 {
+	if x != nil {
+		return x.ReportedUnixMs
+	}
+	return 0
+}
+
 type StoredVM struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -385,7 +479,7 @@ type StoredVM struct {
 
 func (x *StoredVM) Reset() {
 	*x = StoredVM{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	mi := &file_ovgate_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +491,7 @@ func (x *StoredVM) String() string {
 func (*StoredVM) ProtoMessage() {}
 
 func (x *StoredVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	mi := &file_ovgate_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +504,7 @@ func (x *StoredVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVM.ProtoReflect.Descriptor instead.
 func (*StoredVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredVM) GetName() string {
@@ -494,7 +588,7 @@ type StoredNode struct {
 
 func (x *StoredNode) Reset() {
 	*x = StoredNode{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[3]
+	mi := &file_ovgate_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +600,7 @@ func (x *StoredNode) String() string {
 func (*StoredNode) ProtoMessage() {}
 
 func (x *StoredNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[3]
+	mi := &file_ovgate_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +613,7 @@ func (x *StoredNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNode.ProtoReflect.Descriptor instead.
 func (*StoredNode) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredNode) GetRegistration() *Registration {
@@ -557,7 +651,7 @@ type StoredGateway struct {
 
 func (x *StoredGateway) Reset() {
 	*x = StoredGateway{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[4]
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +663,7 @@ func (x *StoredGateway) String() string {
 func (*StoredGateway) ProtoMessage() {}
 
 func (x *StoredGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[4]
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +676,7 @@ func (x *StoredGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGateway.ProtoReflect.Descriptor instead.
 func (*StoredGateway) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredGateway) GetRegistration() *Registration {
@@ -638,7 +732,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xf3\x05\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb9\x06\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -655,13 +749,20 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\rreleased_port\x18\v \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12*\n" +
 	"\x10restored_unix_us\x18\x1e \x01(\x03H\x00R\x0erestoredUnixUs\x125\n" +
 	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x128\n" +
-	"\x18expired_port_use_unix_ms\x18( \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12%\n" +
+	"\x18expired_port_use_unix_ms\x18( \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12D\n" +
+	"\x0funregistered_vm\x18) \x01(\v2\x19.ovgate.v1.UnregisteredVMH\x00R\x0eunregisteredVm\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
-	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\xc6\x02\n" +
+	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\x8a\x01\n" +
+	"\x0eUnregisteredVM\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12(\n" +
+	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\xc6\x02\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -703,50 +804,52 @@ func file_ovgate_v1_record_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_record_proto_rawDescData
 }
 
-var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ovgate_v1_record_proto_goTypes = []any{
-	(*Record)(nil),        // 0: ovgate.v1.Record
-	(*StoredToken)(nil),   // 1: ovgate.v1.StoredToken
-	(*StoredVM)(nil),      // 2: ovgate.v1.StoredVM
-	(*StoredNode)(nil),    // 3: ovgate.v1.StoredNode
-	(*StoredGateway)(nil), // 4: ovgate.v1.StoredGateway
-	(*Tenant)(nil),        // 5: ovgate.v1.Tenant
-	(*Overlay)(nil),       // 6: ovgate.v1.Overlay
-	(*Location)(nil),      // 7: ovgate.v1.Location
-	(*Service)(nil),       // 8: ovgate.v1.Service
-	(*Drain)(nil),         // 9: ovgate.v1.Drain
-	(*Revocation)(nil),    // 10: ovgate.v1.Revocation
-	(*ReleasedPort)(nil),  // 11: ovgate.v1.ReleasedPort
-	(*Signed)(nil),        // 12: ovgate.v1.Signed
-	(*Token)(nil),         // 13: ovgate.v1.Token
-	(*Registration)(nil),  // 14: ovgate.v1.Registration
+	(*Record)(nil),         // 0: ovgate.v1.Record
+	(*StoredToken)(nil),    // 1: ovgate.v1.StoredToken
+	(*UnregisteredVM)(nil), // 2: ovgate.v1.UnregisteredVM
+	(*StoredVM)(nil),       // 3: ovgate.v1.StoredVM
+	(*StoredNode)(nil),     // 4: ovgate.v1.StoredNode
+	(*StoredGateway)(nil),  // 5: ovgate.v1.StoredGateway
+	(*Tenant)(nil),         // 6: ovgate.v1.Tenant
+	(*Overlay)(nil),        // 7: ovgate.v1.Overlay
+	(*Location)(nil),       // 8: ovgate.v1.Location
+	(*Service)(nil),        // 9: ovgate.v1.Service
+	(*Drain)(nil),          // 10: ovgate.v1.Drain
+	(*Revocation)(nil),     // 11: ovgate.v1.Revocation
+	(*ReleasedPort)(nil),   // 12: ovgate.v1.ReleasedPort
+	(*Signed)(nil),         // 13: ovgate.v1.Signed
+	(*Token)(nil),          // 14: ovgate.v1.Token
+	(*Registration)(nil),   // 15: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
-	5,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
-	6,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
+	6,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
+	7,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
 	1,  // 2: ovgate.v1.Record.token:type_name -> ovgate.v1.StoredToken
-	2,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
-	7,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
-	8,  // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
-	3,  // 6: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
-	4,  // 7: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
-	9,  // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	10, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
-	11, // 10: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
-	12, // 11: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
-	13, // 12: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	7,  // 13: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	12, // 14: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
-	14, // 15: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	12, // 16: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	14, // 17: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	12, // 18: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	12, // 19: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
+	8,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
+	9,  // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
+	4,  // 6: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
+	5,  // 7: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
+	10, // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
+	11, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	12, // 10: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
+	13, // 11: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
+	2,  // 12: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
+	14, // 13: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	8,  // 14: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	13, // 15: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	15, // 16: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	13, // 17: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	15, // 18: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	13, // 19: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	13, // 20: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -772,6 +875,7 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_RestoredUnixUs)(nil),
 		(*Record_Authorities)(nil),
 		(*Record_ExpiredPortUseUnixMs)(nil),
+		(*Record_UnregisteredVm)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -779,7 +883,7 @@ func file_ovgate_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_record_proto_rawDesc), len(file_ovgate_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

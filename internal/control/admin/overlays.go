@@ -14,6 +14,8 @@ func (server *Server) CreateOverlay(ctx context.Context, request *ovgatev1.Creat
 		if err := getCaller(ctx).RequireRole(directory.RoleOperator); err != nil {
 			return nil, err
 		}
+	} else {
+		server.WaitForHostReports(ctx)
 	}
 	response := &ovgatev1.CreateOverlayResponse{}
 	return response, server.writeTenant(ctx, request.Overlay.GetTenant(), request.Overlay.GetName(), func(transaction *directory.Transaction, tenant string) (err error) {

@@ -71,6 +71,8 @@ type Server struct {
 	GetReleaseTime func(model.IncarnationID) time.Time
 	// KnowsAllGateways reports whether the store has every running incarnation.
 	KnowsAllGateways func() bool
+	// WaitForHostReports precedes the allocation of a VNI or an address.
+	WaitForHostReports func(context.Context)
 	// GatewayClient reaches GatewayService over mutual TLS.
 	GatewayClient *http.Client
 	// Mesh sends the queries whose replies reach RebootQueries.

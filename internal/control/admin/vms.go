@@ -27,6 +27,9 @@ func (server *Server) CreateVMs(ctx context.Context, request *ovgatev1.CreateVMs
 		}
 	}
 	order = append(order, allocated...)
+	if len(allocated) > 0 {
+		server.WaitForHostReports(ctx)
+	}
 
 	response, created := &ovgatev1.CreateVMsResponse{Vms: make([]*ovgatev1.VM, len(order))}, make([]bool, len(order))
 	createRange := func(transaction *directory.Transaction, start, end int) error {

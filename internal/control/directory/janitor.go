@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -22,9 +23,10 @@ const (
 type Janitor struct {
 	quarantine, verdictRetention time.Duration
 
-	deadSince    map[model.IncarnationID]time.Time
-	deletedSince map[model.VMID]time.Time
-	expiredSince map[string]time.Time
+	deadSince     map[model.IncarnationID]time.Time
+	deletedSince  map[model.VMID]time.Time
+	expiredSince  map[string]time.Time
+	reportedSince map[*ovgatev1.UnregisteredVM]time.Time
 }
 
 // NewJanitor returns a Janitor that releases a dead incarnation's address after quarantine, and
@@ -69,6 +71,14 @@ func (janitor *Janitor) FindExpired(state *State, now time.Time) (mutations []Mu
 			}
 		}
 	}
+	reportedSince := map[*ovgatev1.UnregisteredVM]time.Time{}
+	for id, vm := range state.unregistered.byID {
+		reportedSince[vm] = getFirstObservation(janitor.reportedSince, vm, now)
+		if now.Sub(reportedSince[vm]) >= unregisteredRetention {
+			mutations = append(mutations, newDeletion(state, vmKey+id))
+		}
+	}
+	janitor.reportedSince = reportedSince
 	janitor.deadSince, janitor.deletedSince, janitor.expiredSince = deadSince, deletedSince, expiredSince
 	return mutations
 }

@@ -41,6 +41,8 @@ func deriveKey(record *ovgatev1.Record) string {
 		return vmKey + GetVMID(body.Vm.Location).String()
 	case *ovgatev1.Record_Tombstone:
 		return vmKey + GetVMID(body.Tombstone).String()
+	case *ovgatev1.Record_UnregisteredVm:
+		return vmKey + body.UnregisteredVm.Id
 	case *ovgatev1.Record_Service:
 		return formatServiceKey(body.Service)
 	case *ovgatev1.Record_Node:

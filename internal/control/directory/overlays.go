@@ -69,7 +69,7 @@ func (state *State) selectVNI(requested uint32) (uint32, error) {
 		return requested, nil
 	}
 	for offset := range int(model.MaxVNI) {
-		if vni := uint32((len(state.Overlays)+offset)%int(model.MaxVNI) + 1); state.Overlays[vni] == nil {
+		if vni := uint32((len(state.Overlays)+offset)%int(model.MaxVNI) + 1); state.Overlays[vni] == nil && state.unregistered.countByVNI[vni] == 0 {
 			return vni, nil
 		}
 	}

@@ -30,7 +30,7 @@ func (state *State) getHostRegistration(name string) model.HostRegistration {
 // ApplyClaim stores the location of claim if its sender may state it, and returns the VM's ownership
 // afterwards. The claim's grants must be verified. The errors are those of model.Ownership.ApplyClaim.
 //
-// A claim on an unknown ID creates no record, not even a tombstone. A stop makes two writes.
+// A claim on an unknown ID creates no VM, not even a tombstone. A stop makes two writes.
 func (transaction *Transaction) ApplyClaim(claim model.Claim) (model.Ownership, error) {
 	id := claim.Location.VM
 	vm, stored := transaction.VMs[id], transaction.GetOwnership(id)

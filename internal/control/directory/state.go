@@ -80,6 +80,7 @@ type State struct {
 	tokensByHint map[string]*ovgatev1.StoredToken
 	publications publicationIndex
 	vmSpellings  spellingIndex
+	unregistered unregisteredIndex
 
 	revocations       map[string]*ovgatev1.Revocation // by node name
 	serverRevocations map[string]*ovgatev1.Revocation // by node name
@@ -111,6 +112,7 @@ func NewState() *State {
 		tokensByHint:    map[string]*ovgatev1.StoredToken{},
 		publications:    newPublicationIndex(),
 		vmSpellings:     spellingIndex{},
+		unregistered:    newUnregisteredIndex(),
 
 		revocations:       map[string]*ovgatev1.Revocation{},
 		serverRevocations: map[string]*ovgatev1.Revocation{},
@@ -162,6 +164,8 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 		updateIndex(state.tokensByHint, admission.TokenHint(body.Token.SecretSha256), body.Token, add)
 	case *ovgatev1.Record_Vm:
 		state.updateVMIndexes(body.Vm, add)
+	case *ovgatev1.Record_UnregisteredVm:
+		state.unregistered.updateVM(body.UnregisteredVm, add)
 	case *ovgatev1.Record_Tombstone:
 		updateIndex(state.Tombstones, GetVMID(body.Tombstone), body.Tombstone, add)
 	case *ovgatev1.Record_Service:

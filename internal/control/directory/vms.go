@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"net/netip"
@@ -75,7 +76,7 @@ func (transaction *Transaction) CreateVM(request *ovgatev1.VM) (vm *ovgatev1.Sto
 	if spellings := transaction.vmSpellings.listSpellings(overlay.Tenant, request.Name); len(spellings) > 0 {
 		return nil, false, NewError(connect.CodeAlreadyExists, "VM %q already exists in tenant %q: choose a name that differs in more than case", spellings[0], overlay.Tenant)
 	}
-	address, err := transaction.selectVMAddress(overlay, request.Address)
+	address, err := transaction.selectVMAddress(overlay, cmp.Or(request.Address, transaction.findReportedAddress(overlay, id)))
 	if err != nil {
 		return nil, false, err
 	}
@@ -127,12 +128,12 @@ func (transaction *Transaction) selectVMAddress(overlay *Overlay, requested stri
 			startIndex = hosts.getIndex(last) // An import would otherwise scan the same addresses for each VM.
 		}
 		if address, ok := hosts.findAddress(startIndex, func(address netip.Addr) bool {
-			return getOwner(address) == nil && (hosts.contains(address.Prev()) || admitsFirst)
+			return getOwner(address) == nil && !transaction.unregistered.hasAddress(overlay.Vni, address) && (hosts.contains(address.Prev()) || admitsFirst)
 		}); ok {
 			transaction.lastAddresses[overlay.Vni] = address
 			return address, nil
 		}
-		return netip.Addr{}, NewError(connect.CodeResourceExhausted, "overlay %q (%s) has no free address", overlay.Name, overlay.Cidr)
+		return netip.Addr{}, NewError(connect.CodeResourceExhausted, "overlay %q (%s) has no address that is neither registered nor reported by a host", overlay.Name, overlay.Cidr)
 	}
 	address, err := netip.ParseAddr(requested)
 	if err != nil || !hosts.contains(address) {

@@ -45,7 +45,7 @@ func (budget writeBudget) checkChanges(changes []directory.Change, getUsage func
 		}
 		switch tenant, _ := change.GetQuotaCharge(); {
 		case err != nil:
-		case getUsage().UsedBytes > getUsage().LimitBytes && (tenant != "" || record.GetVm() != nil && change.Previous.Record == nil):
+		case getUsage().UsedBytes > getUsage().LimitBytes && (tenant != "" || record.GetVm() != nil && change.Previous.Record.GetVm() == nil):
 			err = directory.NewError(connect.CodeResourceExhausted,
 				"the store holds %d bytes, expected at most %d: retry after the compaction of its history, or delete records", getUsage().UsedBytes, getUsage().LimitBytes)
 		case budget[tenant].Sub(now) > tenantBurstDuration && getChargeFactor(getUsage()) > 0:

@@ -1,0 +1,37 @@
+package directory
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+func TestUnregisteredVMsAreBoundedAndExpire(t *testing.T) {
+	transaction, now := NewState().Begin(), time.Now()
+	requireCount := func(expected int) {
+		t.Helper()
+		if count := len(transaction.ListKeys()); count != expected {
+			t.Fatalf("the store has %d records, expected %d", count, expected)
+		}
+	}
+	claims := make([]model.Claim, maxUnregisteredCount+1)
+	for index := range claims {
+		claims[index] = model.Claim{Sender: "host-0", VNI: 1, Address: netip.MustParseAddr("10.0.0.2"), Location: model.Location{VM: model.NewVMID(), State: model.StateRunning}}
+		transaction.RecordUnregisteredVM(claims[index], now)
+	}
+	requireCount(maxUnregisteredCount)
+	claims[0].Location.State = model.StateDeleted
+	transaction.RecordUnregisteredVM(claims[0], now)
+	requireCount(maxUnregisteredCount - 1)
+
+	janitor := NewJanitor(time.Minute, time.Hour)
+	janitor.FindExpired(transaction.State, now)
+	now = now.Add(unregisteredRetention)
+	transaction.RecordUnregisteredVM(claims[1], now)
+	for _, mutation := range janitor.FindExpired(transaction.State, now) {
+		requireCode(t, "expire", transaction.Apply(mutation), success)
+	}
+	requireCount(1)
+}

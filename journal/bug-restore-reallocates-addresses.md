@@ -1,0 +1,17 @@
+# A restore allocated a running VM's VNI and address again
+
+**Found by** a lead of the independent test of the store.
+
+**Symptom.** After a restore, another tenant's new overlay got the VNI of a running VM that the backup lacked, and a new VM its address. The running VMs could not be registered again.
+
+**Cause.** Allocation knew only the store, and a host's report of an unknown VM had neither value.
+
+**Fix.** A report carries both. For an unknown VM the store keeps them under the VM's key, until its import, its deletion, or 24 h without a report. No allocation takes them, and an import with that ID gets that address. An operator may still name them. Allocations wait for 4 s after a control node has listed a store that may have rolled back.
+
+**Rejected.** Random VNIs, or allocating downwards after a restore: neither protects a small overlay, or a second restore.
+
+**Cost.** That wait also follows each restart of a single member, or of a node with an external etcd. A host can withhold up to 4,096 addresses from allocation.
+
+**Limits.** An older agent reports neither value, and a host that is cut off reports late.
+
+**Tests.** `TestRollbackAllocatesNothingThatARunningVMUses`, `TestUnregisteredVMsAreBoundedAndExpire`.
