@@ -43,6 +43,11 @@ func (table *Table) HandleAck(now time.Time, gateway model.IncarnationID, answer
 // HandleDirectoryAnswer processes the answer to the report of a location. Unless isFinal is set, the report stays due.
 func (table *Table) HandleDirectoryAnswer(now time.Time, reported model.Location, answer Answer, isFinal bool) {
 	if record := table.unreported[reported.VM]; record != nil && record.location == reported {
+		// A repeated report is accepted after a deletion only if the store has rolled back.
+		isAccepted := !answer.IsUnknown && answer.Location.Matches(reported)
+		if record.hasDirectoryAnswer && isAccepted && record.role == RoleRunning && record.conflict.State == model.StateDeleted {
+			record.conflict = model.Location{}
+		}
 		record.hasDirectoryAnswer = true
 		if isFinal {
 			delete(table.unreported, reported.VM)

@@ -103,3 +103,15 @@ func TestPlacementEndsForwarding(t *testing.T) {
 	gateway.exchangeUpdates(table)
 	gateway.requireOwner(t, table)
 }
+
+func TestRestoredDirectoryUndoesItsDeletion(t *testing.T) {
+	table := newRunningTable(t, 5)
+	running := table.GetEntry(testVM).Location
+	for _, answered := range []model.Location{{VM: testVM, Epoch: 5, State: model.StateDeleted}, running} {
+		table.RepeatReports()
+		table.HandleDirectoryAnswer(startTime, running, Answer{Location: answered}, true)
+		if isDeleted := table.GetEntry(testVM).Deleted; isDeleted != (answered != running) {
+			t.Errorf("after the answer %+v, the VM is deleted: %t", answered, isDeleted)
+		}
+	}
+}
