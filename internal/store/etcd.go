@@ -42,6 +42,9 @@ const (
 	// minCompactionRetention. So the size of the history does not depend on the rate of writes.
 	compactionGrowthBytes  = 64 << 20
 	minCompactionRetention = 2 * time.Second
+	// retentionPerKey raises that minimum in a large store. A listing's revision must outlast its pages and their
+	// application, or the listing and the watch that follows it would start again for ever.
+	retentionPerKey = 50 * time.Microsecond
 
 	// snapshotEntryCount is the number of Raft entries after which the WAL before them can be
 	// deleted. A start also copies and replays up to this many.
@@ -198,12 +201,13 @@ func (m *etcdMember) compactHistory(retention time.Duration, logger *slog.Logger
 func (m *etcdMember) waitForCompaction(delay time.Duration) bool {
 	// The previous compaction frees its pages during this wait.
 	lowestBytes := m.server.Backend().SizeInUse()
-	for ; delay > 0; delay -= minCompactionRetention {
+	for startTime := time.Now(); delay > 0; delay -= minCompactionRetention {
 		if !m.sleep(min(delay, minCompactionRetention)) {
 			return false
 		}
 		usedBytes := m.server.Backend().SizeInUse()
-		if lowestBytes = min(lowestBytes, usedBytes); usedBytes-lowestBytes >= compactionGrowthBytes {
+		lowestBytes = min(lowestBytes, usedBytes)
+		if usedBytes-lowestBytes >= compactionGrowthBytes && time.Since(startTime) >= time.Duration(m.recorder.keyCount.Load())*retentionPerKey {
 			break
 		}
 	}

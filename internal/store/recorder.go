@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,6 +30,9 @@ type checksumRecorder struct {
 	// Used only by loadBaseline and recordChanges.
 	content contentSum
 	latest  revisionChecksum
+
+	// keyCount is the number of keys at the latest revision.
+	keyCount atomic.Int64
 
 	mutex     sync.Mutex
 	checksums []revisionChecksum // ascending; elements are never modified
@@ -91,6 +95,7 @@ func (r *checksumRecorder) recordChanges(ctx context.Context) error {
 	}
 	err := r.rewriteFile()
 	for ticks, isSynced := time.Tick(checksumSyncInterval), true; err == nil; {
+		r.keyCount.Store(int64(len(r.content.hashByKey)))
 		// The index is read first. If the revision is still the latest, a later entry creates the next.
 		precedingIndex := r.server.AppliedIndex()
 		if r.server.KV().Rev() != r.latest.Revision {

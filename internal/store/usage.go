@@ -38,8 +38,16 @@ func (s *Store) pollExternalUsage() {
 			s.externalUsage.Store(nil)
 			continue
 		}
-		// At its quota, etcd refuses every write until its operator acts. Version 3.5 does not state the quota.
-		quotaBytes := cmp.Or(max(status.DbSizeQuota, 0), storage.DefaultQuotaBytes)
-		s.externalUsage.Store(&Usage{UsedBytes: status.DbSizeInUse, LimitBytes: quotaBytes / 4 * 3})
+		s.externalUsage.Store(new(computeExternalUsage(status.DbSizeInUse, status.DbSizeQuota)))
 	}
+}
+
+// computeExternalUsage stays below the quota, at which etcd refuses every write until its operator acts.
+// Version 3.5 states no quota. Its default then only shows that a small database is far from full.
+func computeExternalUsage(usedBytes, quotaBytes int64) Usage {
+	usage := Usage{UsedBytes: usedBytes, LimitBytes: cmp.Or(max(quotaBytes, 0), storage.DefaultQuotaBytes) / 4 * 3}
+	if quotaBytes <= 0 && usedBytes > usage.LimitBytes/2 {
+		return Usage{}
+	}
+	return usage
 }
