@@ -27,7 +27,7 @@ type retirement struct {
 	untrustedSince map[string]time.Time
 
 	mutex sync.Mutex
-	// presented holds the gateways' certificates since the last storeGatewayCertificates.
+	// presented holds the certificate of each gateway's last report to this process.
 	presented map[gatewayKey]*x509.Certificate
 }
 
@@ -49,21 +49,24 @@ func (r *retirement) recordGatewayCertificate(incarnation uint64, certificate *x
 	}
 }
 
-func (r *retirement) takeGatewayCertificates() (presented map[gatewayKey]*x509.Certificate) {
+// listGatewayCertificates forgets the incarnations that are not live in state, and returns the rest.
+func (r *retirement) listGatewayCertificates(state *directory.State) map[gatewayKey]*x509.Certificate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	presented, r.presented = r.presented, nil
-	return presented
+	maps.DeleteFunc(r.presented, func(key gatewayKey, _ *x509.Certificate) bool {
+		gateway := state.Gateways[key.incarnation]
+		return gateway == nil || gateway.Verdict != nil || gateway.Registration.Name != key.name
+	})
+	return maps.Clone(r.presented)
 }
 
 // storeGatewayCertificates keeps each live gateway's newest certificate. Its connections to several control nodes can differ in age.
 func (n *node) storeGatewayCertificates(ctx context.Context) error {
 	var previous, renewed []*ovgatev1.StoredGateway
-	presented := n.retirement.takeGatewayCertificates()
 	n.mirror.Read(func(state *directory.State) {
-		for key, certificate := range presented {
+		for key, certificate := range n.retirement.listGatewayCertificates(state) {
 			gateway := state.Gateways[key.incarnation]
-			if gateway == nil || gateway.Verdict != nil || gateway.Registration.Name != key.name || bytes.Equal(gateway.Certificate, certificate.Raw) {
+			if bytes.Equal(gateway.Certificate, certificate.Raw) {
 				continue
 			}
 			_, presentedErr := n.credentials.CheckCertificate(certificate.Raw)
@@ -83,15 +86,16 @@ func (n *node) storeGatewayCertificates(ctx context.Context) error {
 }
 
 // listNodeCertificates returns the stored certificates of the hosts, the control nodes and the live gateways.
-func listNodeCertificates(state *directory.State) (certificates [][]byte) {
+// A gateway's revocation resets sessions, so its certificate counts only if a report confirms it: the store may have rolled back.
+func (r *retirement) listNodeCertificates(state *directory.State) (certificates [][]byte) {
 	for _, nodes := range []map[string]*ovgatev1.StoredNode{state.Hosts, state.Controls} {
 		for node := range maps.Values(nodes) {
 			certificates = append(certificates, node.Signed.GetCertificate())
 		}
 	}
-	for _, gateway := range state.Gateways {
-		if gateway.Verdict == nil && gateway.Certificate != nil {
-			certificates = append(certificates, gateway.Certificate)
+	for key, certificate := range r.listGatewayCertificates(state) {
+		if bytes.Equal(state.Gateways[key.incarnation].Certificate, certificate.Raw) {
+			certificates = append(certificates, certificate.Raw)
 		}
 	}
 	return certificates
@@ -120,7 +124,7 @@ func (n *node) revokeRetiredNodes(ctx context.Context) error {
 	var certificates [][]byte
 	var rotations []*ovgatev1.Signed
 	n.mirror.Read(func(state *directory.State) {
-		certificates, rotations = listNodeCertificates(state), state.ListRotations()
+		certificates, rotations = n.retirement.listNodeCertificates(state), state.ListRotations()
 	})
 	untrustedSince := map[string]time.Time{}
 	var mutations []directory.Mutation

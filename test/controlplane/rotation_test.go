@@ -98,3 +98,31 @@ func TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA(t *testing.T) {
 	test.logIn()
 	test.RunOvgate("tenant", "list")
 }
+
+func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
+	for _, event := range []string{"retirement", "restore"} {
+		t.Run(event, func(t *testing.T) {
+			test := startWebTest(t)
+			session := test.OpenEchoSession("web", "gateway-1")
+			adminDirectory := test.copyClusterDirectory()
+			test.runRotationStep(adminDirectory, "add")
+			test.logIn()
+			rollBack := test.takeBackup()
+			test.runRotationStep(adminDirectory, "activate")
+			// The confirmation is a report after the reload, which the control node stores within a second.
+			test.RunOvgate("gateway", "drain", "gateway-1")
+			time.Sleep(2 * time.Second)
+			test.RunSim("fault", "partition", "gateway-1", "controls")
+			test.runRotationStep(adminDirectory, "retire")
+			if event == "restore" {
+				rollBack()
+			}
+			select {
+			case <-session.Done():
+				t.Fatalf("the session ended with %v", session.Err())
+			case <-time.After(20 * time.Second):
+			}
+			harness.RequireEcho(t, session)
+		})
+	}
+}
