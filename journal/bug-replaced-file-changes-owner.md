@@ -6,6 +6,6 @@
 
 **Cause.** The atomic replacement creates a new file.
 
-**Fix.** The new file gets the previous owner where the process may set it, and a dangling link is refused. A hard link is still split, which an atomic replacement cannot avoid.
+**Fix.** The new file gets the previous owner unless others may write to its directory, and a dangling link is refused. The first version kept any owner, so a user who had created the path in `/tmp` received root's backup. A hard link is still split, which an atomic replacement cannot avoid.
 
-**Test.** `atomicfile.TestWriteKeepsTheOwner` and `TestWriteKeepsADanglingLink`.
+**Test.** `atomicfile.TestWriteKeepsTheOwnerOutsideSharedDirectories` and `TestWriteKeepsADanglingLink`.

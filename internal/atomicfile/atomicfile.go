@@ -13,7 +13,7 @@ import (
 )
 
 // Write replaces the file at path with what produce writes, and leaves it unchanged on an error.
-// It keeps the file's owner, follows a symbolic link, and creates missing directories with mode 0700.
+// It keeps the file's owner outside shared directories, follows a symbolic link, and creates missing directories with mode 0700.
 func Write(path string, mode fs.FileMode, produce func(io.Writer) error) error {
 	// The rename would replace a device or a pipe, whose reader would get nothing.
 	previous, err := os.Stat(path)

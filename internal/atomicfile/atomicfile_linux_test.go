@@ -10,15 +10,19 @@ import (
 	"github.com/ovgate/ovgate/internal/testenv"
 )
 
-func TestWriteKeepsTheOwner(t *testing.T) {
+func TestWriteKeepsTheOwnerOutsideSharedDirectories(t *testing.T) {
 	testenv.RequireRoot(t)
-	path := filepath.Join(t.TempDir(), "config")
-	var status syscall.Stat_t
-	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chown(path, 1234, 5678), WriteBytes(path, []byte("new"), 0o600), syscall.Stat(path, &status)); err != nil {
-		t.Fatal(err)
-	}
-	if status.Uid != 1234 || status.Gid != 5678 || status.Size != 3 {
-		t.Errorf("the file has owner %d:%d and %d bytes, expected 1234:5678 and 3", status.Uid, status.Gid, status.Size)
+	for mode, expectedOwner := range map[os.FileMode]uint32{0o755: 1234, 0o777: 0} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "config")
+		var status syscall.Stat_t
+		if err := errors.Join(os.Chmod(directory, mode), os.WriteFile(path, nil, 0o600), os.Chown(path, 1234, 5678),
+			WriteBytes(path, []byte("new"), 0o600), syscall.Stat(path, &status)); err != nil {
+			t.Fatal(err)
+		}
+		if status.Uid != expectedOwner || status.Size != 3 {
+			t.Errorf("the file has owner %d and %d bytes, expected %d and 3", status.Uid, status.Size, expectedOwner)
+		}
 	}
 }
 

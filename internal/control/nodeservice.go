@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/feed"
@@ -40,6 +42,10 @@ func (n *node) authenticatePeer(next http.Handler) http.Handler {
 			writer.Header().Set("Connection", "close")
 			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the peer is gone.
 			return
+		}
+		// During a replacement of the CA, a gateway's next report must show whether it has been renewed.
+		if request.URL.Path == ovgatev1connect.NodeServiceReportGatewayProcedure && !bytes.Equal(certificate.RawIssuer, n.credentials.GetKeyPair().Leaf.RawIssuer) {
+			writer.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, certificate)))
 	})

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -29,8 +28,6 @@ type connection struct {
 
 	mutex  sync.Mutex
 	socket net.Conn // the most recently dialed one
-	// certificate is the node's own at the last request.
-	certificate *tls.Certificate
 }
 
 // newConnections returns one connection for each control node.

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"crypto/tls"
 	"io"
 	"net/http"
 )
@@ -14,7 +13,6 @@ type verifyingTransport struct {
 }
 
 func (t verifyingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	t.closeOutdatedSocket()
 	response, err := t.transport.RoundTrip(request)
 	verifyConnection := t.transport.TLSClientConfig.VerifyConnection
 	if err != nil || verifyConnection == nil {
@@ -33,22 +31,6 @@ func (t verifyingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	}
 	response.Body = body
 	return response, nil
-}
-
-// closeOutdatedSocket lets the control node see a renewed certificate, before the previous one's CA is retired.
-func (t verifyingTransport) closeOutdatedSocket() {
-	getCertificate := t.transport.TLSClientConfig.GetClientCertificate
-	if getCertificate == nil {
-		return
-	}
-	current, _ := getCertificate(&tls.CertificateRequestInfo{}) // The handshake reports an error.
-	t.connection.mutex.Lock()
-	previous := t.connection.certificate
-	t.connection.certificate = current
-	t.connection.mutex.Unlock()
-	if previous != nil && previous != current {
-		t.transport.CloseIdleConnections()
-	}
 }
 
 type verifyingBody struct {

@@ -21,6 +21,12 @@ func (state *State) ListRevocations() []*ovgatev1.Revocation {
 // hasRevokedCertificate reports whether gateway is known to have registered with a certificate that is revoked.
 func (state *State) hasRevokedCertificate(gateway *ovgatev1.StoredGateway) bool {
 	issuedAt := gateway.Registration.CertificateIssuedUnix
+	if issuedAt == 0 {
+		// An earlier release has registered it.
+		if certificate, err := x509.ParseCertificate(gateway.Certificate); err == nil {
+			issuedAt = pki.GetIssueTime(certificate).Unix()
+		}
+	}
 	return issuedAt != 0 && state.HasRevocation(gateway.Registration.Name, issuedAt+1)
 }
 
