@@ -94,10 +94,14 @@ var safeguards = map[string]safeguard{
 		{"gateway/session/session.go", "case s.isDelivered:", "default:"},
 		{"gateway/session/timeouts.go", "guestFinTimeout = time.Minute", "guestFinTimeout = 5 * time.Second"},
 	}},
-	"guests_reset_timeout": {ruleClientEnd, []edit{{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"}}},
-	"guests_keepalive":     {ruleClientEnd, []edit{{"tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
-	"guests_mac_address":   {ruleStall, []edit{{"host/tap/arp.go", "guest.setMAC(mac)", ""}}},
-	"mtu_discovery":        {ruleStall, []edit{{"gateway/path/mtu.go", "func (path *Path) CheckMTU() {", "func (path *Path) CheckMTU() {\n\treturn"}}},
+	// The request for credit would hide the missing timeout.
+	"guests_reset_timeout": {ruleClientEnd, []edit{
+		{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"},
+		{"gateway/session/session.go", "s.owner.RequestCredit(s.backlog.Len())", ""},
+	}},
+	"guests_keepalive":   {ruleClientEnd, []edit{{"tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
+	"guests_mac_address": {ruleStall, []edit{{"host/tap/arp.go", "guest.setMAC(mac)", ""}}},
+	"mtu_discovery":      {ruleStall, []edit{{"gateway/path/mtu.go", "func (path *Path) CheckMTU() {", "func (path *Path) CheckMTU() {\n\treturn"}}},
 	// A gateway accepts a conditional ticket whatever has become of its token.
 	"access_digests": {ruleToken, []edit{{"feed/access.go", "return ErrAccessChanged", "continue"}}},
 	// It also does so with records of any age.
