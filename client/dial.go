@@ -345,16 +345,16 @@ func (conn *Conn) openSession(ctx context.Context, ticket *ovgatev1.Signed, witn
 		conn.failSession(CodeGatewayLost, "send ticket to gateway %s: %v", conn.info.Gateway, err)
 	}
 	conn.transport.stream = rawsocket.Wrap(conn.transport.Conn)
-	if conn.monitor.options.ClientTimeout < 2*frame.SuspectedInterval {
-		// Withheld heartbeats must not use up the timeout.
-		conn.queueFrame(frame.AppendHeader(nil, frame.TypeSuspected, 0))
-	}
 	go conn.receiveFrames()
 
 	failAsCancelled := func() { conn.failSession(CodeConnectionReset, "cancelled while waiting for the guest") }
 	stop := context.AfterFunc(ctx, failAsCancelled)
 	isOpened := conn.waitUntilOpened(deadline)
 	if stop() && isOpened {
+		if conn.monitor.options.ClientTimeout < 2*frame.SuspectedInterval {
+			// Withheld heartbeats must not use up the timeout.
+			conn.queueFrame(frame.AppendHeader(nil, frame.TypeSuspected, 0))
+		}
 		return nil
 	}
 	// Neither call has an effect if the session has already ended. stop may have preceded a cancellation.
