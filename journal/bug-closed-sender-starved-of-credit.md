@@ -11,3 +11,5 @@
 **Cost.** More Credit frames and window updates for a slow consumer with a large window. A sender's kernel can still give up, as it did for 4 of 6 direct connections in those runs.
 
 **Test.** `frame.TestLargeWindowReturnsASlowConsumersCreditInSmallSteps`.
+
+**A regression of this fix.** Its step of 16 KiB was the whole window of a guest on a gateway with a short memory budget. A download that paused for 2 s then never got credit again. The step is now at most a quarter of the window. Test: `frame.TestSmallWindowReturnsCreditAfterAPause`.

@@ -60,7 +60,7 @@ func (window *Window) Consume(size int, now time.Duration, maxSize int) int {
 	threshold := window.Size() / 4
 	if now-window.periodStart >= shrinkPeriod {
 		// Linux discards a closed socket whose peer's window stays zero for a few minutes.
-		threshold = InitialCredit / 4
+		threshold = min(threshold, InitialCredit/4)
 	}
 	if int(window.unreturned) < threshold {
 		return 0
