@@ -14,8 +14,10 @@
 - Letting no gateway agree that has never heard the suspect: after all gateways restart with most hosts down, their predecessors would get no verdict.
 - Counting only the earlier nodes: a few of them could outvote many later ones that do hear the suspect.
 
-**Cost.** Starting a new gateway node no longer completes a quorum against one that is already silent. That case looks exactly like the partition.
+**The first version had a regression**, found by the independent test of the fix. With 3 of 5 hosts down, one gateway froze while another was between its stop and its start, and it got no verdict. So new gateway nodes do count if the suspect's last heartbeat said that it heard no majority of the hosts.
 
-**Not covered.** A host that joins while every observer of its side restarts, a new gateway node that also crashes and restarts while every other observer does, and `node remove --force` of nodes on the other side.
+**Cost.** If a gateway and most hosts fail within about 1.5 s, starting a new gateway node no longer completes a quorum. That case looks exactly like the partition, and the hosts' return ends it.
 
-**Tests.** `TestJoiningNodesMakeNoQuorum`, `TestJoiningNodesEndNoSuspicion` and `TestHostWithoutObjectionsPreventsAVerdict`. In `TestQuorums`, the observer now hears the suspect once, since it would otherwise be a new node.
+**Not covered.** A gateway that lacked most hosts and regains them only on the other side of the partition, a host that joins while every observer of its side restarts, a new gateway node that also crashes and restarts while every other observer does, and `node remove --force` of nodes on the other side.
+
+**Tests.** `TestJoiningNodesMakeNoQuorum`, `TestJoiningGatewayCountsIfTheSuspectHadNoHosts`, `TestJoiningNodesEndNoSuspicion` and `TestHostWithoutObjectionsPreventsAVerdict`. In `TestQuorums`, the observer now hears the suspect once, since it would otherwise be a new node.

@@ -63,11 +63,12 @@ func (monitor *Monitor) recordOwnJoin() {
 // gateway may know. all is the result of countVotes.
 //
 // Only the side with the control plane can gain nodes. It needs no gateway for the first kind of
-// quorum and no host for the second.
+// quorum and no host for the second. New gateway nodes count if gateway last reported no majority of the
+// hosts, which its own side would need.
 func (monitor *Monitor) findQuorums(gateway *peer, all tally, ownVote vote, getVote func(*peer) vote) (hasHostQuorum, hasObserverMajorities bool) {
 	earlier := monitor.countEarlierVotes(gateway, all, ownVote, getVote)
 	hasEarlierHosts := earlier.hosts.isMajority() || earlier.hosts.groupSize == 0
-	return all.hasHostQuorum() && hasEarlierHosts, all.hasObserverMajorities() && earlier.hasObserverMajorities()
+	return all.hasHostQuorum() && hasEarlierHosts, all.hasObserverMajorities() && (gateway.lacksMajority || earlier.hasObserverMajorities())
 }
 
 // countEarlierVotes is countVotes without the nodes that have joined since gateway was last heard.

@@ -122,3 +122,15 @@ func TestHostWithoutObjectionsPreventsAVerdict(t *testing.T) {
 		t.Error("g0 has a verdict although its host hears it")
 	}
 }
+
+// g0 has reported that most hosts were down before it fell silent, so no other side has them.
+func TestJoiningGatewayCountsIfTheSuspectHadNoHosts(t *testing.T) {
+	side := newPartitionSide("c0 g1 h2", "g0 h0 h1")
+	for _, monitor := range side.monitors {
+		monitor.SetLacksMajority(side.nodes["g0"].ID, true)
+	}
+	side.startNode("g2")
+	if side.runFor(maxResetTime); !side.hasVerdict {
+		t.Errorf("g0 has no verdict after %v", maxResetTime)
+	}
+}
