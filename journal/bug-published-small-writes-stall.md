@@ -21,4 +21,6 @@
 
 **Cost.** A published upload gets at most 64 KiB per round trip: by calculation 26 Mbit/s at 20 ms. Over loopback it fell from 10.1 to 10.3 Gbit/s to 6.9 to 7.0. Downloads and TLS clients are unchanged. Each read has one more system call. Before Linux 5.14, or with a spent account, kind 3 remains possible.
 
+**Open with a spent account.** With `--memory-mib 256` and 400 such clients, two pauses of 7 s gave 42, 9 and 0 stalls of over 2 s in three runs. The default budget gave none. Raising a locked buffer to just above an estimate of its compacted queue gave none either, but on a bare socket it only moved the drop to its limit, so it was not kept. `access/small_writes_with_spent_budget.py` in `test/knownbugs` shows it.
+
 **Test.** `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix.
