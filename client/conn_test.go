@@ -262,6 +262,21 @@ func TestCloseWriteDuringAbortSendsNoFin(t *testing.T) {
 	}
 }
 
+func TestFullWindowLeavesRoomForTheRemainder(t *testing.T) {
+	conn, _ := openSession(t)
+	for range 100 {
+		conn.mutex.Lock()
+		size := conn.window.Size() / 4
+		check(t, conn.window.Receive(size))
+		conn.consumeAndUnlock(size)
+	}
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if size := conn.window.Size(); conn.window.Extend(maxRemainderSize) < maxRemainderSize {
+		t.Errorf("a window of %d bytes has no room for %d more", size, maxRemainderSize)
+	}
+}
+
 func TestReadFromReportsAWrappedEOF(t *testing.T) {
 	conn, _ := openSession(t)
 	truncation := &net.OpError{Op: "read", Err: io.EOF}

@@ -29,6 +29,8 @@ const (
 	bulkRecordSize = 8 << 10
 	// maxChunksPerWrite limits the bytes whose credit waits for one write of WriteTo.
 	maxChunksPerWrite = 8
+	// maxRemainderSize is the most that a gateway holds of a stream. The window leaves room for it.
+	maxRemainderSize = 1 << 20
 	// maxActivityCount heartbeat datagrams enclose a whole interval without stream data.
 	maxActivityCount = 2
 )
@@ -290,7 +292,7 @@ func (conn *Conn) HasReceivedFin() bool {
 
 // consumeAndUnlock returns the credit for size bytes that left the queue, and releases the mutex.
 func (conn *Conn) consumeAndUnlock(size int) {
-	increment := conn.window.Consume(size, readClock(), frame.MaxWindow)
+	increment := conn.window.Consume(size, readClock(), frame.MaxWindow-maxRemainderSize)
 	needsCredit := increment > 0 && !conn.finReceived
 	conn.mutex.Unlock()
 	if needsCredit {
