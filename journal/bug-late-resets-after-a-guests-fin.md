@@ -17,8 +17,10 @@
 
 `connect` still gives up an idle stdin 5 s after the guest's FIN. TCP does not show whether that guest still reads, the exit is documented, and without it `connect` would outlive every guest that has closed.
 
+**Found by the test of this fix.** A window that had grown to 16 MiB had no room for the remainder, and `forward` lost 787 kB for a steady reader. It now grows to 15 MiB (`client.TestFullWindowLeavesRoomForTheRemainder`). If the tunnel lost the guest's abort, `connect` still exited with 0: the agent repeated the RST without the ACK flag, and a client that had closed took any RST for the acknowledgment of its FIN. The agent now sets the flag, and an abort after the guest's FIN fails that client too.
+
 **Also fixed.** `ReadFrom` took an error that wraps `io.EOF` for an orderly end. A `CloseWrite` after a `Write` that `Abort` had interrupted could send a FIN before the reset.
 
-**Cost.** A new frame type. If a guest's abort is lost, the RST for the client's later FIN still counts as success.
+**Cost.** A new frame type. If a guest's abort is lost, and the VM then migrates or the agent's record of about 2 minutes ends, the RST for the client's later FIN still counts as success.
 
 **Tests.** `scenarios.TestGuestsLossReachesAClientThatDoesNotRead`, `session.TestScripts`, `client.TestCloseWriteDuringAbortSendsNoFin` and `client.TestReadFromReportsAWrappedEOF`.

@@ -195,8 +195,9 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 		s.guestFailure = NewReset(guestResetMessage)
 		s.enterState(GuestReset, now)
 	default:
-		// A client that has closed only waits for the acknowledgment of its bytes.
-		if isReset && (s.state == Open || !s.ToGuest.HasEnded || s.ToGuest.Queued() > 0) {
+		// A client that has closed only waits for the acknowledgment of its bytes. After the guest's FIN,
+		// the guest leg reports no RST but an abort.
+		if isReset && (s.ToClient.HasEnded || !s.ToGuest.HasEnded || s.ToGuest.Queued() > 0) {
 			s.guestFailure = NewReset(guestResetMessage)
 		}
 		s.isDelivered = s.guestFailure == nil

@@ -351,6 +351,9 @@ func TestScripts(t *testing.T) {
 			"connected blocked guest-data guest-fin guest-rst 24h => Flushing", "credit => data fin connection_reset Failed",
 		},
 		"a RST after the guest's FIN reaches an idle client": {"connected guest-fin guest-rst => fin connection_reset Failed"},
+		"an abort after the guest's FIN fails a closed client": {
+			"connected data ack-data guest-fin fin close guest-rst => guest-data fin guest-fin connection_reset Failed",
+		},
 		"a RST after both FINs is no success": {
 			"connected data ack-data guest-fin fin guest-rst => guest-data fin guest-fin connection_reset Failed",
 		},

@@ -25,8 +25,8 @@ func TestRetransmissionDoesNotReachAGuestThatHasAborted(t *testing.T) {
 	abortConnection()
 	for range 5 {
 		checkDelivery(header.TCPFlagAck, 1)
-		if flags := header.TCP(header.IPv4(receiveValue(t, sent.packets).data).Payload()).Flags(); flags != header.TCPFlagRst {
-			t.Fatalf("the answer has the flags %s, expected RST", flags)
+		if flags := header.TCP(header.IPv4(receiveValue(t, sent.packets).data).Payload()).Flags(); flags != header.TCPFlagRst|header.TCPFlagAck {
+			t.Fatalf("the answer has the flags %s, expected RST and ACK", flags)
 		}
 		path.plane.SweepConnections(t.Context())
 	}

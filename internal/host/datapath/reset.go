@@ -73,7 +73,10 @@ func newResetFor(received *packet.Packet) packet.EmptySegment {
 func (attached *Attachment) repeatGuestReset(inbound *inboundPacket) {
 	batch := outboundBatch{attached: attached, gateway: attached.plane.Mesh.GetPeer(inbound.gateway)}
 	if batch.gateway != nil {
-		reset := newResetFor(&inbound.Packet).Encode()
+		// The ACK flag tells the gateway an abort from the answer for a socket that has closed in order.
+		segment := newResetFor(&inbound.Packet)
+		segment.Flags, segment.Acknowledgment = header.TCPFlagRst|header.TCPFlagAck, inbound.TCP.SequenceNumber()
+		reset := segment.Encode()
 		copy(batch.reservePacket(inbound.TCP.SourcePort(), len(reset)), reset[:])
 		batch.EndBatch()
 	}
