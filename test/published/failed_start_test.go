@@ -1,7 +1,9 @@
 package published
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/ovgate/ovgate/internal/testenv"
@@ -16,7 +18,14 @@ func TestGatewayWithoutCapabilitiesDoesNotRegister(t *testing.T) {
 	}
 	createBridge(t)
 	c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "2")
+	pid := c.GetNode("gateway-1").PID
 	c.RunSim("node", "stop", "gateway-1")
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if syscall.Kill(pid, 0) == nil {
+			return errors.New("gateway-1 has not exited")
+		}
+		return nil
+	})
 	addresses := map[string]bool{}
 	for _, gateway := range c.ListGateways() {
 		addresses[gateway.IngressAddress] = true
