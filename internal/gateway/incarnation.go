@@ -31,8 +31,6 @@ const (
 	registrationRetryInterval = 50 * time.Millisecond
 	// retirementTimeout bounds the report of the final verdict. The mesh carries it as well.
 	retirementTimeout = time.Second
-	// strandedTimeout follows the 1.5 s of silence that make a suspicion possible. The sum is liveness.IsolationThreshold.
-	strandedTimeout = 2500 * time.Millisecond
 )
 
 // The causes of an incarnation's end.
@@ -259,9 +257,9 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 			inc.updateFleetLoopCount()
 			if inc.public == nil || !inc.mesh.MayBeSuspected() {
 				unsuspectedAt = now
-			} else if now-unsuspectedAt > strandedTimeout {
+			} else {
 				for _, eventLoop := range inc.loops {
-					eventLoop.ResetStrandedSessions()
+					eventLoop.ResetStrandedSessions(unsuspectedAt)
 				}
 			}
 		}

@@ -36,6 +36,8 @@ type route struct {
 	nextProbe time.Duration
 	// heardAt is the arrival of the last packet from the host of location.
 	heardAt time.Duration
+	// hostHeardAt is the last time at which ResetStrandedSessions found the host heard.
+	hostHeardAt time.Duration
 }
 
 func (r *route) isPaused() bool  { return r.location.State == model.StatePaused }
