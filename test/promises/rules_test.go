@@ -127,9 +127,9 @@ func (c *checker) isResetRequested(s sessionRecord, resetTime time.Time) bool {
 	return len(c.findFaults(s.Gateway, span{resetTime.Add(-deliveryAllowance), resetTime}, gatewayDeadlineDrain)) > 0
 }
 
-// mayBeUndone reports whether fault is a drain, and a restore or rollback came between its confirmation and end.
+// mayBeUndone reports whether fault is a drain, and a restore came between its confirmation and end.
 func (c *checker) mayBeUndone(fault faultRecord, end time.Time) bool {
-	reversals := c.findFaults("", span{fault.Inner.Start, end}, storeReversals...)
+	reversals := c.findFaults("", span{fault.Inner.Start, end}, controlRestore, controlDataLoss)
 	return slices.Contains(gatewayDrains, fault.Kind) &&
 		slices.ContainsFunc(reversals, func(reversal faultRecord) bool { return reversal.Inner.End.After(fault.Inner.Start) })
 }
@@ -292,10 +292,6 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 func (c *checker) checkResets(s sessionRecord, loss faultRecord, clientRule string) {
 	silenceStart := c.findQuorumSilence(s.Gateway, loss.Inner.Start)
 	deadline := silenceStart.Add(resetLimit)
-	if loss.Kind == networkPartition && c.mayReside(s.VM, span{loss.Outer.Start, deadline}, loss.Sides.GetSide(s.Gateway)...) {
-		// The session works for as long as its gateway and its host do not know the verdict.
-		deadline = loss.Outer.End.Add(stallLimit)
-	}
 	c.expect(clientRule, !s.EndTime.After(deadline), "%s; %s", s, loss)
 	guest, isKnown := c.guests[s.ID]
 	if !isKnown || c.mayBeUntracked(s) || getBehavior(s.ID) == behaviorSlowRead {
