@@ -1,0 +1,38 @@
+package tcp_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+)
+
+// These are the known faults of docs/guarantees.md, so each case is expected to exceed stallLimit.
+// One that is fixed moves to TestLinuxGuestIsNotPacedByAPause.
+func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
+	t.Parallel()
+	const pause, cut = 5 * time.Second, 8 * time.Second
+	noTimestamps := []string{"tcp_timestamps"}
+	cases := []pacingCase{
+		{name: "CUBIC's lost flight without ICMP", algorithm: "cubic", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
+		{name: "second pause without timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 9 * time.Second, disabledOptions: noTimestamps},
+		{name: "later write with neither", algorithm: "bbr", segmentCount: 1, pause: cut, idleTime: 1500 * time.Millisecond, dropsICMP: true, disabledOptions: noTimestamps},
+		{name: "no SACK with neither", algorithm: "bbr", segmentCount: 1, pause: cut, dropsICMP: true, disabledOptions: []string{"tcp_timestamps", "tcp_sack"}},
+	}
+	var group sync.WaitGroup
+	for _, c := range cases {
+		group.Go(func() {
+			t.Run(c.name, func(t *testing.T) {
+				stall := c.measureStall(t).Round(time.Millisecond)
+				switch {
+				case stall > stallLimit:
+					t.Logf("known fault: the reply ended after %s, and the limit is %s", stall, stallLimit)
+				case c.algorithm == "bbr":
+					t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)
+				default:
+					t.Errorf("the reply ended after %s, expected over %s; if the fault is fixed, update the known faults", stall, stallLimit)
+				}
+			})
+		})
+	}
+	group.Wait()
+}
