@@ -152,9 +152,7 @@ func (s *simulation) checkGuestResets() {
 			}
 		}
 		for key, gateway := range guest.sockets {
-			// An old disk can outlast verdictRetention, and a missing record is no evidence.
-			isVerdictKept := guest.agent.verdicts[gateway.id] || s.store.state.Gateways[gateway.id].GetVerdict() != nil
-			s.require(vm.isDeleted || !isVerdictKept || guest.table.GetIncarnation(key) != gateway.id,
+			s.require(vm.isDeleted || gateway.isAlive() || guest.table.GetIncarnation(key) != gateway.id,
 				"a guest on %s (firewall: %t) keeps the connection %v of a dead incarnation", vm.owner.name, guest.hasFirewall, key)
 		}
 	}

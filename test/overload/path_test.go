@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -92,13 +91,6 @@ func TestOverloadedLoopAdmitsAnotherTenant(t *testing.T) {
 	stop := overloadGateway(t, gateway, owner)
 	defer stop()
 	for range 5 {
-		// With 1% of the time, the gateway can also miss its hosts' heartbeats, and must then be refused to all.
-		harness.WaitUntil(t, testTimeout, func() error {
-			err := other.checkAttempt(t.Context())
-			if failure, ok := errors.AsType[*client.Error](err); ok && (failure.RetryAfter > 0 || strings.Contains(err.Error(), "overloaded")) {
-				t.Fatalf("the other tenant was refused because of the overload: %v", err)
-			}
-			return err
-		})
+		check(t, other.checkAttempt(t.Context()))
 	}
 }
