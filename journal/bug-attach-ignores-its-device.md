@@ -13,3 +13,5 @@
 **Cost.** About ten system calls for each attachment and resume.
 
 **Test.** `port_test.go` in `internal/host`.
+
+**Follow-up.** The independent test of this fix moved a device after its `Attach`, and a second VM then got it. The check now uses the device's present name and namespace (`tap.TestRenamedDeviceHasItsNewIdentity`).

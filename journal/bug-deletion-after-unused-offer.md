@@ -6,8 +6,8 @@
 
 **Cause.** The stop announced a pause, and the exit turned that into forwarding. A forwarding host refused every deletion.
 
-**Fix.** If only an exit has caused the forwarding, the host asks the gateways and the directory, and deletes the VM while they have it as the owner. It did the same after the forwarding had expired.
+**Failed attempt.** If only an exit had caused the forwarding, the host asked the gateways and the directory, and deleted the VM while they had it as the owner. The independent test of that fix then deleted a living VM: after a completed migration to a destination that has not started its guest, the source looks the same. A deletion is final, and the refusal ends with the forwarding, so the attempt is undone. It stays for a libvirt domain whose destination has stated that it has no copy.
 
-**Cost.** None.
+**Next.** Ask the destination whether it has a prepared process, or keep QEMU's `postmigrate` status in the follower's record.
 
-**Test.** `TestUnusualRuns/deletion_after_an_unused_offer` in `test/qemu`.
+**Tests.** `hosts/qemu_delete_refused.py` in `test/knownbugs` shows the bug, and `TestUnusualRuns/deletion_on_the_source` in `test/qemu` the attempt's regression.

@@ -11,9 +11,9 @@
 - An abort has the ACK flag, and the answer for a forgotten socket does not. The TCP layer ignores the latter while nothing is queued, so the session keeps its guest leg, as it does without a migration. Every other RST is a failure again.
 - Before a guest's failure, the gateway asks for credit for its remaining bytes in a Remainder frame. The library grants it within its 16 MiB, so it has all bytes and the failure at once. Released clients skip the frame, and wait as before.
 - `connect` then enlarges its pipe or Unix socket, writes the rest and exits.
-- The client timeout again resets the guest of an ovgate client, which has been given no confirmation.
+- A draft again reset the guest of an ovgate client at its timeout, since that client has no confirmation. But `forward` has acknowledged the bytes to its local program, so the complete upload is still delivered first.
 
-**Conflicts.** Where nothing can hold the bytes, acknowledged data comes before a timely reset. A complete stream waits for its reader on a published port, on a local TCP socket, on a terminal, and beyond the system's largest pipe. A published client's complete upload outlasts the client timeout. That wait has no limit, but needs a guest that keeps the socket and answers window probes, like any idle session: a server's exit resets it, and a silent guest gives `host_timeout`.
+**Conflicts.** Where nothing can hold the bytes, acknowledged data comes before a timely reset. A complete stream waits for its reader on a published port, on a local TCP socket, on a terminal, and beyond the system's largest pipe. A complete upload outlasts the client timeout. That wait has no limit, but needs a guest that keeps the socket and answers window probes, like any idle session: a server's exit resets it, and a silent guest gives `host_timeout`.
 
 `connect` still gives up an idle stdin 5 s after the guest's FIN. TCP does not show whether that guest still reads, the exit is documented, and without it `connect` would outlive every guest that has closed.
 

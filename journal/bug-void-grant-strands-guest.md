@@ -15,3 +15,5 @@
 **Cost.** A former host of a domain can ask too, between a migration's end and the claim of a destination whose agent is down. The source of a QEMU migration can take the VM for an hour after the destination's process has exited, as it could before unless the guest had been stopped.
 
 **Tests.** `TestUnusualRuns/withdrawal` and `TestLibvirtInterruptions/migrations_with_an_old_definition` in `test/qemu`; `TestOnlyAHostThatMayHaveTheGuestIsEntitled` in `internal/host/qemu`.
+
+**Still open,** from the independent test of this fix. An old file strands the guest if a cancelled migration meets an agent's outage: `addFollower` deletes the departure for a process that is only prepared, and `isEntitled` refuses while the record has a destination, even if that is the requester. Neither has been attempted.

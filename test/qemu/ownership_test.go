@@ -18,7 +18,8 @@ func TestUnusualRuns(t *testing.T) {
 		{"withdrawal after a stop on the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, false) }},
 		{"withdrawal after a restart of the destination", func(t *testing.T) { s.testWithdrawalAfterStop(t, true) }},
 		{"connection after the offer", s.testConnectionAfterOffer},
-		{"deletion after an unused offer", s.testDeletionAfterUnusedOffer},
+		{"deletion on the source", s.testDeletionOnTheSource},
+		{"other process on the source", s.testOtherProcessOnTheSource},
 	})
 }
 
@@ -83,15 +84,28 @@ func (s *scenario) testConnectionAfterOffer(t *testing.T) {
 	killProcess(t, source.pid)
 }
 
-func (s *scenario) testDeletionAfterUnusedOffer(t *testing.T) {
-	h, other := s.guest.host, s.getOtherHost(s.guest.host)
-	s.requireOwner(t, h)
-	session := s.startEchoSession(t, s.newSSHCommand("cat"))
-	requireSuccess(t, h.newAgentCommand("offer", s.vmID, "--to", other.name+"="+other.address+":6081"))
-	s.guest.execute(t, "stop", "")
-	other.waitForListing(t, "paused")
+func (s *scenario) testDeletionOnTheSource(t *testing.T) {
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone, "-S")
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForStatus(t, "query-status", "paused")
+	killProcess(t, source.pid)
+	source.host.waitForRole(t, "forwarding")
+	requireRefusal(t, source.host.newAgentCommand("delete", s.vmID), "belongs to host")
+	destination.execute(t, "cont", "")
+	s.guest = destination
+	s.requireOwner(t, destination.host)
+}
+
+func (s *scenario) testOtherProcessOnTheSource(t *testing.T) {
+	h := s.getOtherHost(s.guest.host)
+	killProcess(t, h.agentPID)
+	h.startAgent(t)
+	requireRefusal(t, h.newAgentCommand(h.startMachine(t, false).listAttachArguments(s.vmID)...), "belongs to host")
 	killProcess(t, s.guest.pid)
-	h.waitForRole(t, "forwarding")
-	requireSuccess(t, h.newAgentCommand("delete", s.vmID))
-	harness.WaitUntil(t, waitTimeout, session.checkVMGone)
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if role := h.getVMStatus(t).Role; role != "unplaced" {
+			t.Fatalf("the role of another guest is %q after the owner's exit, expected unplaced", role)
+		}
+	}
 }

@@ -282,7 +282,7 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
 	case s.state == Failed:
 		s.release()
-	case loss == LossTimeout && isInputKept:
+	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
 		s.reason = reasonClientTimeout
 		s.continueWithoutClient(now)
 		if s.state == Orphaned && s.account.limits.IsDraining() {

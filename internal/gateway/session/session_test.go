@@ -243,7 +243,7 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
-			"eof": "Orphaned", "rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+			"eof": "Orphaned", "rst abort": reset, "timed-out": "Orphaned", "fail evict": failed, "stop": stopped,
 		}},
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
 			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
@@ -331,8 +331,11 @@ func TestScripts(t *testing.T) {
 		"an orphan does not wait for a guest that only writes": {
 			"connected data fin eof 1h guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
 		},
-		"an unconfirmed upload ends at its client's timeout": {
-			"connected data fin close unreachable 119s => guest-data guest-fin Delivering", "1s => guest-rst release:client_timeout Closed",
+		"a complete upload outlasts its client's timeout": {
+			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
+		},
+		"a complete upload of an ovgate client holds up a drain for one client timeout": {
+			"connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
 		},
 		"a complete upload outlasts its plain client's timeout": {
 			"plain connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",

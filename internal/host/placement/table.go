@@ -406,6 +406,15 @@ func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
 // A hypervisor may destroy a VM that is not attached, after the exit of its process or while the agent
 // restarts. Only known, the newest location that the gateways and the directory have, then tells the owner.
 func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
+	// The source's process also exits after a migration that the destination has not announced yet.
+	if record := table.getRecord(id); record.role == RoleForwarding && record.preparedEpoch == 0 {
+		return newDeletionRefusal(record.location)
+	}
+	return table.endRun(now, id, expectedEpoch, known)
+}
+
+// endRun is Delete for a caller that knows that no destination has the guest.
+func (table *Table) endRun(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
 	record := table.getRecord(id)
 	if known.State != 0 {
 		table.learnLocation(now, record, known)
@@ -443,7 +452,7 @@ func (table *Table) Stop(now time.Time, id model.VMID, known model.Location) err
 		// An earlier process may have told only the gateways.
 		table.RepeatDeletion(now, model.Claim{Location: known})
 	default:
-		if err := table.Delete(now, id, 0, known); err != nil {
+		if err := table.endRun(now, id, 0, known); err != nil {
 			return err
 		}
 	}

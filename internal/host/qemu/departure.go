@@ -128,7 +128,8 @@ func (set *Set) SignRequestedGrant(requester string, id model.VMID, runID []byte
 // requestGrants asks the recorded owner for the VM whenever the guest is here and its location is refused.
 func (f *Follower) requestGrants() {
 	for wait.Sleep(f.ctx, grantRequestInterval) {
-		if record := f.GetRecord(); record.Destination == nil && f.GetState() != StateStopped {
+		// Only Attach vouches for a plain process at epoch 1, which may be another guest.
+		if record := f.GetRecord(); record.Destination == nil && f.GetState() != StateStopped && (record.Domain != nil || record.Epoch > 1) {
 			f.agent.RequestGrant(f.ID, record.Domain.GetRunId())
 		}
 	}

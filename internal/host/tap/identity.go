@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"net"
 	"os"
 
@@ -25,14 +26,12 @@ func Identify(config Config) Identity {
 	return Identity{namespace.Ino, config.Name}
 }
 
-// HasIdentity reports whether the device has had identity when it was opened, and still has it.
+// HasIdentity reports whether the device has identity now. It may have been renamed or moved since it was opened.
 func (device *Device) HasIdentity(identity Identity) bool {
-	if identity.namespace == 0 || identity != device.identity {
-		return false
-	}
 	current := identifyFile(device.file)
 	// A device that was opened by name is in the agent's namespace, which an unprivileged agent cannot open in this way.
-	return current.name == identity.name && (current.namespace == 0 || current.namespace == identity.namespace)
+	current.namespace = cmp.Or(current.namespace, device.identity.namespace)
+	return identity.namespace != 0 && current == identity
 }
 
 // Exists reports whether the device has not been deleted.
