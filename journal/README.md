@@ -95,63 +95,154 @@ Each entry has one design decision, with the options that were tried and their f
 
 | Entry | Subject |
 | --- | --- |
+| [bug-abort-refused-after-cancel.md](bug-abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
+| [bug-aborted-socket-takes-datagrams.md](bug-aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
+| [bug-alias-check-ignores-command-line.md](bug-alias-check-ignores-command-line.md) | The alias check overrode a `HostName` that names no VM |
+| [bug-assumed-lost-member-runs.md](bug-assumed-lost-member-runs.md) | A member that was assumed lost kept running |
+| [bug-attach-ignores-its-device.md](bug-attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
 | [bug-backup-to-dash.md](bug-backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
+| [bug-both-sides-issue-verdicts.md](bug-both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
+| [bug-bridge-entry-hides-api-port.md](bug-bridge-entry-hides-api-port.md) | The bridge's FDB entry hid a port of the host API |
 | [bug-bridge-floods-session-bytes.md](bug-bridge-floods-session-bytes.md) | A bridge flooded session bytes while a TAP device had no filters |
+| [bug-busy-sessions-on-losing-side.md](bug-busy-sessions-on-losing-side.md) | Busy sessions outlived their gateway's verdict on a partition's losing side |
 | [bug-bytes-before-reset-dropped.md](bug-bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
 | [bug-canceled-deadline-resets-sessions.md](bug-canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
+| [bug-close-stalls-http-transport.md](bug-close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
+| [bug-closed-sender-starved-of-credit.md](bug-closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
 | [bug-coalescing-hides-corruption.md](bug-coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
 | [bug-complete-stream-lost-at-reset.md](bug-complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
+| [bug-connect-as-init-ignored-signals.md](bug-connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
 | [bug-connect-socket-false-eof.md](bug-connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
+| [bug-connection-after-qemu-offer.md](bug-connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
+| [bug-control-path-too-long.md](bug-control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [bug-cookie-request-repeats.md](bug-cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
+| [bug-damaged-record-ignored.md](bug-damaged-record-ignored.md) | A record that did not decode was ignored |
 | [bug-damaged-replica-spreads.md](bug-damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
+| [bug-dead-incarnation-offered.md](bug-dead-incarnation-offered.md) | Brokers offered an incarnation that had a verdict |
+| [bug-dead-name-server.md](bug-dead-name-server.md) | A slow or dead name server stopped dials and resets |
 | [bug-deleted-token-still-writes.md](bug-deleted-token-still-writes.md) | A deleted token still wrote |
+| [bug-deletion-after-unused-offer.md](bug-deletion-after-unused-offer.md) | After an unused offer, both hosts refused to delete a VM |
+| [bug-docs-contradictions.md](bug-docs-contradictions.md) | The documentation contradicted itself |
 | [bug-domain-restored-paused.md](bug-domain-restored-paused.md) | A domain that was restored paused was never attached |
+| [bug-download-cut-off-after-failure.md](bug-download-cut-off-after-failure.md) | A complete download was cut off 30 s after a failure |
 | [bug-download-lost-after-guest-close.md](bug-download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
+| [bug-drain-in-short-outage.md](bug-drain-in-short-outage.md) | Open: a drain during a short outage is reported as `gateway_lost` |
+| [bug-drain-of-losing-side.md](bug-drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
+| [bug-duplicate-matches-syn-cookie.md](bug-duplicate-matches-syn-cookie.md) | A duplicated datagram matched a SYN cookie |
 | [bug-duplicate-syn-after-handoff.md](bug-duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
 | [bug-early-data-blames-gateway.md](bug-early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
 | [bug-early-host-timeout.md](bug-early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
 | [bug-empty-and-octal-flags.md](bug-empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
+| [bug-ended-port-quarantine-repeats.md](bug-ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
+| [bug-external-restore-unnoticed.md](bug-external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
+| [bug-failed-start-closes-public-ports.md](bug-failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
+| [bug-false-address-change.md](bug-false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
+| [bug-faulty-external-member.md](bug-faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
+| [bug-former-members-count.md](bug-former-members-count.md) | Former members counted in verdict quorums |
 | [bug-forward-changes-scope.md](bug-forward-changes-scope.md) | `forward` followed a name into another tenant or cluster |
 | [bug-forward-dropped-complete-upload.md](bug-forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
+| [bug-forward-handles-ignored-sigint.md](bug-forward-handles-ignored-sigint.md) | `forward` handled an ignored SIGINT |
+| [bug-forward-keeps-brokers.md](bug-forward-keeps-brokers.md) | A running `forward` kept the previous brokers |
 | [bug-forward-lost-late-reply.md](bug-forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
 | [bug-frozen-agent-and-reused-tap-device.md](bug-frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
-| [bug-frozen-backup-resets-successor.md](bug-frozen-backup-resets-successor.md) | Open: a frozen backup resets a healthy gateway's published sessions |
+| [bug-frozen-backup-resets-successor.md](bug-frozen-backup-resets-successor.md) | A frozen backup reset a healthy gateway's published sessions |
+| [bug-frozen-broker-old-report.md](bug-frozen-broker-old-report.md) | A frozen broker took an old report for a new one |
 | [bug-full-store-refuses-writes.md](bug-full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
+| [bug-guest-backoff-not-repaired.md](bug-guest-backoff-not-repaired.md) | A default Linux guest waited for its backed-off timer |
+| [bug-guest-flood.md](bug-guest-flood.md) | Guests without a session stalled other tenants |
 | [bug-guest-fragmentation-needed.md](bug-guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
+| [bug-handoff-without-epoch.md](bug-handoff-without-epoch.md) | Pause returned a handoff with epoch 0 |
+| [bug-health-checks-use-up-ports.md](bug-health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
 | [bug-held-datagrams-after-wrap.md](bug-held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
+| [bug-host-removal-test-counts-both-directions.md](bug-host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
+| [bug-import-after-deletion.md](bug-import-after-deletion.md) | A domain that was imported again stayed unreachable for 5 minutes |
+| [bug-import-before-renumbering.md](bug-import-before-renumbering.md) | A VM was unreachable if its host's endpoint changed between its import and its start |
+| [bug-import-revives-deleted-id.md](bug-import-revives-deleted-id.md) | An import revives a deleted VM's ID after an hour |
+| [bug-import-starves.md](bug-import-starves.md) | Writes at another control node starved an import |
+| [bug-interrupted-ca-steps.md](bug-interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
 | [bug-invalid-certificate-escapes-removal.md](bug-invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
 | [bug-keepalive-after-half-close.md](bug-keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
+| [bug-key-exchange-without-slot.md](bug-key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
+| [bug-large-log-blocks-copies.md](bug-large-log-blocks-copies.md) | No member could copy a replica with a large log |
+| [bug-last-bytes-on-persistent-device.md](bug-last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
+| [bug-late-call-after-cancel.md](bug-late-call-after-cancel.md) | A Prepare or Resume that had timed out took effect after Cancel |
+| [bug-late-confirmations.md](bug-late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
+| [bug-late-resets-after-a-guests-fin.md](bug-late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [bug-listed-witnesses-lost.md](bug-listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [bug-listener-closed-in-handshake.md](bug-listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
+| [bug-login-after-ca-replacement.md](bug-login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
+| [bug-login-keeps-tenant.md](bug-login-keeps-tenant.md) | `login` kept the previous tenant |
 | [bug-longer-route-with-smaller-mtu.md](bug-longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
 | [bug-lost-external-store.md](bug-lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
 | [bug-member-blocks-token-deletion.md](bug-member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
+| [bug-missed-end-of-a-domain.md](bug-missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
+| [bug-offer-key-in-xml.md](bug-offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
+| [bug-offline-during-ca-replacement.md](bug-offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
+| [bug-one-way-cut-from-backups.md](bug-one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
+| [bug-other-process-gets-grant.md](bug-other-process-gets-grant.md) | A refused attachment got a grant |
 | [bug-partial-tenant-deletion-unavailable.md](bug-partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
+| [bug-paused-guest-disowned.md](bug-paused-guest-disowned.md) | The status called a paused guest missing |
+| [bug-paused-vm-without-coverage.md](bug-paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
+| [bug-placement-keeps-old-signature.md](bug-placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [bug-post-copy-with-a-used-offer.md](bug-post-copy-with-a-used-offer.md) | A post-copy migration stalled until its end if the source had not replaced the offer |
 | [bug-probe-after-snapshot-revert.md](bug-probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
 | [bug-probe-shifts-cookie-stream.md](bug-probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
 | [bug-proxy-truncated-download.md](bug-proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
-| [bug-published-small-writes-stall.md](bug-published-small-writes-stall.md) | Open: a published client's small writes stall after a migration |
+| [bug-published-client-without-reset.md](bug-published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
+| [bug-published-connect-timeout.md](bug-published-connect-timeout.md) | A connected published client was reset while its guest did not answer |
+| [bug-published-download-after-outage.md](bug-published-download-after-outage.md) | A published download resumed 24 s after its client's network returned |
+| [bug-published-losing-side.md](bug-published-losing-side.md) | Published clients hung when their gateway lost a partition |
+| [bug-published-small-writes-stall.md](bug-published-small-writes-stall.md) | A published client's small writes stalled after a migration |
 | [bug-published-upload-lost-after-close.md](bug-published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
 | [bug-reboot-safe-without-libvirt.md](bug-reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [bug-reboot-waits-for-suspended-vm.md](bug-reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
 | [bug-recorder-stalls.md](bug-recorder-stalls.md) | The independent check counted its own delays as stalls |
+| [bug-refusals-outlast-overload.md](bug-refusals-outlast-overload.md) | Refusals could outlast an overload without end |
+| [bug-refused-connect-left-linger.md](bug-refused-connect-left-linger.md) | A refused `connect` truncated the next command's output |
 | [bug-removal-exceeds-one-transaction.md](bug-removal-exceeds-one-transaction.md) | A gateway that had restarted often could not be revoked |
 | [bug-removal-of-a-migration-source.md](bug-removal-of-a-migration-source.md) | A plain removal revoked the owner of a paused VM |
+| [bug-removal-takes-the-majority.md](bug-removal-takes-the-majority.md) | A forced removal took the store's majority away |
+| [bug-removed-control-node-stays-in-use.md](bug-removed-control-node-stays-in-use.md) | A removed control node of an external etcd stayed in use |
 | [bug-removed-node-still-writes.md](bug-removed-node-still-writes.md) | A removed gateway registered again |
+| [bug-repair-sample-discarded.md](bug-repair-sample-discarded.md) | BBR kept its low rate after a repair |
 | [bug-repeated-credit-release.md](bug-repeated-credit-release.md) | A short outage reset idle sessions for releasing too much credit |
 | [bug-repeated-drain-drops-deadline.md](bug-repeated-drain-drops-deadline.md) | A repeated drain dropped its deadline |
+| [bug-repeated-syn.md](bug-repeated-syn.md) | With delay, handshakes with a busy listener hung or lost their options |
+| [bug-replaced-file-changes-owner.md](bug-replaced-file-changes-owner.md) | A replaced file changed its owner |
+| [bug-replaced-ingress-range.md](bug-replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
 | [bug-reset-from-a-middlebox.md](bug-reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [bug-restore-ends-first-run.md](bug-restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
+| [bug-restore-keeps-vm-deleted.md](bug-restore-keeps-vm-deleted.md) | A restore did not undo `vm delete` |
+| [bug-restore-on-a-new-machine.md](bug-restore-on-a-new-machine.md) | A restored store did not start on a new machine |
 | [bug-restore-readmits-removed-nodes.md](bug-restore-readmits-removed-nodes.md) | A restore on new machines readmitted removed nodes |
+| [bug-restore-reallocates-addresses.md](bug-restore-reallocates-addresses.md) | A restore allocated a running VM's VNI and address again |
 | [bug-restore-reassigns-public-port.md](bug-restore-reassigns-public-port.md) | A restore gave a public port to its former tenant |
 | [bug-restore-resets-libvirt-sessions.md](bug-restore-resets-libvirt-sessions.md) | A restore reset the sessions of running libvirt domains |
+| [bug-restore-skips-ingress-quarantine.md](bug-restore-skips-ingress-quarantine.md) | A restore skipped an ingress address's quarantine |
+| [bug-retired-ca-stays-trusted.md](bug-retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
 | [bug-reused-tap-device.md](bug-reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
 | [bug-second-descriptor-on-api-connection.md](bug-second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
+| [bug-second-loss-delays-resets.md](bug-second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
 | [bug-short-log-drops-writes.md](bug-short-log-drops-writes.md) | A single member with a damaged log dropped every write |
+| [bug-sighup-ends-daemon.md](bug-sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [bug-signal-false-eof.md](bug-signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
 | [bug-ssh-alias-shared-connection.md](bug-ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
 | [bug-ssh-alias-with-suffix.md](bug-ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [bug-ssh-block-changes-other-hosts.md](bug-ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
 | [bug-store-connections.md](bug-store-connections.md) | The store stayed down after an outage between its members |
+| [bug-store-tls.md](bug-store-tls.md) | The store's TLS ignored revocations and read half-written files |
 | [bug-store-uses-proxy.md](bug-store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
+| [bug-takeover-behind-connection-tracking.md](bug-takeover-behind-connection-tracking.md) | Strict connection tracking prevented the resets of published clients |
+| [bug-tenant-limits-weakened.md](bug-tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
+| [bug-tickles-restart-at-handoff.md](bug-tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
+| [bug-udp-segment-refused.md](bug-udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
+| [bug-unanswered-sessions-throttle-a-vm.md](bug-unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
+| [bug-unreachable-public-address.md](bug-unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
 | [bug-unrepaired-tap-filters.md](bug-unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
-| [bug-window-probes-end-sessions.md](bug-window-probes-end-sessions.md) | Open: a client's outage ends its session after 28 s |
+| [bug-upload-after-guest-half-close.md](bug-upload-after-guest-half-close.md) | An upload after the guest's half-close was lost behind its firewall |
+| [bug-uuid-in-upper-case.md](bug-uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
+| [bug-void-grant-strands-guest.md](bug-void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
+| [bug-window-probes-end-sessions.md](bug-window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
+| [bug-withheld-heartbeats.md](bug-withheld-heartbeats.md) | Withheld heartbeats ended a healthy session with a short client timeout |
 | [bug-write-without-audit-record.md](bug-write-without-audit-record.md) | A write committed without an audit record |
+| [bug-zeroed-log-tail-loses-writes.md](bug-zeroed-log-tail-loses-writes.md) | A single member lost confirmed writes to a zeroed sector near its log's end |

@@ -24,3 +24,5 @@
 **Open with a spent account.** With `--memory-mib 256` and 400 such clients, two pauses of 7 s gave 42, 9 and 0 stalls of over 2 s in three runs. The default budget gave none. Raising a locked buffer to just above an estimate of its compacted queue gave none either, but on a bare socket it only moved the drop to its limit, so it was not kept. `access/small_writes_with_spent_budget.py` in `test/knownbugs` shows it.
 
 **Test.** `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix.
+
+**Measured cost.** `make bench` with one run of each row, three times for each version in turn, on 32 idle cores: `published_bulk_upload` fell from 11.9 (11.8 to 13.7) Gbit/s per core on 4926c63 to 8.7 (8.4 to 9.3). The ranges of `round_trips`, `bulk_upload`, `bulk_download` and `published_round_trips` overlap. The version measured also had the other fixes of this release.
