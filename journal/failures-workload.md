@@ -59,7 +59,7 @@ Half of `failures-published.yaml` (60,000 sessions, one of four gateway nodes lo
 
 That was the smaller cause. The next full run still reset 41 clients after more than 5 s, the last after 5.2 s. Its records showed the same tail in all 25 workers, at an even rate until 4.9 s and in the 250 ms steps of the queries. So the workers were on time, and the sessions had heard the lost gateway until about 2 s after its loss. The simulator had spent that time on the gateway's public listeners ([fault-injection.md](fault-injection.md#wrong-guesses)). The half-size runs had hidden it, because their times counted from the first silent session.
 
-With that fixed, five full runs kept every promise. The first two (seeds 303 and 304, waits of 314 and 58 s) had resets within 3.8 s and stalls of at most 1.5 s, but wrong reconnect times. [performance.md](../docs/performance.md#failures-under-load) has the other three. Both causes were the simulator's, so none of this gain is the product's.
+With that fixed, five full runs kept every promise. The first two (seeds 303 and 304, waits of 314 and 58 s) had resets within 3.8 s and stalls of at most 1.5 s, but wrong reconnect times. [separate-users.md](separate-users.md) has the other three. Both causes were the simulator's, so none of this gain is the product's.
 
 ## Latency against reconnect time
 

@@ -124,9 +124,16 @@ func (fault Fault) exemptsAttempt(attempt *record.Attempt) bool {
 // findCoverageFailure counts every gateway that an attempt connected to, also if the attempt then
 // succeeded through another one: the broker routed it through a gateway without coverage. A fallback
 // ticket can be older than the fault, so it counts only if that gateway accepted it before the fault's
-// end. acceptTime is 0 without the gateway's record.
+// end. acceptTime is 0 without the gateway's record, and the last dial to that gateway then stands for it.
 func (checker *checker) findCoverageFailure(session *session, gatewayNames map[string]string, acceptTime int64) (reason string) {
 	attempt := session.attempt
+	if acceptTime == 0 {
+		for _, dial := range attempt.GatewayDials {
+			if gatewayNames[dial.Endpoint] == attempt.Gateway {
+				acceptTime = max(acceptTime, dial.Time)
+			}
+		}
+	}
 	for _, fault := range checker.Faults {
 		if !fault.endsCoverage() || fault.exemptsAttempt(attempt) {
 			continue
@@ -136,7 +143,7 @@ func (checker *checker) findCoverageFailure(session *session, gatewayNames map[s
 			case gatewayNames[dial.Endpoint] != fault.Gateway || dial.Time >= fault.End:
 			case !dial.IsFallback:
 				return fmt.Sprintf("the broker offered %s after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
-			case session.isOpened() && len(attempt.GatewayDials) == 1 && attempt.Gateway == fault.Gateway && acceptTime < fault.End:
+			case session.isOpened() && attempt.Gateway == fault.Gateway && acceptTime < fault.End:
 				return fmt.Sprintf("%s accepted a fallback ticket after its %s at %.3f s", fault.Gateway, fault.Type, checker.toSeconds(fault.Start))
 			}
 		}

@@ -227,6 +227,23 @@ func TestFallbackDialCountsOnlyIfAccepted(t *testing.T) {
 	}
 }
 
+func TestAcceptedFallbackTicketCountsBesideASecondDial(t *testing.T) {
+	for isSameGateway, expectedCount := range map[bool]int64{false: 1, true: 0} {
+		s := newScenario(t)
+		s.addFault(workload.FaultGatewayControlPartition, 10000, 16000)
+		s.openSession(interactive, 0).closeInVerification()
+		s.attemptSession(s.newSlot(), 15900, 16300, func(attempt *record.Attempt) {
+			secondDial := record.GatewayDial{Endpoint: "192.0.2.1:1", Time: toTime(16100)}
+			if isSameGateway {
+				secondDial.Endpoint = attempt.GatewayDials[0].Endpoint
+			}
+			attempt.GatewayDials[0].IsFallback = true
+			attempt.GatewayDials = append(attempt.GatewayDials, secondDial)
+		}).closeInVerification()
+		s.check(map[string]int64{countAssignmentsWithoutCoverage: expectedCount})
+	}
+}
+
 func TestFallbackTicketCountsAtTheGatewaysTime(t *testing.T) {
 	for acceptTime, expectedCount := range map[int64]int64{toTime(15999): 1, toTime(16200): 0} {
 		s := newScenario(t)

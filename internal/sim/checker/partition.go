@@ -14,6 +14,9 @@ const FaultHostPartition workload.FaultType = "host_partition"
 // recoveryTimeout is the promised stall. It counts from the end of a partition as from a resume.
 const recoveryTimeout = 2 * time.Second
 
+// partitionExemption is the age up to which a gateway counts a host as heard.
+const partitionExemption = 3 * time.Second
+
 // indexPartitions sets the times at which each VM was on a host that was cut off, or paused for a move from or to one.
 func (checker *checker) indexPartitions() {
 	checker.hostPartitions = map[string]intervalSet{}
@@ -51,11 +54,11 @@ func (checker *checker) indexPartitions() {
 }
 
 // isNewlyPartitioned reports whether a VM of the attempt's target was cut off before the attempt
-// ended, and at most coverageExemption before it began.
+// ended, and at most partitionExemption before it began.
 func (checker *checker) isNewlyPartitioned(session *session) bool {
 	for _, vm := range checker.targetVMs[session.getTargetKey()] {
 		for _, span := range vm.partitions {
-			if span.overlaps(interval{session.attempt.ScheduledTime, session.openTime}) && (Fault{Start: span.start}).exemptsAttempt(session.attempt) {
+			if span.overlaps(interval{session.attempt.ScheduledTime, session.openTime}) && max(session.attempt.ScheduledTime, session.attempt.StartTime) <= span.start+int64(partitionExemption) {
 				return true
 			}
 		}
@@ -79,8 +82,7 @@ func (checker *checker) measurePauseDelay(pause *Pause) int64 {
 	return excluded.measureOutside(pause.ScheduledTime, pause.PauseTime)
 }
 
-// measureRecoveries takes one sample for each partition, session and direction. Data from the
-// guest may also wait for its backed-off retransmission timer, which is at most the partition's duration.
+// measureRecoveries takes one sample for each partition, session and direction.
 func (checker *checker) measureRecoveries() {
 	const name = "late_recoveries"
 	var stalls [2][]int64
@@ -91,14 +93,14 @@ func (checker *checker) measureRecoveries() {
 			continue
 		}
 		for _, span := range session.vm.partitions {
-			for sender, timeout := range [2]int64{record.Client: int64(recoveryTimeout), record.Guest: int64(recoveryTimeout) + span.end - span.start} {
+			for sender := range stalls {
 				waits := session.listRecoveryWaits(record.Side(sender), span, class == workload.StallBulk)
 				if len(waits) == 0 {
 					continue
 				}
 				stall := slices.Max(waits)
 				stalls[sender] = append(stalls[sender], stall)
-				if stall > timeout {
+				if stall > int64(recoveryTimeout) {
 					lateCount++
 					checker.addExample(name, session, "the "+record.Side(sender).String()+"'s data waited for "+toMilliseconds(stall).String()+" ms")
 				}

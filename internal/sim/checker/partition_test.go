@@ -20,7 +20,7 @@ func TestPartitionExemptsOnlyItsFirstAssignments(t *testing.T) {
 	}{
 		"at_the_start":     {"host-0", 9900, 0, false},
 		"before":           {"host-0", 7000, 1, false},
-		"after_5_s":        {"host-0", 15001, 1, false},
+		"after_3_s":        {"host-0", 13001, 1, false},
 		"other_host":       {"host-1", 10100, 1, false},
 		"moved_to_it":      {"host-1", 10100, 0, true},
 		"moved_away_first": {"host-0", 10100, 1, true},
@@ -45,7 +45,7 @@ func TestRecoveryCountsFromTheEndOfAPartition(t *testing.T) {
 	for _, test := range []struct {
 		toGuestMs, toClientMs int64
 		expectedLateCount     int
-	}{{2000, 12000, 0}, {2001, 100, 1}, {100, 12001, 1}} {
+	}{{2000, 2000, 0}, {2001, 100, 1}, {100, 2001, 1}} {
 		s := newScenario(t)
 		s.addPartition("host-0")
 		s.addPause(8000, 8100)

@@ -17,9 +17,6 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/scheduling"
 )
 
-// minLargeHostCount is the number of hosts on one machine from which nodes have a lower priority than users.
-const minLargeHostCount = 64
-
 // StartNodes starts the dead processes of the named nodes, and reboots lost machines. It returns
 // when the control nodes and gateways are ready and the hypervisors answer. A host needs no
 // control plane for that. If ctx ends first, the processes keep running.
@@ -92,7 +89,7 @@ func (c *Cluster) spawnNodeProcess(process Process) error {
 	if err := errors.Join(os.MkdirAll(command.Dir, 0o700), os.MkdirAll(process.DataDirectory, 0o700)); err != nil {
 		return err
 	}
-	input, err := c.spawnProcess(process.getLabel(), command, c.getStartFunction(process.Role), func(record processRecord, exitErr error) {
+	input, err := c.spawnProcess(process.getLabel(), command, c.getStartFunction(), func(record processRecord, exitErr error) {
 		c.mutex.Lock()
 		isExpected := c.expectedExits[record]
 		delete(c.expectedExits, record)
@@ -128,18 +125,11 @@ func (c *Cluster) getCoreCount(role Role) int {
 	return machineCoreCount
 }
 
-func (c *Cluster) getStartFunction(role Role) func(*exec.Cmd) error {
+func (c *Cluster) getStartFunction() func(*exec.Cmd) error {
 	if !c.options.SharesSession {
 		return startInOwnSession
 	}
-	niceness := scheduling.ServerNiceness
-	if len(c.LocalNames(RoleHost)) < minLargeHostCount {
-		// A small fleet leaves the users enough CPU time, and would only yield to the machine's other programs.
-		niceness = scheduling.ClientNiceness
-	} else if role == RoleHost {
-		niceness = scheduling.HostNiceness
-	}
-	return func(command *exec.Cmd) error { return scheduling.StartProcess(command, niceness) }
+	return scheduling.StartProcess
 }
 
 func (c *Cluster) hasMoreHostsThanCores() bool {

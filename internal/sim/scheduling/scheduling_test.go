@@ -22,7 +22,7 @@ func TestProcessSharesSessionWithBatchPolicy(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	original := getAttributes(t, 0)
 	command := exec.Command("sleep", "60")
-	if err := StartProcess(command, HostNiceness); err != nil {
+	if err := StartProcess(command); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -30,7 +30,7 @@ func TestProcessSharesSessionWithBatchPolicy(t *testing.T) {
 		_ = command.Wait()
 	})
 	pid := command.Process.Pid
-	expectedNice := min(original.Nice+int32(HostNiceness), 19)
+	expectedNice := original.Nice
 	if child := getAttributes(t, pid); child.Policy != unix.SCHED_BATCH || child.Nice != expectedNice {
 		t.Errorf("the child has policy %d and nice value %d, expected SCHED_BATCH and %d", child.Policy, child.Nice, expectedNice)
 	}

@@ -137,7 +137,7 @@ func (clients *Clients) startWorker(executable string, config workerConfig) erro
 	if err != nil {
 		return errors.Join(err, input.Close())
 	}
-	if err := scheduling.StartProcess(process.command, scheduling.ClientNiceness); err != nil {
+	if err := scheduling.StartProcess(process.command); err != nil {
 		return err
 	}
 	clients.processes = append(clients.processes, process)

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/internal/rawsocket"
-	"github.com/ovgate/ovgate/internal/wait"
 )
 
 // datagramConn is a connected UDP socket that avoids ordinary system calls, for the reason that package rawsocket gives.
@@ -20,16 +18,15 @@ type datagramConn struct {
 	*os.File
 	stream        io.ReadWriter
 	local, remote netip.AddrPort
-	timedOut      wait.Signal
 }
 
 // dialDatagram connects a socket from source to remote, both of which are IPv4.
-func dialDatagram(source netip.Addr, remote netip.AddrPort, timedOut wait.Signal) (net.Conn, error) {
+func dialDatagram(source netip.Addr, remote netip.AddrPort) (net.Conn, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("socket", err)
 	}
-	conn := &datagramConn{File: os.NewFile(uintptr(descriptor), "udp"), remote: remote, timedOut: timedOut}
+	conn := &datagramConn{File: os.NewFile(uintptr(descriptor), "udp"), remote: remote}
 	if err := conn.connectSocket(descriptor, source); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("connect UDP socket from %s to %s: %w", source, remote, err)
@@ -69,11 +66,7 @@ func callWithAddress(number uintptr, descriptor int, endpoint netip.AddrPort) er
 }
 
 func (conn *datagramConn) Read(buffer []byte) (int, error) {
-	count, err := conn.stream.Read(buffer)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		conn.timedOut.Notify()
-	}
-	return count, err
+	return conn.stream.Read(buffer)
 }
 
 func (conn *datagramConn) Write(data []byte) (int, error) {
