@@ -110,6 +110,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-close-stalls-http-transport.md](bug-close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
 | [bug-closed-sender-starved-of-credit.md](bug-closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
 | [bug-coalescing-hides-corruption.md](bug-coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
+| [bug-compaction-test-measures-throughput.md](bug-compaction-test-measures-throughput.md) | The test of compaction by growth measured the machine's throughput |
 | [bug-complete-stream-lost-at-reset.md](bug-complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
 | [bug-connect-as-init-ignored-signals.md](bug-connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
 | [bug-connect-socket-false-eof.md](bug-connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
@@ -168,6 +169,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-late-call-after-cancel.md](bug-late-call-after-cancel.md) | A Prepare or Resume that had timed out took effect after Cancel |
 | [bug-late-confirmations.md](bug-late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
 | [bug-late-resets-after-a-guests-fin.md](bug-late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [bug-less-strict-checks.md](bug-less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
 | [bug-listed-witnesses-lost.md](bug-listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [bug-listener-closed-in-handshake.md](bug-listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
 | [bug-login-after-ca-replacement.md](bug-login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |

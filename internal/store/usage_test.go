@@ -21,14 +21,19 @@ func TestGrowthCompactsHistoryBeforeItsRetentionEnds(t *testing.T) {
 	c.startAndWait(0)
 	value := strings.Repeat("a", 512<<10)
 	oldRevision := putKey(t, c.store(0), "key", value)
-	waitUntil(t, "the old revision is compacted", func() bool {
+	// The bound is in bytes, because the time for these writes depends on the machine.
+	for range c.store(0).GetUsage().LimitBytes / 4 / int64(len(value)) {
+		time.Sleep(10 * time.Millisecond)
 		putKey(t, c.store(0), "key", value)
 		_, err := c.store(0).Client().Get(t.Context(), "key", clientv3.WithRev(oldRevision), clientv3.WithCountOnly())
 		if usage := c.store(0).GetUsage(); usage.UsedBytes > usage.LimitBytes/4 {
 			t.Fatalf("usage is %+v, expected a compaction below a quarter of the limit", usage)
 		}
-		return errors.Is(err, rpctypes.ErrCompacted)
-	})
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return
+		}
+	}
+	t.Fatal("the old revision is not compacted after writes of a quarter of the limit")
 }
 
 func TestExternalClusterStatesItsUsage(t *testing.T) {
