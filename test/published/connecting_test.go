@@ -27,6 +27,16 @@ func createSilentVMs(t *testing.T, count int) (c *harness.Cluster, names []strin
 	return c, names
 }
 
+func waitForSessionCount(t *testing.T, c *harness.Cluster, expected int) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := len(c.ListSessions()); count != expected {
+			return fmt.Errorf("the gateway has %d sessions, expected %d", count, expected)
+		}
+		return nil
+	})
+}
+
 func TestConnectedClientWaitsForHostAndGuest(t *testing.T) {
 	c, names := createSilentVMs(t, 2)
 	c.StartLinuxEchoServer(names[0])
@@ -35,12 +45,7 @@ func TestConnectedClientWaitsForHostAndGuest(t *testing.T) {
 		_, endpoints := publishService(t, c, fmt.Sprint("echo-", count), echoPort, names[:count+1], 1, "--health-interval", "0")
 		clients = append(clients, dialEndpoint(t, endpoints[0]), dialEndpoint(t, endpoints[0]))
 	}
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if count := len(c.ListSessions()); count != len(clients) {
-			return fmt.Errorf("the gateway has %d sessions, expected %d", count, len(clients))
-		}
-		return nil
-	})
+	waitForSessionCount(t, c, len(clients))
 	c.RunSim("fault", "partition", "host-0", "gateways")
 	time.Sleep(4 * time.Second)
 	c.RunSim("fault", "heal")
@@ -70,4 +75,19 @@ func TestSessionsTryEightBackends(t *testing.T) {
 		})
 	}
 	clients.Wait()
+}
+
+func TestWaitingClientReachesARestartedOrNewBackend(t *testing.T) {
+	c, names := createSilentVMs(t, 1)
+	c.RunSim("vm", "create", "restarted", "--kind", "linux")
+	_, withRestarted := publishService(t, c, "restart", echoPort, []string{names[0], "restarted"}, 1, "--health-interval", "0")
+	_, withNew := publishService(t, c, "growth", echoPort, names, 1, "--health-interval", "0")
+	clients := []net.Conn{dialEndpoint(t, withRestarted[0]), dialEndpoint(t, withNew[0])}
+	waitForSessionCount(t, c, len(clients))
+	time.Sleep(3 * time.Second) // The first client gets a refusal within 2 s.
+	c.StartLinuxEchoServer("restarted")
+	c.RunOvgate("service", "backend", "add", "growth", "restarted")
+	for _, conn := range clients {
+		harness.RequireEcho(t, conn)
+	}
 }

@@ -19,8 +19,9 @@ type plainClient struct {
 	descriptor int
 }
 
-func (plainClient) OnOpen(*Target) {}
-func (plainClient) OnEnd()         {}
+func (plainClient) SelectTargets() []Target { return nil }
+func (plainClient) OnOpen(*Target)          {}
+func (plainClient) OnEnd()                  {}
 
 func (loop fuzzLoop) openPlainClient(t *testing.T) plainClient {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"fmt"
+	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/frame"
@@ -12,10 +13,19 @@ func (s *relay) getTarget() *Target { return &s.request.Targets[0] }
 
 func (s *relay) CountNextTargets() int { return len(s.request.Targets) - 1 }
 
-func (s *relay) ConnectNextTarget(keepsPresent bool) {
-	if keepsPresent {
-		s.request.Targets = append(s.request.Targets, *s.getTarget())
+func (s *relay) RenewTargets() {
+	present, targets := *s.getTarget(), s.request.Plain.Observer.SelectTargets()
+	index := slices.IndexFunc(targets, func(target Target) bool { return target.Location.VM == present.Location.VM })
+	if index >= 0 {
+		if len(targets) == 1 {
+			return
+		}
+		targets = slices.Concat(targets[:index], targets[index+1:], targets[index:index+1])
 	}
+	s.request.Targets = append([]Target{present}, targets...)
+}
+
+func (s *relay) ConnectNextTarget() {
 	s.request.Targets = s.request.Targets[1:]
 	s.connectTarget()
 }

@@ -43,6 +43,8 @@ type Plain struct {
 
 // Observer follows a plain session. Its methods run on the loop's goroutine and must not block.
 type Observer interface {
+	// SelectTargets returns the targets for a further round of attempts.
+	SelectTargets() []Target
 	// OnOpen names the target that has accepted the connection.
 	OnOpen(target *Target)
 	// OnEnd is called once, when the client's socket has been closed.

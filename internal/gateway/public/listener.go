@@ -67,7 +67,7 @@ func (server *Server) acceptClients(service *publishedService, listener *os.File
 				}
 				source := peer.(*unix.SockaddrInet4)
 				client := netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
-				if unlisted := server.serveClient(service.pool.Load(), descriptor, client); unlisted != nil {
+				if unlisted := server.serveClient(service, descriptor, client); unlisted != nil {
 					batch = append(batch, unlisted)
 				}
 			}
@@ -88,6 +88,7 @@ func (server *Server) acceptClients(service *publishedService, listener *os.File
 // connection is an admitted client. It implements loop.Observer.
 type connection struct {
 	server     *Server
+	service    *publishedService
 	descriptor int
 	tuple      tuple
 	request    loop.Request
@@ -98,10 +99,10 @@ type connection struct {
 
 // serveClient starts or refuses the session of a connection. It returns an admitted connection
 // that no backup has yet.
-func (server *Server) serveClient(p *pool, descriptor int, client netip.AddrPort) *connection {
-	t := newTuple(client.Addr().As4(), client.Port(), uint16(p.record.Publication.PublicPort))
+func (server *Server) serveClient(service *publishedService, descriptor int, client netip.AddrPort) *connection {
+	t := newTuple(client.Addr().As4(), client.Port(), uint16(service.pool.Load().record.Publication.PublicPort))
 	isListed := server.replicator.takeHandshake(t)
-	switch admitted := server.admitClient(p, descriptor, client, t); {
+	switch admitted := server.admitClient(service, descriptor, client, t); {
 	case admitted == nil:
 		if unix.Close(descriptor); isListed {
 			server.replicator.removeConnection(t)
@@ -115,14 +116,15 @@ func (server *Server) serveClient(p *pool, descriptor int, client netip.AddrPort
 }
 
 // admitClient returns nil for a refusal.
-func (server *Server) admitClient(p *pool, descriptor int, client netip.AddrPort, t tuple) *connection {
+func (server *Server) admitClient(service *publishedService, descriptor int, client netip.AddrPort, t tuple) *connection {
+	p := service.pool.Load()
 	gateway, publication := server.config.Gateway, p.record.Publication
 	if !p.allowsSource(client.Addr()) {
 		gateway.CountRefusal("source_not_allowed")
 		return nil
 	}
-	c := &connection{server: server, descriptor: descriptor, pool: p, tuple: t}
-	c.request = p.newRequest(p.selectTargets(gateway.LocateVM), c)
+	c := &connection{server: server, service: service, descriptor: descriptor, pool: p, tuple: t}
+	c.request = p.newRequest(p.selectTargets(gateway.LocateVM, false), c)
 	c.request.Client = client
 	if !gateway.AdmitPublicSession(&c.request) {
 		return nil
@@ -148,6 +150,19 @@ func (c *connection) refuse() {
 	unix.Close(c.descriptor)
 	c.server.config.Gateway.ReleasePublicSession()
 	c.OnEnd()
+}
+
+// SelectTargets includes the backends on silent hosts, for which an admitted session waits.
+func (c *connection) SelectTargets() []loop.Target {
+	current := c.service.pool.Load()
+	if !current.isSameService(c.pool) {
+		current = c.pool
+	}
+	targets := current.selectTargets(c.server.config.Gateway.LocateVM, true)
+	if len(targets) > 0 {
+		c.pool = current
+	}
+	return targets
 }
 
 func (c *connection) OnOpen(target *loop.Target) {

@@ -73,13 +73,20 @@ func (p *pool) allowsSource(address netip.Addr) bool {
 	return len(p.allowedSources) == 0 || slices.ContainsFunc(p.allowedSources, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
+// isSameService reports whether a session that was admitted with other may use the backends of p.
+func (p *pool) isSameService(other *pool) bool {
+	return p.record.Tenant == other.record.Tenant && p.record.Service == other.record.Service && p.record.BackendPort == other.record.BackendPort &&
+		len(p.backends) > 0 && p.backends[0].target.VNI == other.backends[0].target.VNI
+}
+
 func (p *pool) findBackend(vm model.VMID) *backend {
 	return p.backends[slices.IndexFunc(p.backends, func(member *backend) bool { return member.target.Location.VM == vm })]
 }
 
 // selectTargets orders the covered backends: healthy before unhealthy, then running before paused,
 // then by the least connections. Ties are broken at random, so that gateways do not act in step.
-func (p *pool) selectTargets(locate locateFunc) []loop.Target {
+// With includesSilentHosts, the backends on such hosts follow.
+func (p *pool) selectTargets(locate locateFunc, includesSilentHosts bool) []loop.Target {
 	type candidate struct {
 		target loop.Target
 		rank   uint64
@@ -87,15 +94,19 @@ func (p *pool) selectTargets(locate locateFunc) []loop.Target {
 	candidates := make([]candidate, 0, len(p.backends))
 	for _, member := range p.backends {
 		target, isCovered := member.locateTarget(locate)
-		if !isCovered {
+		hasHost := target.Location.State == model.StateRunning || target.Location.State == model.StatePaused
+		if !isCovered && (!includesSilentHosts || !hasHost) {
 			continue
 		}
 		next := candidate{target, uint64(member.sessionCount.Load())<<16 | rand.Uint64N(1<<16)}
-		if member.failureCount.Load() >= unhealthyFailureCount {
+		if !isCovered {
 			next.rank |= 1 << 63
 		}
-		if next.target.Location.State == model.StatePaused {
+		if member.failureCount.Load() >= unhealthyFailureCount {
 			next.rank |= 1 << 62
+		}
+		if next.target.Location.State == model.StatePaused {
+			next.rank |= 1 << 61
 		}
 		candidates = append(candidates, next)
 	}
@@ -121,6 +132,8 @@ type healthCheck struct {
 	tenant    string
 	hasOpened bool
 }
+
+func (*healthCheck) SelectTargets() []loop.Target { return nil }
 
 func (check *healthCheck) OnOpen(*loop.Target) { check.hasOpened = true }
 

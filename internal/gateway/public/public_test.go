@@ -156,7 +156,7 @@ func TestBackendOrderAndHealth(t *testing.T) {
 		}
 		p = newPool(record, p)
 		var order []string
-		for _, target := range p.selectTargets(locate) {
+		for _, target := range p.selectTargets(locate, false) {
 			order = append(order, target.Name)
 		}
 		if !slices.Equal(order, expected) || checkCounts["paused"] != 1 {

@@ -38,8 +38,9 @@ type Client interface {
 type Owner interface {
 	// CountNextTargets returns the number of backends that remain after the present one.
 	CountNextTargets() int
-	// ConnectNextTarget makes the present backend the last one if keepsPresent is set, and drops it otherwise.
-	ConnectNextTarget(keepsPresent bool)
+	// RenewTargets makes a published service's current backends the next ones, unless it has no other than the present one.
+	RenewTargets()
+	ConnectNextTarget()
 	// DiagnoseConnectTimeout explains why the present target has not answered.
 	DiagnoseConnectTimeout() *ovgatev1.Failure
 	GetGuestStatus() GuestStatus

@@ -20,6 +20,8 @@ type Limits struct {
 	// IdleClientTimeout replaces ClientTimeout for an idle session, unless IsDraining reports true.
 	IdleClientTimeout time.Duration
 	IsDraining        func() bool
+	// HostTimeout bounds the wait of a published client that alternates between backends on silent hosts.
+	HostTimeout time.Duration
 
 	// reserved is the sum of all accounts.
 	reserved atomic.Int64

@@ -56,7 +56,9 @@ type Session struct {
 	stream
 	// deadline is the time of the present state's timeout. connectDeadline ends all attempts to connect.
 	deadline, connectDeadline time.Duration
-	reason                    string
+	// waitStart is the time of WaitForGuest or of the end of a later pause, and otherwise zero.
+	waitStart time.Duration
+	reason    string
 	// guestFailure is the result that follows the guest's last bytes, unless it is nil.
 	guestFailure *ovgatev1.Failure
 	// takenCount is the latest result of countTakenBytes in GuestReset and Failed.
@@ -70,8 +72,8 @@ type Session struct {
 	isClientUnreachable bool
 	isEvicted           bool
 	hasRequestedCredit  bool
-	// isClientConnected is set if the client cannot try another gateway. While keepsSilentTargets is set, it returns to a backend that has not answered.
-	isClientConnected, keepsSilentTargets bool
+	// hasSilentTarget is set if a backend of a published session's present round has not answered.
+	hasSilentTarget bool
 }
 
 // Start enters Connecting, for at most timeout. The owner then connects to the first target.
@@ -84,8 +86,7 @@ func (s *Session) Start(client Client, owner Owner, account *Account, timeout, n
 // WaitForGuest follows Start if the client's connect has already succeeded. The session then waits
 // for a silent host as an open one does, and for acceptTimeout for an answer to its SYN.
 func (s *Session) WaitForGuest(now time.Duration) {
-	s.isClientConnected, s.keepsSilentTargets = true, true
-	s.connectDeadline = now + acceptTimeout
+	s.waitStart, s.connectDeadline = now, now+acceptTimeout
 }
 
 // State returns the present state.
@@ -98,8 +99,8 @@ func (s *Session) IsClientUnreachable() bool { return s.isClientUnreachable }
 // for another backend, or must first deliver the guest's complete stream.
 func (s *Session) FailAttempt(failure *ovgatev1.Failure, now time.Duration) {
 	switch {
-	case s.state == Connecting && s.owner.CountNextTargets() > 0 && now < s.connectDeadline:
-		s.startNextAttempt(false, now)
+	case s.state == Connecting && now < s.connectDeadline && s.findNextTarget():
+		s.startNextAttempt(now)
 	case s.state == Open && s.ToClient.HasEnded && (!s.IsFlushed() || !s.client.CanEnd()):
 		s.owner.AbortGuest()
 		s.guestFailure = failure

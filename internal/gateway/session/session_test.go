@@ -29,8 +29,8 @@ type script struct {
 	now, timerAt time.Duration
 	actions      []string
 
-	targetCount int
-	guestStatus GuestStatus
+	targetCount, backendCount int
+	guestStatus               GuestStatus
 	// unreachableSince is zero while the client answers.
 	unreachableSince time.Duration
 	queuedSize       int
@@ -45,6 +45,7 @@ type script struct {
 func newScript() *script {
 	s := &script{now: time.Second, targetCount: 1}
 	limits := &Limits{ClientTimeout: clientTimeout, IdleClientTimeout: idleClientTimeout, IsDraining: func() bool { return s.isDraining }}
+	limits.HostTimeout = 5 * time.Minute
 	s.Start(s, s, limits.GetAccount("tenant"), ConnectTimeout, s.now)
 	return s
 }
@@ -95,10 +96,14 @@ func (*script) ShrinkGuestWindow(int) bool    { return true }
 func (s *script) RecordSummary()              { s.summaryCount++ }
 func (s *script) Release(reason string)       { s.actions = append(s.actions, "release:"+reason) }
 
-func (s *script) ConnectNextTarget(keepsPresent bool) {
-	if !keepsPresent {
-		s.targetCount--
+func (s *script) RenewTargets() {
+	if s.backendCount > 1 {
+		s.targetCount += s.backendCount
 	}
+}
+
+func (s *script) ConnectNextTarget() {
+	s.targetCount--
 	s.isGuestClosed = false
 	s.actions = append(s.actions, "next-target")
 }
@@ -186,7 +191,8 @@ var events = map[string]func(*script){
 	"reachable":    func(s *script) { s.unreachableSince = 0 },
 	"draining":     func(s *script) { s.isDraining = true },
 	"backends":     func(s *script) { s.targetCount = 4 },
-	"two-backends": func(s *script) { s.targetCount = 2 },
+	"two-backends": func(s *script) { s.targetCount, s.backendCount = 2, 2 },
+	"new-backend":  func(s *script) { s.backendCount = 2 },
 	"published":    func(s *script) { s.WaitForGuest(s.now) },
 	"paused":       func(s *script) { s.guestStatus = GuestPaused },
 	"host-silent":  func(s *script) { s.guestStatus = GuestHostSilent },
@@ -302,7 +308,17 @@ func TestScripts(t *testing.T) {
 		"a published client waits for a silent host":   {"published host-silent 4m running 119s =>", "connected => Open"},
 		"a published client returns to a silent backend": {
 			"published two-backends 1900ms =>", "100ms => guest-rst next-target", "1900ms =>", "100ms => guest-rst next-target",
-			"fail => guest-rst next-target", "1m =>", "connected => Open",
+			"fail => guest-rst next-target", "1900ms =>", "connected => Open",
+		},
+		"a published client returns to a backend that has refused": {
+			"published two-backends fail => guest-rst next-target", "2s => guest-rst next-target",
+		},
+		"a published client tries a new backend": {"published 9s =>", "new-backend 1s => guest-rst next-target"},
+		"a round of refusals resets a published client": {
+			"published two-backends 2s fail fail => guest-rst next-target guest-rst next-target guest-rst next-target", "fail => guest-rst vm_gone Failed",
+		},
+		"a published client tries all silent hosts until the host timeout": {
+			"published two-backends host-silent 299s =>" + strings.Repeat(" guest-rst next-target", 149), "1s => guest-rst connection_refused Failed",
 		},
 		"a refusal moves on to the next backend": {"backends fail => guest-rst next-target", "connected fail => guest-rst vm_gone Failed"},
 		"a pause restarts the connect timeout":   {"paused 1m running 4900ms =>", "100ms => guest-rst connection_refused Failed"},

@@ -81,33 +81,58 @@ func (s *Session) OnTimer(now time.Duration) {
 }
 
 // startNextAttempt shares the remaining time among the remaining backends, so that each is tried.
-func (s *Session) startNextAttempt(keepsPresent bool, now time.Duration) {
+func (s *Session) startNextAttempt(now time.Duration) {
 	s.owner.AbortGuest()
 	s.startAttempt(now)
 	s.deadline = min(s.deadline, now+(s.connectDeadline-now)/time.Duration(s.owner.CountNextTargets()))
 	s.owner.ScheduleTimer(s.deadline)
-	s.owner.ConnectNextTarget(keepsPresent)
+	s.owner.ConnectNextTarget()
+}
+
+// findNextTarget reports whether a backend remains. A round that had a silent backend leads to another
+// one, since any backend may have started or joined the service meanwhile.
+func (s *Session) findNextTarget() bool {
+	if s.hasSilentTarget && s.owner.CountNextTargets() == 0 {
+		s.hasSilentTarget = false
+		s.owner.RenewTargets()
+	}
+	return s.owner.CountNextTargets() > 0
+}
+
+// recordSilentTarget takes the timeout of a published session's attempt.
+func (s *Session) recordSilentTarget(status GuestStatus, now time.Duration) {
+	s.hasSilentTarget = true
+	deadline := now + acceptTimeout
+	if s.findNextTarget() {
+		// The guest leg's own host timeout starts again with each attempt.
+		deadline = min(deadline, s.waitStart+s.account.limits.HostTimeout)
+	}
+	if status == GuestHostSilent {
+		s.connectDeadline = max(s.connectDeadline, deadline)
+	}
 }
 
 // checkAttempt moves to the next backend at s.deadline, and fails at s.connectDeadline. The host
 // timeout ends the waits that restart both.
 func (s *Session) checkAttempt(now time.Duration) {
-	status, hasNextTarget := s.owner.GetGuestStatus(), s.owner.CountNextTargets() > 0
-	isHostSilent, timeout := status == GuestHostSilent, ConnectTimeout
-	if s.isClientConnected {
-		timeout = acceptTimeout
+	status, isPublished := s.owner.GetGuestStatus(), s.waitStart != 0
+	if isPublished && now >= s.deadline && status != GuestPaused {
+		s.recordSilentTarget(status, now)
 	}
 	switch {
-	case status == GuestPaused || (s.isClientConnected && isHostSilent && !hasNextTarget):
-		s.connectDeadline = now + timeout
+	case status == GuestPaused:
+		s.connectDeadline = now + ConnectTimeout
+		if isPublished {
+			s.WaitForGuest(now)
+		}
 		s.startAttempt(now)
-	case now >= s.connectDeadline && s.keepsSilentTargets && isHostSilent:
-		// One more round leaves a single backend, for whose host the session can wait.
-		s.connectDeadline, s.keepsSilentTargets = now+timeout, false
-		s.startNextAttempt(false, now)
-	case now < s.connectDeadline && now >= s.deadline && hasNextTarget:
-		s.startNextAttempt(s.keepsSilentTargets, now)
-	case now >= s.connectDeadline || (now >= s.deadline && isHostSilent):
+	case now >= s.connectDeadline:
+		s.Fail(s.owner.DiagnoseConnectTimeout(), now)
+	case now >= s.deadline && s.owner.CountNextTargets() > 0:
+		s.startNextAttempt(now)
+	case now >= s.deadline && isPublished:
+		s.startAttempt(now)
+	case now >= s.deadline && status == GuestHostSilent:
 		// The client's next offer may have a working path to a host that is silent here.
 		s.Fail(s.owner.DiagnoseConnectTimeout(), now)
 	default:
