@@ -154,6 +154,7 @@ func (p *process) newIncarnation(ctx context.Context, listeners *sockets, end co
 		return nil, fmt.Errorf("leased ingress address: %w", err)
 	}
 	capacity, limits := p.config.computeLimits(p.descriptorLimit, func() bool { return inc.gate.getStatus().isDraining() })
+	limits.CountFreeSessions = func() int { return capacity - inc.gate.getStatus().sessionCount }
 	inc.gate = newGate(capacity)
 	inc.locations = newLocations(inc)
 	inc.peers.initialize()

@@ -1,7 +1,9 @@
 package published
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -12,12 +14,12 @@ import (
 )
 
 // createSilentVMs returns VMs on host-0 that drop the SYNs for echoPort, as a full accept queue does.
-func createSilentVMs(t *testing.T, count int) (c *harness.Cluster, names []string) {
+func createSilentVMs(t *testing.T, count int, flags ...string) (c *harness.Cluster, names []string) {
 	t.Helper()
 	testenv.RequireRoot(t)
 	nft := testenv.RequireProgram(t, "nft")
 	t.Parallel()
-	c = harness.Start(t, "--publish", "--controls", "1", "--gateways", "1")
+	c = harness.Start(t, append([]string{"--publish", "--controls", "1", "--gateways", "1"}, flags...)...)
 	for index := range count {
 		name := fmt.Sprint("silent-", index)
 		c.RunSim("vm", "create", name, "--kind", "linux", "--host", "host-0")
@@ -89,5 +91,45 @@ func TestWaitingClientReachesARestartedOrNewBackend(t *testing.T) {
 	c.RunOvgate("service", "backend", "add", "growth", "restarted")
 	for _, conn := range clients {
 		harness.RequireEcho(t, conn)
+	}
+}
+
+func TestWaitingClientsLeaveCapacityForOtherSessions(t *testing.T) {
+	const capacity = 20
+	c, names := createSilentVMs(t, 1, "--gateway-flag=--loops=1", fmt.Sprint("--gateway-flag=--max-sessions=", capacity))
+	c.RunSim("vm", "create", "server")
+	_, filtered := publishService(t, c, "filtered", echoPort, names, 1, "--health-interval", "0")
+	_, healthy := publishService(t, c, "healthy", echoPort, []string{"server"}, 1, "--health-interval", "0")
+	for range capacity {
+		conn := dialEndpoint(t, filtered[0])
+		if _, err := conn.Write([]byte("request")); err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	time.Sleep(5 * time.Second) // Every client waits that long.
+	waitForSessionCount(t, c, capacity/2)
+	for range capacity / 2 {
+		harness.RequireEcho(t, dialEndpoint(t, healthy[0]))
+	}
+	waitForSessionCount(t, c, capacity/2+capacity/4)
+	harness.RequireEcho(t, c.OpenEchoSession("server", "gateway-0"))
+}
+
+func TestDrainWaitsOnlyForClosedClientsWithARequest(t *testing.T) {
+	c, names := createSilentVMs(t, 1)
+	c.StartLinuxEchoServer(names[0])
+	_, endpoints := publishService(t, c, "filtered", echoPort, names, 1, "--health-interval", "0")
+	empty, withRequest := dialEndpoint(t, endpoints[0]), dialEndpoint(t, endpoints[0])
+	_, err := withRequest.Write([]byte("request"))
+	if err = errors.Join(err, withRequest.CloseWrite(), empty.Close()); err != nil {
+		t.Fatal(err)
+	}
+	waitForSessionCount(t, c, 2)
+	c.RunOvgate("gateway", "drain", "gateway-0")
+	waitForSessionCount(t, c, 1)
+	c.RunSim("vm", "exec", names[0], "--", testenv.RequireProgram(t, "nft"), "delete table ip cut")
+	if reply, err := io.ReadAll(withRequest); err != nil || string(reply) != "request" {
+		t.Errorf("the reply is %q with error %v, expected the request", reply, err)
 	}
 }

@@ -97,6 +97,16 @@ func (leg *plainLeg) readInput(size int) {
 	}
 }
 
+func (leg *plainLeg) IsStreamEmpty() bool {
+	// In this order, no byte can arrive between the two checks. Unlike a read, poll leaves a pending error.
+	events := []unix.PollFd{{Fd: leg.descriptor, Events: unix.POLLRDHUP}}
+	if _, err := unix.Poll(events, 0); err != nil || events[0].Revents&unix.POLLRDHUP == 0 {
+		return false
+	}
+	unreadCount, err := unix.IoctlGetUint32(leg.Descriptor(), unix.SIOCINQ)
+	return err == nil && unreadCount == 0
+}
+
 // CloseAfterFin relies on Linux, which keeps the received bytes of a socket that was reset.
 func (leg *plainLeg) CloseAfterFin() bool {
 	if !rawsocket.HasReceivedFin(leg.Descriptor()) {

@@ -256,6 +256,8 @@ func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
 	return leg.isOpen()
 }
 
+func (*tlsLeg) IsStreamEmpty() bool { return false }
+
 // CloseAfterFin is always false, because a frame ends the stream.
 func (*tlsLeg) CloseAfterFin() bool { return false }
 

@@ -26,6 +26,8 @@ type Client interface {
 	// End tells the client the session's result, which is success if failure is nil. It reports
 	// whether the connection must stay open until the client closes it.
 	End(failure *ovgatev1.Failure) (mustLinger bool)
+	// IsStreamEmpty reports whether a TCP FIN has arrived without any byte. It requires a session that is not open yet.
+	IsStreamEmpty() bool
 	// CloseAfterFin reports whether a TCP FIN has ended the stream of a lost client. If so, the leg
 	// still passes on the rest of that stream as credit arrives, reports no further loss, and then closes.
 	CloseAfterFin() bool

@@ -22,6 +22,8 @@ type Limits struct {
 	IsDraining        func() bool
 	// HostTimeout bounds the wait of a published client that alternates between backends on silent hosts.
 	HostTimeout time.Duration
+	// CountFreeSessions returns the number of further sessions that the incarnation can admit.
+	CountFreeSessions func() int
 
 	// reserved is the sum of all accounts.
 	reserved atomic.Int64
@@ -34,6 +36,8 @@ type Limits struct {
 type Account struct {
 	limits   *Limits
 	reserved atomic.Int64
+	// overdueCount is the number of the tenant's published sessions that connect beyond ConnectTimeout.
+	overdueCount atomic.Int64
 }
 
 // GetAccount returns the same Account for every call with one tenant.

@@ -74,6 +74,8 @@ type Session struct {
 	hasRequestedCredit  bool
 	// hasSilentTarget is set if a backend of a published session's present round has not answered.
 	hasSilentTarget bool
+	// isOverdue is set while Account.overdueCount includes the session.
+	isOverdue bool
 }
 
 // Start enters Connecting, for at most timeout. The owner then connects to the first target.
@@ -84,7 +86,7 @@ func (s *Session) Start(client Client, owner Owner, account *Account, timeout, n
 }
 
 // WaitForGuest follows Start if the client's connect has already succeeded. The session then waits
-// for a silent host as an open one does, and for acceptTimeout for an answer to its SYN.
+// for a silent host as an open one does, and for acceptTimeout for an answer to its SYN, while admitLongWait allows.
 func (s *Session) WaitForGuest(now time.Duration) {
 	s.waitStart, s.connectDeadline = now, now+acceptTimeout
 }
@@ -148,6 +150,7 @@ func (s *Session) Evict(failure *ovgatev1.Failure, linger, now time.Duration) {
 func (s *Session) OnGuestConnected(now time.Duration) {
 	if s.state == Connecting {
 		s.ToGuest.LastProgress, s.ToClient.LastProgress = now, now
+		s.setOverdue(false)
 		s.restoreGuestWindow()
 		s.enterState(Open, now)
 		if s.isDiscarding {
@@ -385,6 +388,7 @@ func (s *Session) abandon(reason string) {
 func (s *Session) release() {
 	s.state = Closed
 	s.client.Close()
+	s.setOverdue(false)
 	s.releaseMemory()
 	s.owner.Release(s.reason)
 }

@@ -36,16 +36,17 @@ type script struct {
 	queuedSize       int
 	summaryCount     int
 	requestCount     int
+	freeSessionCount int
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
-	hasUnreadFin                   bool
+	hasUnreadFin, isStreamEmpty    bool
 }
 
 func newScript() *script {
-	s := &script{now: time.Second, targetCount: 1}
+	s := &script{now: time.Second, targetCount: 1, freeSessionCount: 1}
 	limits := &Limits{ClientTimeout: clientTimeout, IdleClientTimeout: idleClientTimeout, IsDraining: func() bool { return s.isDraining }}
-	limits.HostTimeout = 5 * time.Minute
+	limits.HostTimeout, limits.CountFreeSessions = 5*time.Minute, func() int { return s.freeSessionCount }
 	s.Start(s, s, limits.GetAccount("tenant"), ConnectTimeout, s.now)
 	return s
 }
@@ -62,6 +63,7 @@ func (*script) SendCredit(int, int)    {}
 func (s *script) RequestCredit(int)    { s.requestCount++ }
 func (*script) ReclaimCredit(int) bool { return false }
 func (s *script) GetQueuedSize() int   { return s.queuedSize }
+func (s *script) IsStreamEmpty() bool  { return s.isStreamEmpty }
 func (s *script) CanEnd() bool         { return !s.isPlain || s.queuedSize == 0 }
 
 func (s *script) GetSilence() (time.Duration, bool) {
@@ -182,6 +184,8 @@ var events = map[string]func(*script){
 	},
 
 	"plain":        func(s *script) { s.isPlain = true },
+	"empty-stream": func(s *script) { s.isStreamEmpty = true },
+	"full":         func(s *script) { s.freeSessionCount = 0 },
 	"unread-fin":   func(s *script) { s.hasUnreadFin = true },
 	"queued-more":  func(s *script) { s.queuedSize = 2 },
 	"blocked":      func(s *script) { s.isBlocked = true },
@@ -215,6 +219,9 @@ func (s *script) runSteps(t *testing.T, steps string) string {
 	}
 	if s.summaryCount > 1 || (s.state == Closed && (s.summaryCount == 0 || !s.isGuestClosed || !s.isClientClosed)) {
 		t.Errorf("after %q: %d summaries, guest closed %t, client closed %t", steps, s.summaryCount, s.isGuestClosed, s.isClientClosed)
+	}
+	if count := s.account.overdueCount.Load(); s.state != Connecting && s.state != Failed && count != 0 {
+		t.Errorf("after %q: overdueCount is %d, expected 0", steps, count)
 	}
 	if s.state != previous {
 		s.actions = append(s.actions, stateNames[s.state])
@@ -313,7 +320,14 @@ func TestScripts(t *testing.T) {
 		"a published client returns to a backend that has refused": {
 			"published two-backends fail => guest-rst next-target", "2s => guest-rst next-target",
 		},
-		"a published client tries a new backend": {"published 9s =>", "new-backend 1s => guest-rst next-target"},
+		"a published client tries a new backend":         {"published 9s =>", "new-backend 1s => guest-rst next-target"},
+		"a published client waits 5 s at a full gateway": {"published full 4900ms =>", "100ms => guest-rst connection_refused Failed"},
+		"a waiting published client yields to later sessions": {
+			"plain published 1m =>", "full 250ms => guest-rst connection_refused release:connection_refused Closed",
+		},
+		"a full gateway keeps the published client of a paused VM": {"published 1m paused full 4m running 4s =>", "connected => Open"},
+		"an empty stream holds up no drain":                        {"published empty-stream 1m =>", "draining 250ms => guest-rst connection_refused Failed"},
+		"a drain keeps a published client's request":               {"published draining 119s =>", "connected => Open"},
 		"a round of refusals resets a published client": {
 			"published two-backends 2s fail fail => guest-rst next-target guest-rst next-target guest-rst next-target", "fail => guest-rst vm_gone Failed",
 		},

@@ -112,6 +112,30 @@ func (s *Session) recordSilentTarget(status GuestStatus, now time.Duration) {
 	}
 }
 
+// admitLongWait reports whether a published session may continue to connect. Beyond ConnectTimeout, a
+// tenant has as many such sessions as remain free, so they yield to every other session.
+func (s *Session) admitLongWait(now time.Duration) bool {
+	limits, elapsed := s.account.limits, now-s.waitStart
+	if s.setOverdue(elapsed >= ConnectTimeout); !s.isOverdue {
+		return true
+	}
+	// TCP does not tell a close from a half-close. Without a byte to deliver, neither holds up a drain.
+	if limits.IsDraining() && s.client.IsStreamEmpty() {
+		return false
+	}
+	return s.account.overdueCount.Load() <= int64(limits.CountFreeSessions())
+}
+
+func (s *Session) setOverdue(isOverdue bool) {
+	switch {
+	case isOverdue && !s.isOverdue:
+		s.account.overdueCount.Add(1)
+	case !isOverdue && s.isOverdue:
+		s.account.overdueCount.Add(-1)
+	}
+	s.isOverdue = isOverdue
+}
+
 // checkAttempt moves to the next backend at s.deadline, and fails at s.connectDeadline. The host
 // timeout ends the waits that restart both.
 func (s *Session) checkAttempt(now time.Duration) {
@@ -126,7 +150,7 @@ func (s *Session) checkAttempt(now time.Duration) {
 			s.WaitForGuest(now)
 		}
 		s.startAttempt(now)
-	case now >= s.connectDeadline:
+	case now >= s.connectDeadline || (isPublished && !s.admitLongWait(now)):
 		s.Fail(s.owner.DiagnoseConnectTimeout(), now)
 	case now >= s.deadline && s.owner.CountNextTargets() > 0:
 		s.startNextAttempt(now)
