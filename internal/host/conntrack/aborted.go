@@ -3,42 +3,107 @@ package conntrack
 import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/model"
 )
 
-// abortedSweepCount sweeps outlast a SYN cookie, which Linux accepts for up to two minutes.
-const abortedSweepCount = 5
+const (
+	// abortedSweepCount sweeps outlast a SYN cookie, which Linux accepts for up to two minutes.
+	abortedSweepCount = 5
+	// maxEncodedAbortCount bounds one gateway's records in a handoff. Only the newest ones matter: a
+	// gateway that opens connections hears this host, and gets a lost RST at its next retransmission.
+	maxEncodedAbortCount = 2048
+)
 
 // abortRecord outlasts the entry of its connection.
 type abortRecord struct {
-	initialSequence     seqnum.Value
+	initialSequence, gatewayAck seqnum.Value
+	// serialNumber counts the records of one gateway address.
+	serialNumber        uint32
 	remainingSweepCount uint8
+	// requiresMatch limits the record to segments with its numbers. One from a handoff or a file may be older
+	// than the key's present connection, and a RST that precedes the gateway's first segment may be a firewall's.
+	requiresMatch bool
+}
+
+func (table *Table) addAbort(key Key, record abortRecord) {
+	if table.aborted == nil {
+		table.aborted, table.abortCounts = map[Key]abortRecord{}, map[[4]byte]uint32{}
+	}
+	table.abortCounts[key.Gateway]++
+	record.serialNumber = table.abortCounts[key.Gateway]
+	table.aborted[key] = record
+}
+
+// appendAbort encodes record as an entry that an agent without flagAborted removes at its next Sweep.
+func appendAbort(buffer []byte, key Key, record abortRecord) []byte {
+	return appendRecord(buffer, key, entry{
+		incarnation: model.IncarnationID(record.initialSequence)<<32 | model.IncarnationID(record.gatewayAck),
+		flags:       flagAborted | flagDisowned | flagsClosed,
+		idleCount:   idleSweepCount + maxProbeCount + record.remainingSweepCount,
+	})
+}
+
+func decodeAbort(value entry) abortRecord {
+	return abortRecord{
+		initialSequence:     seqnum.Value(value.incarnation >> 32),
+		gatewayAck:          seqnum.Value(value.incarnation),
+		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), abortedSweepCount),
+		requiresMatch:       true,
+	}
+}
+
+func (table *Table) appendAborts(buffer []byte) []byte {
+	for key, record := range table.aborted {
+		if table.abortCounts[key.Gateway]-record.serialNumber < maxEncodedAbortCount {
+			buffer = appendAbort(buffer, key, record)
+		}
+	}
+	return buffer
+}
+
+func (table *Table) addMissingAborts(saved *Table) {
+	for key, record := range saved.aborted {
+		if _, found := table.aborted[key]; !found {
+			table.addAbort(key, record)
+		}
+	}
 }
 
 // TrackAbort takes a guest's segment before TrackOutbound, and records it if it is the RST of a socket that has
 // received data. If the gateway misses that RST, its retransmission can match a SYN cookie, and the
-// guest would read the data again on a new socket.
-func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) {
+// guest would read the data again on a new socket. It returns the encoding of a new record, or nil.
+func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (encoded []byte) {
 	if !flags.Contains(header.TCPFlagRst | header.TCPFlagAck) {
-		return
+		return nil
 	}
-	value := table.entries[key]
+	value, found := table.entries[key]
 	// A firewall's RST for an old duplicate has old numbers.
-	isCurrent := value.hasGatewayNumbers && value.gatewayAck.LessThanEq(sequence) && (value.guestAck == 0 || value.guestAck.LessThanEq(ack))
-	if !isCurrent || value.isDead() || ack == value.initialSequence+1 {
-		return
+	isOld := value.hasGatewayNumbers && sequence.LessThan(value.gatewayAck) || value.guestAck != 0 && ack.LessThan(value.guestAck)
+	if !found || isOld || value.isDead() || ack == value.initialSequence+1 {
+		return nil
 	}
-	if table.aborted == nil {
-		table.aborted = map[Key]abortRecord{}
+	if previous, found := table.aborted[key]; found && !previous.requiresMatch {
+		return nil
 	}
-	table.aborted[key] = abortRecord{initialSequence: value.initialSequence, remainingSweepCount: abortedSweepCount}
+	record := abortRecord{initialSequence: value.initialSequence, gatewayAck: value.gatewayAck, remainingSweepCount: abortedSweepCount}
+	if !value.hasGatewayNumbers {
+		record.gatewayAck, record.requiresMatch = sequence, true
+	}
+	table.addAbort(key, record)
+	return appendAbort(nil, key, record)
 }
 
 // RejectAfterAbort reports whether the owner must answer a gateway's segment as a closed port would,
 // instead of delivering it. A SYN with another sequence number begins a new connection.
-func (table *Table) RejectAfterAbort(key Key, flags header.TCPFlags, sequence seqnum.Value) bool {
+func (table *Table) RejectAfterAbort(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) bool {
 	record, isAborted := table.aborted[key]
 	if isAborted && flags.Contains(header.TCPFlagSyn) && sequence != record.initialSequence {
 		delete(table.aborted, key)
+		return false
+	}
+	// A segment that matches the cookie has one of these numbers, and one of a later connection has neither.
+	if record.requiresMatch && !flags.Contains(header.TCPFlagSyn) && ack != record.gatewayAck && sequence != record.initialSequence+1 {
 		return false
 	}
 	return isAborted && !flags.Contains(header.TCPFlagRst)

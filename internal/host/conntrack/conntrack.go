@@ -53,6 +53,8 @@ const (
 	flagDisowned
 	// flagUnansweredACK encodes hasUnansweredACK of a dead connection. No entry has it.
 	flagUnansweredACK
+	// flagAborted encodes an abortRecord. No entry has it.
+	flagAborted
 	flagsClosed = flagGatewayFin | flagGuestFin
 )
 
@@ -92,8 +94,10 @@ func (value entry) isDisowned() bool { return value.flags&flagDisowned != 0 }
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
 	entries map[Key]entry
-	// aborted holds the connections that TrackAbort has recorded on this host.
+	// aborted holds the connections that TrackAbort has recorded.
 	aborted map[Key]abortRecord
+	// abortCounts holds the last abortRecord.serialNumber of each gateway address.
+	abortCounts map[[4]byte]uint32
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -301,7 +305,7 @@ func AppendConnection(buffer []byte, key Key, incarnation model.IncarnationID) [
 
 // Encode returns the encoding of all connections. Encodings may be concatenated; the later record of a key wins.
 func (table *Table) Encode() []byte {
-	buffer := make([]byte, 0, RecordSize*len(table.entries))
+	buffer := table.appendAborts(make([]byte, 0, RecordSize*len(table.entries)))
 	for key, value := range table.entries {
 		buffer = appendRecord(buffer, key, value)
 	}
@@ -316,6 +320,10 @@ func (table *Table) Decode(data []byte) error {
 	for ; len(data) > 0; data = data[RecordSize:] {
 		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
 		value := entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16] &^ flagUnansweredACK, idleCount: data[17]}
+		if value.flags&flagAborted != 0 {
+			table.addAbort(key, decodeAbort(value))
+			continue
+		}
 		value.hasUnansweredACK = value.isDead() && data[16]&flagUnansweredACK != 0
 		table.setEntry(key, value)
 	}
@@ -327,6 +335,7 @@ func (table *Table) Decode(data []byte) error {
 func (table *Table) AddUnverified(data []byte) error {
 	var saved Table
 	err := saved.Decode(data)
+	table.addMissingAborts(&saved)
 	for key, value := range saved.entries {
 		if _, found := table.entries[key]; !found && !value.isDisowned() {
 			table.setEntry(key, entry{incarnation: value.incarnation, flags: (value.flags & flagsClosed) | flagUnverified, idleCount: idleSweepCount})

@@ -1,9 +1,13 @@
 package datapath
 
 import (
+	"context"
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/statefile"
 )
 
 func TestRetransmissionDoesNotReachAGuestThatHasAborted(t *testing.T) {
@@ -66,4 +70,32 @@ func TestDuplicatesOfAnEndedConnectionDoNotReachTheListener(t *testing.T) {
 			checkDelivery(first, 5001, 20, true)
 		})
 	}
+}
+
+func TestAbortOutlastsARestartOfTheAgent(t *testing.T) {
+	directory, isSnapshotTaken, hasStopped := t.TempDir(), make(chan struct{}), make(chan struct{})
+	path, _ := newRecordedPath(t)
+	path.plane.State = statefile.New(directory)
+	path.plane.State.MarkGatewaysChanged()
+	ctx, stopWriter := context.WithCancel(t.Context())
+	go func() {
+		defer close(hasStopped)
+		path.plane.State.Run(ctx, statefile.Source{
+			ListConnections: func() []*ovgatev1.VMConnections { close(isSnapshotTaken); return nil },
+			EncodeGateways:  func() *ovgatev1.GatewayDocuments { return nil },
+		}, func(err error) { t.Error(err) })
+	}()
+	receiveValue(t, isSnapshotTaken)
+	request := newSegment(ingressAddress, testVM.Address, 100)
+	path.receiveDatagram(path.encodeDatagram(request))
+	path.attached.SendPackets([][]byte{guestSegment{ack: 110, flags: header.TCPFlagRst}.encode()})
+	stopWriter()
+	receiveValue(t, hasStopped)
+
+	restarted := newTestPath(t, NewMemoryPort(func([][]byte) { t.Error("the guest has received the request again") }), nil)
+	restarted.plane.State = statefile.New(directory)
+	_, err := restarted.plane.State.Load()
+	requireSuccess(t, err)
+	restarted.attached.restoreConnections()
+	restarted.receiveDatagram(restarted.encodeDatagram(request))
 }

@@ -106,7 +106,7 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
 			sequence := seqnum.Value(inbound.TCP.SequenceNumber())
-			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags(), sequence) {
+			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags(), sequence, seqnum.Value(inbound.TCP.AckNumber())) {
 				attached.repeatGuestReset(inbound)
 				continue
 			}

@@ -188,7 +188,8 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 		batch.liveKey, batch.liveIncarnation, batch.isCaching = conntrack.Key{}, batch.attached.connections.GetIncarnation(key), false
 		return false
 	}
-	batch.attached.connections.TrackAbort(key, flags, seqnum.Value(outbound.TCP.SequenceNumber()), ack)
+	abort := batch.attached.connections.TrackAbort(key, flags, seqnum.Value(outbound.TCP.SequenceNumber()), ack)
+	batch.attached.plane.State.AddConnections(batch.attached.vm.ID, abort)
 	incarnation, isDead := batch.attached.connections.TrackOutbound(key, flags)
 	if !isDead {
 		batch.liveIncarnation = incarnation

@@ -1,0 +1,71 @@
+package conntrack
+
+import (
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// abortFirstRequest resets a request at sequence number 100 with acknowledgment number 500, after a reply of 20 bytes.
+func abortFirstRequest(table *Table, key Key) (encoded []byte) {
+	table.TrackInbound(key, 1, header.TCPFlagSyn)
+	table.TrackSYN(key, 99)
+	table.TrackGatewayNumbers(key, 100, 500)
+	encoded = table.TrackAbort(key, header.TCPFlagRst|header.TCPFlagAck, 520, 110)
+	table.TrackOutbound(key, header.TCPFlagRst|header.TCPFlagAck)
+	return encoded
+}
+
+func TestDecodedAbortRejectsOnlyItsOwnConnection(t *testing.T) {
+	var source, fromHandoff, fromFile Table
+	key := Key{GuestPort: 80}
+	if err := fromFile.AddUnverified(abortFirstRequest(&source, key)); err != nil {
+		t.Fatal(err)
+	}
+	if err := fromHandoff.Decode(source.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	for name, table := range map[string]*Table{"handoff": &fromHandoff, "file": &fromFile} {
+		if !table.RejectAfterAbort(key, header.TCPFlagAck, 100, 500) || table.RejectAfterAbort(key, header.TCPFlagAck, 7000, 9000) {
+			t.Errorf("%s: expected RejectAfterAbort for the request, and not for a later connection", name)
+		}
+		for range abortedSweepCount {
+			table.Sweep()
+		}
+		if size := len(table.Encode()); size != 0 {
+			t.Errorf("%s: the encoding has %d bytes after the cookie's lifetime, expected 0", name, size)
+		}
+	}
+}
+
+func TestAbortBeforeTheFirstSegmentOnANewHost(t *testing.T) {
+	var table Table
+	key := Key{GuestPort: 80}
+	if err := table.Decode(AppendConnection(nil, key, 1)); err != nil {
+		t.Fatal(err)
+	}
+	table.TrackAbort(key, header.TCPFlagRst|header.TCPFlagAck, 500, 110)
+	if !table.RejectAfterAbort(key, header.TCPFlagAck, 100, 500) || table.RejectAfterAbort(key, header.TCPFlagAck, 100, 600) {
+		t.Error("expected RejectAfterAbort only if the gateway would have accepted the RST")
+	}
+	if table.TrackAbort(Key{GuestPort: 81}, header.TCPFlagRst|header.TCPFlagAck, 500, 110) != nil {
+		t.Error("a RST without a connection has a record")
+	}
+}
+
+func TestEncodingHasTheNewestAbortsOfEachGateway(t *testing.T) {
+	var source, destination Table
+	cutOffKey := Key{Gateway: [4]byte{1}}
+	abortFirstRequest(&source, cutOffKey)
+	for port := range uint16(2 * maxEncodedAbortCount) {
+		abortFirstRequest(&source, Key{GatewayPort: port})
+	}
+	if err := destination.Decode(source.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	for key, expected := range map[Key]bool{cutOffKey: true, {GatewayPort: maxEncodedAbortCount}: true, {GatewayPort: maxEncodedAbortCount - 1}: false} {
+		if destination.RejectAfterAbort(key, header.TCPFlagAck, 100, 500) != expected {
+			t.Errorf("RejectAfterAbort(%v) is %t, expected %t", key, !expected, expected)
+		}
+	}
+}
