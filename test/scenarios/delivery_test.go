@@ -177,6 +177,13 @@ func TestPublishedPortKeepsUrgentBytesInTheStream(t *testing.T) {
 	}
 }
 
+func dropInput(t *testing.T, user *net.TCPConn) {
+	controlSocket(t, user, func(descriptor int) error {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
+}
+
 func TestVanishedPublishedClientsEndAtTheClientTimeout(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
@@ -189,10 +196,7 @@ func TestVanishedPublishedClientsEndAtTheClientTimeout(t *testing.T) {
 		user := dial()
 		server := g.accept(t)
 		start := time.Now()
-		controlSocket(t, user, func(descriptor int) error {
-			dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-			return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-		})
+		dropInput(t, user)
 		_, err := io.WriteString(server, output)
 		require(t, errors.Join(err, server.SetReadDeadline(start.Add(clientTimeout+3*time.Second))))
 		checks[name] = runAsync(func() error {
@@ -205,6 +209,26 @@ func TestVanishedPublishedClientsEndAtTheClientTimeout(t *testing.T) {
 	for name, check := range checks {
 		if err := check(); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestGuestThatOnlyWritesIsResetAfterOneClientTimeout(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const clientTimeout = 10 * time.Second
+	c := startCluster(t, "--publish", "--client-timeout", clientTimeout.String())
+	g := createGuest(t, c, "box")
+	controlSocket(t, g.listener, limitReceiveBuffer)
+	user := publishGuest(t, c, g.name)()
+	server := g.accept(t)
+	_, err := user.Write(make([]byte, 30_000))
+	require(t, errors.Join(err, user.CloseWrite()))
+	waitUntilAcknowledged(t, user)
+	dropInput(t, user)
+	for start := time.Now(); err == nil; time.Sleep(100 * time.Millisecond) {
+		if _, err = io.WriteString(server, "status"); time.Since(start) > 2*clientTimeout {
+			t.Fatalf("the guest has no reset after twice the client timeout of %s", clientTimeout)
 		}
 	}
 }

@@ -72,6 +72,8 @@ type Session struct {
 	isClientUnreachable bool
 	isEvicted           bool
 	hasRequestedCredit  bool
+	// hasWrittenInOutage is set if the guest wrote without being blocked while the client timeout ran.
+	hasWrittenInOutage bool
 	// hasSilentTarget is set if a backend of a published session's present round has not answered.
 	hasSilentTarget bool
 	// isOverdue is set while Account.overdueCount includes the session.
@@ -288,9 +290,11 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 		s.release()
 	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
 		s.reason = reasonClientTimeout
+		// A guest whose writes have been blocked may read as soon as they are discarded.
+		s.hasWrittenInOutage = s.hasGuestWrittenSince(now-s.account.limits.ClientTimeout) && !s.mayBlockGuest()
 		s.continueWithoutClient(now)
-		if s.state == Orphaned && s.account.limits.IsDraining() {
-			s.setDeadline(now) // The client has held up the drain for its timeout already.
+		if s.state == Orphaned && (s.hasWrittenInOutage || s.account.limits.IsDraining()) {
+			s.setDeadline(now) // The outage counts toward the timeout of checkProgress.
 		}
 	case loss == LossTimeout:
 		s.abandon(reasonClientTimeout)

@@ -152,6 +152,7 @@ func (s *script) closeGuest(isReset bool) {
 var events = map[string]func(*script){
 	"connected":    func(s *script) { s.OnGuestConnected(s.now) },
 	"guest-data":   func(s *script) { s.OnGuestData([]byte("reply"), s.now) },
+	"guest-bulk":   func(s *script) { s.OnGuestData(make([]byte, s.ToClient.window.Size()), s.now) },
 	"guest-fin":    func(s *script) { s.OnGuestFin(s.now) },
 	"ack-data":     func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), false, s.now) },
 	"ack-all":      func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), s.ToGuest.HasEnded, s.now) },
@@ -363,6 +364,15 @@ func TestScripts(t *testing.T) {
 		},
 		"a complete upload outlasts its client's timeout": {
 			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
+		},
+		"a guest that only writes waits for one client timeout": {
+			"connected data fin unreachable 1m guest-data 1m => guest-data guest-fin data Orphaned", "guest-data 1s => guest-rst release:client_timeout Closed",
+		},
+		"a guest that writes and reads gets the upload after the client timeout": {
+			"connected data unreachable 1m guest-data 50s ack-data data fin 10s guest-data 100s => guest-data data guest-data guest-fin Orphaned",
+		},
+		"a guest that the outage has blocked gets time to read": {
+			"connected data fin unreachable 1s blocked guest-bulk 3m => guest-data guest-fin Orphaned",
 		},
 		"a complete upload of an ovgate client holds up a drain for one client timeout": {
 			"connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
