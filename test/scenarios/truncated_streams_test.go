@@ -161,3 +161,20 @@ func TestResetAfterFinReachesAClientThatOnlyWrites(t *testing.T) {
 	}
 	waitUntilNoSessions(t, c)
 }
+
+func TestPublishedReaderWithAClosedWindowGetsTheBytesBeforeAGuestsReset(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const size, stepSize, stepCount = 300_000, 100, 130
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	user, server := openPublished(t, c, g.name), g.accept(t)
+	_, download := newTransfers(user, server)
+	require(t, download.send(size))
+	abortAfterAcknowledgment(t, server)
+	// These reads take 13 s, and are too small to open the window.
+	require(t, download.receiveSlowly(stepSize, stepCount))
+	require(t, download.receive(size-stepSize*stepCount))
+	requireSocketReset(t, user)
+	waitUntilNoSessions(t, c)
+}

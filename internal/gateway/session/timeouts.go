@@ -31,7 +31,7 @@ func (s *Session) enterState(state State, now time.Duration) {
 	timeout := s.account.limits.ClientTimeout
 	switch state {
 	case GuestReset:
-		timeout, s.takenCount = guestResetTimeout, s.countTakenBytes()
+		timeout, s.takenCount = s.getResetTimeout(), s.countTakenBytes()
 		s.schedulePoll(now)
 	case GuestClosing:
 		timeout = guestFinTimeout
@@ -43,6 +43,15 @@ func (s *Session) enterState(state State, now time.Duration) {
 	}
 	s.state = state
 	s.setDeadline(now + timeout)
+}
+
+// getResetTimeout returns the time without progress that ends GuestReset. A published client's window
+// opens only in large steps, so it gets the short timeout only if it writes and may never read.
+func (s *Session) getResetTimeout() time.Duration {
+	if s.isPublished() && (s.ToGuest.Queued() == 0 || s.ToGuest.HasEnded) {
+		return max(guestResetTimeout, s.account.limits.ClientTimeout)
+	}
+	return guestResetTimeout
 }
 
 func (s *Session) setDeadline(deadline time.Duration) {
@@ -139,7 +148,7 @@ func (s *Session) setOverdue(isOverdue bool) {
 // checkAttempt moves to the next backend at s.deadline, and fails at s.connectDeadline. The host
 // timeout ends the waits that restart both.
 func (s *Session) checkAttempt(now time.Duration) {
-	status, isPublished := s.owner.GetGuestStatus(), s.waitStart != 0
+	status, isPublished := s.owner.GetGuestStatus(), s.isPublished()
 	if isPublished && now >= s.deadline && status != GuestPaused {
 		s.recordSilentTarget(status, now)
 	}

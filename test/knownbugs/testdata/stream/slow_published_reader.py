@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest sends 300 kB, sees all of it acknowledged, and resets. A published client reads 800 bytes every 100 ms for 15 s.
+"""A guest sends 300 kB, sees all of it acknowledged, and resets. A published client reads 800 bytes and writes one every 100 ms for 15 s.
 
 CONTROL=1: the client reads 4,000 bytes every 100 ms.
 """
@@ -28,6 +28,8 @@ def count_bytes(endpoint):
             size, read_count = size + len(chunk), read_count + 1
             if read_count < SLOW_READ_COUNT:
                 time.sleep(0.1)
+                with contextlib.suppress(ConnectionError):
+                    connection.send(b"x")
     return size
 
 
