@@ -21,6 +21,6 @@
 
 **Also fixed.** `ReadFrom` took an error that wraps `io.EOF` for an orderly end. A `CloseWrite` after a `Write` that `Abort` had interrupted could send a FIN before the reset.
 
-**Cost.** A new frame type. If a guest's abort is lost, and the VM then migrates or the agent's record of about 2 minutes ends, the RST for the client's later FIN still counts as success.
+**Cost.** A new frame type. A lost abort needed [a further fix](bug-success-after-lost-abort.md).
 
 **Tests.** `scenarios.TestGuestsLossReachesAClientThatDoesNotRead`, `session.TestScripts`, `client.TestCloseWriteDuringAbortSendsNoFin` and `client.TestReadFromReportsAWrappedEOF`.

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"math"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -59,8 +60,8 @@ func (c *Conn) handleReset(in *incoming) {
 	case c.state == stateTimeWait:
 	case in.sequence == receive.next && receive.hasFin && c.send.queue.Len() == 0 && !in.flags.Contains(header.TCPFlagAck):
 		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
-		// answers the ACK of a resume, which changes nothing, or the FIN, which completes the connection.
-		receive.repeatsLeft = 0
+		// answers a probe or the ACK of a resume, which changes nothing, or the FIN, which completes the connection.
+		receive.repeatsLeft, c.keepaliveAt = 0, math.MaxInt64
 		if c.send.isFinQueued {
 			c.finishConnection(stateClosed, nil)
 		}

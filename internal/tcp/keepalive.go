@@ -13,7 +13,7 @@ import (
 const (
 	// keepaliveDelay is the guest's silence before the first keepalive probe.
 	keepaliveDelay = time.Minute
-	// halfClosedKeepaliveDelay applies after the gateway's FIN, when netfilter in the guest keeps the
+	// halfClosedKeepaliveDelay applies after either FIN, when netfilter in the guest keeps the
 	// connection for only 60 s (nf_conntrack_tcp_timeout_close_wait).
 	halfClosedKeepaliveDelay = 20 * time.Second
 	// keepaliveInterval exceeds Linux's tcp_invalid_ratelimit of 500 ms.
@@ -28,7 +28,7 @@ const (
 // confirmConnection takes an acceptable segment with a current acknowledgment as proof that the guest has the connection.
 func (c *Conn) confirmConnection(now time.Duration) {
 	c.keepaliveAt = now + keepaliveDelay
-	if c.send.hasSentFin {
+	if c.send.hasSentFin || c.receive.hasFin {
 		c.keepaliveAt = now + halfClosedKeepaliveDelay
 	}
 	if c.send.isUnconfirmed {
@@ -41,12 +41,16 @@ func (c *Conn) confirmConnection(now time.Duration) {
 // Owner.OnTimeout if the previous probe had no answer. The owner calls it every few seconds. It
 // reports whether a probe is due.
 //
-// After its FIN, a guest may close and forget its socket. The RST for a probe would then end a
-// session whose client is still reading, so there is none.
+// After the guest's FIN, a probe only makes the host repeat a lost abort while it still has the record.
+// A guest that has closed in order need not answer, and its RST ends the probes.
 func (c *Conn) KeepAlive(now time.Duration) bool {
 	s := &c.send
-	if now < c.keepaliveAt || c.state != stateSynchronized || c.isPaused || c.receive.hasFin || s.queue.Len() > 0 || len(s.flights) > 0 {
+	if now < c.keepaliveAt || c.state != stateSynchronized || c.isPaused || s.queue.Len() > 0 || len(s.flights) > 0 {
 		return false
+	}
+	if c.receive.hasFin {
+		s.isProbeDue, c.keepaliveAt = true, now+halfClosedKeepaliveDelay
+		return true
 	}
 	isUnanswered := s.probeCount > 0
 	s.isProbeDue, s.probeCount = true, 1

@@ -26,15 +26,24 @@ func TestKeepaliveFindsALostSocket(t *testing.T) {
 	s.expect("closed: the guest reset the connection")
 }
 
-func TestNoKeepaliveInAPauseOrAfterTheGuestsFin(t *testing.T) {
-	paused, finished := connect(t), connect(t)
-	paused.Pause(paused.now)
-	finished.inject(ack|fin, 0, 0, nil, nil)
-	finished.expect("fin, A 0+0 ack 1")
+func TestNoKeepaliveInAPause(t *testing.T) {
+	s := connect(t)
+	s.Pause(s.now)
 	for range 2 {
-		paused.expectKeepalive(time.Hour, "")
-		finished.expectKeepalive(time.Hour, "")
+		s.expectKeepalive(time.Hour, "")
 	}
+}
+
+func TestKeepaliveAfterTheGuestsFinEndsNoOrderlyConnection(t *testing.T) {
+	s := connect(t)
+	s.inject(ack|fin, 0, 0, nil, nil)
+	s.expect("fin, A 0+0 ack 1")
+	for range 100 {
+		s.expectKeepalive(19*time.Second, "")
+		s.expectKeepalive(time.Second, "A -1+0 ack 1")
+	}
+	s.inject(rst, 1, 0, nil, nil)
+	s.expectKeepalive(time.Hour, "")
 }
 
 func TestHandshakeAckIsRepeatedUntilTheGuestAnswers(t *testing.T) {

@@ -217,6 +217,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		r.next, r.edge = r.next+1, r.edge+1
 		r.reassembly = nil
 		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
+		c.keepaliveAt = now + halfClosedKeepaliveDelay
 		c.restart = nil
 		c.owner.OnFin()
 	}

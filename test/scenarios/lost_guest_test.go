@@ -79,3 +79,29 @@ func TestGuestsLossReachesAClientThatDoesNotRead(t *testing.T) {
 		})
 	}
 }
+
+// The agent's record of the abort ends at some time, after which the client's FIN would lead to success.
+func TestLostAbortAfterTheGuestsFinReachesAnIdleClient(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	user, server := openWithLibrary(t, c.NewClient(client.Options{}), g.name), g.accept(t)
+	upload, download := newTransfers(user, server)
+	require(t, upload.send(1000))
+	require(t, upload.receive(1))
+	require(t, download.sendAndClose(0))
+	waitUntilAcknowledged(t, server)
+	c.RunSim("fault", "partition", "host-0", "gateways")
+	abortAfterAcknowledgment(t, server)
+	time.Sleep(100 * time.Millisecond)
+	c.RunSim("fault", "heal")
+	conn := user.endpoint.(*client.Conn)
+	err := waitForResult(t, time.Minute, func() error {
+		<-conn.Done()
+		return conn.Err()
+	})
+	if client.GetCode(err) != client.CodeConnectionReset {
+		t.Errorf("the session ended with %v, expected connection_reset", err)
+	}
+}

@@ -10,6 +10,9 @@ import (
 const (
 	// abortedSweepCount sweeps outlast a SYN cookie, which Linux accepts for up to two minutes.
 	abortedSweepCount = 5
+	// halfClosedSweepCount applies between the guest's FIN and the gateway's, when only the record tells an abort
+	// from an orderly close. It is three times the default host timeout, for which a gateway may be cut off.
+	halfClosedSweepCount = 30
 	// maxEncodedAbortCount bounds one gateway's records in a handoff. Only the newest ones matter: a
 	// gateway that opens connections hears this host, and gets a lost RST at its next retransmission.
 	maxEncodedAbortCount = 2048
@@ -48,7 +51,7 @@ func decodeAbort(value entry) abortRecord {
 	return abortRecord{
 		initialSequence:     seqnum.Value(value.incarnation >> 32),
 		gatewayAck:          seqnum.Value(value.incarnation),
-		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), abortedSweepCount),
+		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), halfClosedSweepCount),
 		requiresMatch:       true,
 	}
 }
@@ -87,6 +90,9 @@ func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seq
 		return nil
 	}
 	record := abortRecord{initialSequence: value.initialSequence, gatewayAck: value.gatewayAck, remainingSweepCount: abortedSweepCount}
+	if value.flags&flagsClosed == flagGuestFin {
+		record.remainingSweepCount = halfClosedSweepCount
+	}
 	if !value.hasGatewayNumbers {
 		record.gatewayAck, record.requiresMatch = sequence, true
 	}

@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"testing"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
@@ -67,5 +68,21 @@ func TestEncodingHasTheNewestAbortsOfEachGateway(t *testing.T) {
 		if destination.RejectAfterAbort(key, header.TCPFlagAck, 100, 500) != expected {
 			t.Errorf("RejectAfterAbort(%v) is %t, expected %t", key, !expected, expected)
 		}
+	}
+}
+
+func TestAbortAfterTheGuestsFinOutlastsTheHostTimeout(t *testing.T) {
+	var source, destination Table
+	key := Key{GuestPort: 80}
+	source.TrackInbound(key, 1, header.TCPFlagSyn)
+	source.TrackOutbound(key, header.TCPFlagFin|header.TCPFlagAck)
+	if err := destination.Decode(source.TrackAbort(key, header.TCPFlagRst|header.TCPFlagAck, 500, 110)); err != nil {
+		t.Fatal(err)
+	}
+	for range 5 * time.Minute / SweepInterval {
+		destination.Sweep()
+	}
+	if !destination.RejectAfterAbort(key, header.TCPFlagAck, 109, 500) {
+		t.Error("the record has ended within 5 min")
 	}
 }
