@@ -8,6 +8,6 @@
 
 **Failed attempt.** If only an exit had caused the forwarding, the host asked the gateways and the directory, and deleted the VM while they had it as the owner. The independent test of that fix then deleted a living VM: after a completed migration to a destination that has not started its guest, the source looks the same. A deletion is final, and the refusal ends with the forwarding, so the attempt is undone. It stays for a libvirt domain whose destination has stated that it has no copy.
 
-**Next.** Ask the destination whether it has a prepared process, or keep QEMU's `postmigrate` status in the follower's record.
+**Fix.** The source [asks the destination](bug-deletion-on-the-source.md), and deletes the VM if that has no process for it.
 
-**Tests.** `hosts/qemu_delete_refused.py` in `test/knownbugs` shows the bug, and `TestUnusualRuns/deletion_on_the_source` in `test/qemu` the attempt's regression.
+**Tests.** `TestDeletionAfterAnUnusedOffer` in `test/qemu`, and `TestUnusualRuns/deletion_on_the_source` for the attempt's regression.

@@ -13,6 +13,7 @@
 //	evidence.go  whether a connection from a file is dead
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions
+//	destination.go whether a migration's destination has the guest of a VM to delete
 //
 // Lock order: the locks of package qemu, Agent.eventMutex, then as in package datapath, where Agent.mutex is the table's lock.
 package host
@@ -59,6 +60,7 @@ type Agent struct {
 	controls     *feed.Client
 	subscription *feed.Subscription
 	answers      answerWaiters
+	guestQueries guestQueries
 	state        *statefile.File
 	deletions    deletionFiles
 	followers    *qemu.Set
@@ -100,6 +102,7 @@ func Start(ctx context.Context, config Config, options Options) (*Agent, error) 
 		announcerSignal: wait.NewSignal(),
 		reporterSignal:  wait.NewSignal(),
 		answers:         answerWaiters{waiters: map[*answerWaiter]bool{}},
+		guestQueries:    guestQueries{pending: map[guestQueryKey]chan bool{}},
 		handoffs:        map[model.VMID][]byte{},
 		gateways:        newGatewayRecords(),
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -166,7 +167,11 @@ func (agent followerAgent) GetGuestMAC(id model.VMID) net.HardwareAddr {
 }
 
 func (agent followerAgent) StopVM(ctx context.Context, id model.VMID) error {
-	return agent.endVM(ctx, "stop", id, func(now time.Time, known model.Location) error { return agent.table.Stop(now, id, known) })
+	known, err := agent.findUnattachedLocation(ctx, id)
+	if err != nil {
+		return err
+	}
+	return agent.endVM(ctx, "stop", id, func(now time.Time) error { return agent.table.Stop(now, id, known) })
 }
 
 // qemuService implements QEMUService.
@@ -227,6 +232,9 @@ func (service qemuService) WithdrawQEMU(_ context.Context, request *ovgatev1.Wit
 	follower, err := service.findFollower(request.VmId)
 	if err == nil {
 		err = follower.Withdraw()
+	} else if errors.Is(err, ErrNotFound) {
+		id, _ := model.ParseVMID(request.VmId) // findFollower has validated it.
+		err = service.agent.followers.WithdrawAfterExit(id)
 	}
 	return respond(&ovgatev1.WithdrawQEMUResponse{}, err)
 }

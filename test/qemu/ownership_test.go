@@ -84,19 +84,6 @@ func (s *scenario) testConnectionAfterOffer(t *testing.T) {
 	killProcess(t, source.pid)
 }
 
-func (s *scenario) testDeletionOnTheSource(t *testing.T) {
-	source, destination := s.guest, s.guest.prepareMigration(t, faultNone, "-S")
-	source.startBlackout(t, destination)
-	source.switchOver(t, "completed")
-	destination.waitForStatus(t, "query-status", "paused")
-	killProcess(t, source.pid)
-	source.host.waitForRole(t, "forwarding")
-	requireRefusal(t, source.host.newAgentCommand("delete", s.vmID), "belongs to host")
-	destination.execute(t, "cont", "")
-	s.guest = destination
-	s.requireOwner(t, destination.host)
-}
-
 func (s *scenario) testOtherProcessOnTheSource(t *testing.T) {
 	h := s.getOtherHost(s.guest.host)
 	killProcess(t, h.agentPID)

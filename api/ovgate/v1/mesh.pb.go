@@ -109,6 +109,8 @@ type MeshMessage struct {
 	//	*MeshMessage_GrantRequest
 	//	*MeshMessage_RequestedGrant
 	//	*MeshMessage_AbandonedDomain
+	//	*MeshMessage_GuestQuery
+	//	*MeshMessage_GuestReply
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -394,6 +396,24 @@ func (x *MeshMessage) GetAbandonedDomain() *AbandonedDomain {
 	return nil
 }
 
+func (x *MeshMessage) GetGuestQuery() *GuestQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_GuestQuery); ok {
+			return x.GuestQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetGuestReply() *GuestReply {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_GuestReply); ok {
+			return x.GuestReply
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -509,6 +529,14 @@ type MeshMessage_AbandonedDomain struct {
 	AbandonedDomain *AbandonedDomain `protobuf:"bytes,64,opt,name=abandoned_domain,json=abandonedDomain,proto3,oneof"`
 }
 
+type MeshMessage_GuestQuery struct {
+	GuestQuery *GuestQuery `protobuf:"bytes,65,opt,name=guest_query,json=guestQuery,proto3,oneof"`
+}
+
+type MeshMessage_GuestReply struct {
+	GuestReply *GuestReply `protobuf:"bytes,66,opt,name=guest_reply,json=guestReply,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -562,6 +590,10 @@ func (*MeshMessage_GrantRequest) isMeshMessage_Body() {}
 func (*MeshMessage_RequestedGrant) isMeshMessage_Body() {}
 
 func (*MeshMessage_AbandonedDomain) isMeshMessage_Body() {}
+
+func (*MeshMessage_GuestQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_GuestReply) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1463,6 +1495,122 @@ func (x *GrantRequest) GetRunId() []byte {
 	return nil
 }
 
+// GuestQuery goes from the source of a QEMU migration to its destination, before the source deletes the VM.
+type GuestQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The last epoch that the source knows to have used or reserved.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuestQuery) Reset() {
+	*x = GuestQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuestQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuestQuery) ProtoMessage() {}
+
+func (x *GuestQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
+func (*GuestQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GuestQuery) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *GuestQuery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GuestQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// GuestReply answers the GuestQuery with the same nonce.
+type GuestReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender has a QEMU process for the VM, or has offered it to a third host at a later epoch.
+	MayHaveGuest  bool `protobuf:"varint,2,opt,name=may_have_guest,json=mayHaveGuest,proto3" json:"may_have_guest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuestReply) Reset() {
+	*x = GuestReply{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuestReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuestReply) ProtoMessage() {}
+
+func (x *GuestReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
+func (*GuestReply) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GuestReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *GuestReply) GetMayHaveGuest() bool {
+	if x != nil {
+		return x.MayHaveGuest
+	}
+	return false
+}
+
 // SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1475,7 +1623,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1635,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1648,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1530,7 +1678,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1690,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1703,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1592,7 +1740,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1752,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1765,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1651,7 +1799,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1811,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1824,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1696,7 +1844,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1856,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1869,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1748,7 +1896,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1908,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1921,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1808,7 +1956,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\x82\x0e\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xf6\x0e\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1838,7 +1986,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnections\x12>\n" +
 	"\rgrant_request\x18> \x01(\v2\x17.ovgate.v1.GrantRequestH\x00R\fgrantRequest\x12<\n" +
 	"\x0frequested_grant\x18? \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erequestedGrant\x12G\n" +
-	"\x10abandoned_domain\x18@ \x01(\v2\x1a.ovgate.v1.AbandonedDomainH\x00R\x0fabandonedDomainB\x06\n" +
+	"\x10abandoned_domain\x18@ \x01(\v2\x1a.ovgate.v1.AbandonedDomainH\x00R\x0fabandonedDomain\x128\n" +
+	"\vguest_query\x18A \x01(\v2\x15.ovgate.v1.GuestQueryH\x00R\n" +
+	"guestQuery\x128\n" +
+	"\vguest_reply\x18B \x01(\v2\x15.ovgate.v1.GuestReplyH\x00R\n" +
+	"guestReplyB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -1889,7 +2041,16 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\":\n" +
 	"\fGrantRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\fR\x05runId\"P\n" +
+	"\x06run_id\x18\x02 \x01(\fR\x05runId\"M\n" +
+	"\n" +
+	"GuestQuery\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"H\n" +
+	"\n" +
+	"GuestReply\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
+	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"r\n" +
@@ -1930,7 +2091,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -1951,16 +2112,18 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*AbandonedDomain)(nil),     // 16: ovgate.v1.AbandonedDomain
 	(*DomainConnections)(nil),   // 17: ovgate.v1.DomainConnections
 	(*GrantRequest)(nil),        // 18: ovgate.v1.GrantRequest
-	(*SilenceQuery)(nil),        // 19: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 20: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 21: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 22: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 23: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 24: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 25: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 26: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 27: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 28: ovgate.v1.Location
+	(*GuestQuery)(nil),          // 19: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 20: ovgate.v1.GuestReply
+	(*SilenceQuery)(nil),        // 21: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 22: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 23: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 24: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 25: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 26: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 27: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 28: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 29: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 30: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -1968,40 +2131,42 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	19, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	20, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	22, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	25, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	23, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	24, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	21, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	22, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	24, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	27, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	25, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	26, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	26, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	27, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	21, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	28, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	29, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	23, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	25, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	27, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
 	17, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
 	18, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	25, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	27, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
 	16, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	25, // 27: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	25, // 28: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	28, // 29: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 30: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	28, // 31: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	28, // 32: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	25, // 33: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	20, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	27, // 29: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	27, // 30: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	30, // 31: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 32: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	30, // 33: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	30, // 34: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	27, // 35: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -2039,6 +2204,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_GrantRequest)(nil),
 		(*MeshMessage_RequestedGrant)(nil),
 		(*MeshMessage_AbandonedDomain)(nil),
+		(*MeshMessage_GuestQuery)(nil),
+		(*MeshMessage_GuestReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2046,7 +2213,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,3 +48,8 @@ func (table *Table) ApplySpareGrant(now time.Time, spare model.Grant) (isApplied
 	table.runVM(now, record, max(spare.Epoch, record.location.Epoch))
 	return true
 }
+
+// ExcludeDestination records that the destination of the VM's pause has no copy of the guest, which allows Delete after the exit of its process.
+func (table *Table) ExcludeDestination(id model.VMID) {
+	table.getRecord(id).isDestinationExcluded = true
+}

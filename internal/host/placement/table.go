@@ -84,6 +84,8 @@ type record struct {
 	isUnconfirmed bool
 	// isOutcomeOpen marks a RoleForwarding that only an answer or a process's exit has caused. The hypervisor may still end the migration here.
 	isOutcomeOpen bool
+	// isDestinationExcluded is set once the destination of location is known not to have the guest.
+	isDestinationExcluded bool
 	// isStop marks a deletion that leaves the VM's record in the directory.
 	isStop bool
 	// isAccepted is set once a gateway or the directory has accepted location.
@@ -407,7 +409,7 @@ func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
 // restarts. Only known, the newest location that the gateways and the directory have, then tells the owner.
 func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
 	// The source's process also exits after a migration that the destination has not announced yet.
-	if record := table.getRecord(id); record.role == RoleForwarding && record.preparedEpoch == 0 {
+	if record := table.getRecord(id); record.role == RoleForwarding && record.preparedEpoch == 0 && !record.isDestinationExcluded {
 		return newDeletionRefusal(record.location)
 	}
 	return table.endRun(now, id, expectedEpoch, known)

@@ -20,7 +20,7 @@ const (
 	grantRequestInterval = 200 * time.Millisecond
 )
 
-// departure is a guest that has left this host for one whose grant is void. That happens if a domain migrates with
+// departure is a guest that may have left this host for another one. The grant of that host is void if a domain migrates with
 // an old offer, and if the source of a QEMU migration continues after the destination has stated further epochs.
 type departure struct {
 	record    *ovgatev1.QEMURecord
@@ -60,13 +60,49 @@ func (set *Set) RemoveDeparture(id model.VMID) {
 	delete(set.departures, id)
 }
 
-// retireRecord takes the record of an exited QEMU process. Its file stays if the guest may continue on its source.
+// retireRecord takes the record of an exited QEMU process. Its file stays if the guest may continue on its source or its destination.
 func (set *Set) retireRecord(record *ovgatev1.QEMURecord) error {
-	if record.ReceivedOffer == nil {
+	if record.ReceivedOffer == nil && record.Destination == nil {
 		return set.RemoveRecord(record)
 	}
 	set.AddDeparture(record)
 	return nil
+}
+
+// FindOutstandingOffer returns the record of a plain QEMU process whose guest may have left under its offer, or nil.
+func (set *Set) FindOutstandingOffer(id model.VMID) *ovgatev1.QEMURecord {
+	set.mutex.Lock()
+	f, left := set.byID[id], set.departures[id]
+	set.mutex.Unlock()
+	var record *ovgatev1.QEMURecord
+	switch {
+	case f != nil && (f.HasEnded() || f.GetState() != StateRunning):
+		record = f.GetRecord()
+	case f == nil && left != nil && !set.Agent.GetEntry(id).IsPresent():
+		record = left.record
+	}
+	if record.GetDestination() == nil || record.Domain != nil {
+		return nil
+	}
+	return record
+}
+
+// WithdrawAfterExit is Follower.Withdraw for a VM whose process has exited.
+func (set *Set) WithdrawAfterExit(id model.VMID) error {
+	return set.runCommand(func() error {
+		record := set.FindOutstandingOffer(id)
+		if record == nil || set.byID[id] != nil {
+			return fmt.Errorf("no QEMU process is attached for VM %s, and no offer is outstanding: %w", id, placement.ErrNotFound)
+		}
+		if err := set.RemoveRecord(record); err != nil {
+			return err
+		}
+		set.RemoveDeparture(id)
+		return set.Agent.UpdateTable(func(table *placement.Table, _ time.Time) error {
+			table.ExcludeDestination(id)
+			return nil
+		})
+	})
 }
 
 // RemoveExpiredDepartures does not wait for a command in progress. Call it periodically.

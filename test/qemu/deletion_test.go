@@ -1,0 +1,66 @@
+package qemu
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// testDeletionOnTheSource migrates to a destination that does not start its guest, and so announces nothing.
+func (s *scenario) testDeletionOnTheSource(t *testing.T) {
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone, "-S")
+	h := source.host
+	requireRefusedDeletion := func() {
+		t.Helper()
+		if requireRefusal(t, h.newAgentCommand("delete", s.vmID), "belongs to host"); t.Failed() {
+			t.FailNow()
+		}
+	}
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForStatus(t, "query-status", "paused")
+	destination.host.waitForListing(t, "paused")
+	requireRefusedDeletion()
+	killProcess(t, source.pid)
+	h.waitForRole(t, "forwarding")
+	requireRefusedDeletion()
+	killProcess(t, h.agentPID)
+	h.startAgent(t)
+	requireRefusedDeletion()
+	killProcess(t, destination.host.agentPID)
+	requireRefusedDeletion()
+	destination.host.startAgent(t)
+	killProcess(t, h.agentPID)
+	requireNoError(t, os.RemoveAll(h.getPath("/qemu")))
+	h.startAgent(t)
+	requireRefusedDeletion()
+	destination.execute(t, "cont", "")
+	s.guest = destination
+	s.requireOwner(t, destination.host)
+}
+
+func TestDeletionAfterAnUnusedOffer(t *testing.T) {
+	t.Parallel()
+	for name, hasAgent := range map[string]bool{"destination answers": true, "destination is down": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t)
+			h, other := s.guest.host, s.getOtherHost(s.guest.host)
+			requireSuccess(t, h.newAgentCommand("offer", s.vmID, "--to", other.name+"="+other.address+":6081"))
+			s.session.waitForEcho(t, time.Now())
+			s.guest.execute(t, "stop", "")
+			h.waitForRole(t, "paused")
+			killProcess(t, s.guest.pid)
+			h.waitForRole(t, "forwarding")
+			if !hasAgent {
+				killProcess(t, other.agentPID)
+				requireRefusal(t, h.newAgentCommand("delete", s.vmID), "ovgated host withdraw")
+				requireSuccess(t, h.newAgentCommand("withdraw", s.vmID))
+			}
+			requireSuccess(t, h.newAgentCommand("delete", s.vmID))
+			harness.WaitUntil(t, waitTimeout, s.session.checkVMGone)
+		})
+	}
+}
