@@ -12,6 +12,6 @@
 
 **Cost.** A restore no longer returns exactly to its backup for such a port; P2 ranks higher. The order of uses relies on the control nodes' clocks. A gateway's report can now unpublish a service, where it could only quarantine free ports.
 
-**Left.** Gateways keep this in memory. If none outlives the rollback, nobody knows the later use. One that started during the outage serves the backup's publication until another's report is stored.
+**Left.** Gateways kept this only in memory, until [a later fix](bug-port-uses-lost-with-gateways.md).
 
 **Tests.** `TestRollbackGivesNoPublicPortToAnotherService`, `TestPortChangesTenantsBetweenStreamsOnlyAfterItsQuarantine`.

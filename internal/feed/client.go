@@ -36,6 +36,8 @@ type ClientConfig struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Credentials, unless nil, keep the signed revocations that a Subscription receives.
 	Credentials *pki.Credentials
+	// PortUsePath, unless empty, is a gateway's PortUseFile.
+	PortUsePath string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

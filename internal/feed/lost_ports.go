@@ -6,12 +6,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
 // The store may have rolled back between two streams. So a gateway remembers the service that last
 // had each public port, published or in quarantine, until a record of the next stream accounts for that
-// use. Meanwhile it reports the port as lost, and serves no other service on it.
+// use. Meanwhile it reports the port as lost, and serves no other service on it. A file passes
+// the uses to the node's next incarnation.
+
+// portSaveInterval bounds the age of a published port's saved time of use.
+const portSaveInterval = 30 * time.Second
 
 // ViolatesQuarantine reports whether the named service got the port of publication without regard to another service's use.
 func ViolatesQuarantine(tenant, service string, publication *ovgatev1.Publication, use *ovgatev1.ReleasedPort) bool {
@@ -23,21 +29,32 @@ type portHolder struct {
 	isPublished bool
 }
 
+func (holder portHolder) getUse(confirmedAt time.Time) *ovgatev1.ReleasedPort {
+	if !holder.isPublished {
+		return holder.use
+	}
+	use := proto.CloneOf(holder.use)
+	use.LastUseUnixMs = confirmedAt.UnixMilli()
+	return use
+}
+
 // portTracker is owned by Subscription.Run, except for lost.
 type portTracker struct {
 	// holders has the records of the current stream, and unconfirmed those of earlier ones that it has not accounted for.
 	holders     map[uint32]portHolder
 	unconfirmed map[uint32]*ovgatev1.ReleasedPort
 	lost        atomic.Pointer[[]*ovgatev1.ReleasedPort]
+
+	expiredUseUnixMs int64
+	// hasUnsavedUse and savedAt, an offset from Subscription.origin, decide when the file is written.
+	hasUnsavedUse bool
+	savedAt       time.Duration
 }
 
 // endStream takes the time, on the control plane's clock, at which the stream's records were last confirmed.
 func (tracker *portTracker) endStream(confirmedAt time.Time) {
 	for port, holder := range tracker.holders {
-		if holder.isPublished {
-			holder.use.LastUseUnixMs = confirmedAt.UnixMilli()
-		}
-		tracker.unconfirmed[port] = holder.use
+		tracker.unconfirmed[port] = holder.getUse(confirmedAt)
 	}
 	clear(tracker.holders)
 }
@@ -54,6 +71,7 @@ func (tracker *portTracker) applyPublication(record *ovgatev1.PublicationRecord)
 	}
 	delete(tracker.unconfirmed, port)
 	tracker.holders[port] = portHolder{use: &ovgatev1.ReleasedPort{Port: port, Tenant: record.Tenant, Service: record.Service, Lost: true}, isPublished: true}
+	tracker.hasUnsavedUse = true
 	return true
 }
 
@@ -63,6 +81,7 @@ func (tracker *portTracker) applyRelease(released *ovgatev1.ReleasedPort) bool {
 	if released.LastUseUnixMs >= use.GetLastUseUnixMs() {
 		delete(tracker.unconfirmed, released.Port)
 		tracker.holders[released.Port] = portHolder{use: released}
+		tracker.hasUnsavedUse = true
 	}
 	return use.GetLost()
 }
@@ -77,6 +96,32 @@ func (tracker *portTracker) removeHolder(port uint32, isPublished bool) {
 // publishLostPorts needs a complete snapshot.
 func (tracker *portTracker) publishLostPorts() {
 	tracker.lost.Store(new(slices.Collect(maps.Values(tracker.unconfirmed))))
+}
+
+// listUses returns the uses whose quarantine has not ended. It takes the time as endStream does.
+func (tracker *portTracker) listUses(confirmedAt time.Time) (uses []*ovgatev1.ReleasedPort) {
+	for _, use := range tracker.unconfirmed {
+		if use.LastUseUnixMs > tracker.expiredUseUnixMs {
+			uses = append(uses, use)
+		}
+	}
+	for _, holder := range tracker.holders {
+		uses = append(uses, holder.getUse(confirmedAt))
+	}
+	return uses
+}
+
+// savePortUses needs a complete snapshot. It waits for the first heartbeat, which gives the time of the uses.
+func (subscription *Subscription) savePortUses(now time.Duration) {
+	tracker := &subscription.ports
+	isDue := tracker.hasUnsavedUse || now-tracker.savedAt >= portSaveInterval
+	if !isDue || subscription.portFile == nil || subscription.controlOrigin.Load() == 0 {
+		return
+	}
+	tracker.hasUnsavedUse, tracker.savedAt = false, now
+	if uses := tracker.listUses(subscription.getConfirmedTime()); len(uses) > 0 {
+		subscription.portFile.queueUses(uses)
+	}
 }
 
 // ListLostPorts returns the uses of public ports that the store does not account for. The caller must not modify them.

@@ -19,3 +19,10 @@ func TestPortChangesTenantsBetweenStreamsOnlyAfterItsQuarantine(t *testing.T) {
 		}
 	}
 }
+
+func TestUseIsSavedUntilItsQuarantineHasEnded(t *testing.T) {
+	tracker := portTracker{unconfirmed: map[uint32]*ovgatev1.ReleasedPort{80: {Port: 80, LastUseUnixMs: 5000}, 81: {Port: 81, LastUseUnixMs: 5001}}, expiredUseUnixMs: 5000}
+	if uses := tracker.listUses(time.Now()); len(uses) != 1 || uses[0].Port != 81 {
+		t.Errorf("the saved uses are %v, expected that of port 81", uses)
+	}
+}

@@ -73,6 +73,9 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.confirmedAt.Store(max(receiver.confirmedAt.Load(), heartbeat.SentAtNs-heartbeat.StalenessNs))
 		receiver.controlOrigin.Store(heartbeat.ControlTimeUnixNs - int64(now))
 	}
+	if receiver.snapshotApplied {
+		receiver.savePortUses(now)
+	}
 	if hasNewRevision && receiver.handler.OverlayRevisionChanged != nil {
 		receiver.handler.OverlayRevisionChanged()
 	}
@@ -132,6 +135,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 	case *ovgatev1.FeedRecord_QuarantineEnd:
 		receiver.ports.removeHolder(body.QuarantineEnd, false)
+	case *ovgatev1.FeedRecord_ExpiredPortUseUnixMs:
+		receiver.ports.expiredUseUnixMs = body.ExpiredPortUseUnixMs
 	case *ovgatev1.FeedRecord_RevocationList:
 		if credentials := receiver.client.config.Credentials; credentials != nil {
 			credentials.KeepRevocationList(body.RevocationList)

@@ -88,6 +88,8 @@ type Subscription struct {
 	drains   map[string]uint64
 
 	ports portTracker
+	// portFile is nil without ClientConfig.PortUsePath.
+	portFile *portFile
 	// revocationsLost is notified while the store lacks a revocation that this node has saved.
 	revocationsLost  wait.Signal
 	access           accessSet
@@ -107,6 +109,9 @@ func NewSubscription(client *Client, handler Handler, interceptor Interceptor) *
 		client: client, handler: handler, interceptor: interceptor, timing: hostTiming, origin: time.Now(),
 		hosts: map[string]uint64{}, overlays: map[uint32]uint64{}, drains: map[string]uint64{},
 		ports: portTracker{holders: map[uint32]portHolder{}, unconfirmed: map[uint32]*ovgatev1.ReleasedPort{}}, revocationsLost: wait.NewSignal(),
+	}
+	if path := client.config.PortUsePath; path != "" {
+		subscription.portFile = &portFile{path: path, logger: client.config.Logger, changed: wait.NewSignal()}
 	}
 	if handler.Location != nil {
 		subscription.timing = gatewayTiming
@@ -128,6 +133,11 @@ func (subscription *Subscription) GetContactAge() time.Duration {
 // local monotonic clock. A heartbeat's delay makes it earlier, and before the first one it is in 1970.
 func (subscription *Subscription) GetControlTime() time.Time {
 	return time.Unix(0, subscription.controlOrigin.Load()).Add(subscription.readClock())
+}
+
+// getConfirmedTime returns the time of the last contact with the store's quorum, on the control plane's clock.
+func (subscription *Subscription) getConfirmedTime() time.Time {
+	return time.Unix(0, subscription.controlOrigin.Load()+subscription.confirmedAt.Load())
 }
 
 // OverlayRevision returns the store revision up to which the handler has applied every overlay.
@@ -167,12 +177,18 @@ func (subscription *Subscription) Run(ctx context.Context) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { subscription.reportLostRevocations(ctx) })
+	if file := subscription.portFile; file != nil {
+		for _, use := range file.loadUses() {
+			subscription.ports.unconfirmed[use.Port] = use
+		}
+		reporter.Go(func() { file.runWriter(ctx) })
+	}
 	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		conn := connections[(firstIndex+number)%uint64(len(connections))]
 		receiver := &streamReceiver{Subscription: subscription, number: number, startTime: time.Now(), gaps: newGapTracker(), revocations: map[string]int64{}, controlNames: map[string]bool{}}
 		err := receiver.followStream(ctx, conn)
-		subscription.ports.endStream(time.Unix(0, subscription.controlOrigin.Load()+subscription.confirmedAt.Load()))
+		subscription.ports.endStream(subscription.getConfirmedTime())
 		if receiver.snapshotApplied {
 			retryDelay = initialRetryDelay
 		}

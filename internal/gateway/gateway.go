@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -79,6 +80,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	p.controls = feed.NewClient(feed.ClientConfig{
 		Controls:    config.Controls,
 		Credentials: credentials,
+		PortUsePath: filepath.Join(config.Credentials, feed.PortUseFile),
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
 		DialContext: options.DialContext,
 	})

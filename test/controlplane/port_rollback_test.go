@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/test/harness"
 )
 
@@ -67,6 +70,45 @@ func TestRollbackGivesNoPublicPortToAnotherService(t *testing.T) {
 			publishWhenFree("new-1", "20001", 15*time.Second)
 			test.requireRefusal("in quarantine", "service", "publish", "old-0", "--public-port=20002")
 			harness.WaitUntil(t, harness.IOTimeout, checkGreeting)
+		})
+	}
+}
+
+func TestPortQuarantineOutlastsARollbackAndEveryGatewayProcess(t *testing.T) {
+	t.Parallel()
+	for source, saveStore := range map[string]func(webTest) func(){"backup": webTest.takeBackup, "disk": webTest.copyDisk} {
+		t.Run(source, func(t *testing.T) {
+			test := startWebTest(t, "--publish")
+			for _, name := range []string{"kept", "lost", "other"} {
+				test.RunOvgate("service", "create", name, "--overlay=default", "--port=79", "--backend=web")
+			}
+			test.RunOvgate("service", "publish", "kept", "--public-port=20000")
+			rollBack := saveStore(test)
+			test.RunOvgate("service", "publish", "lost", "--public-port=20001")
+			getPath := func(gateway string) string {
+				return filepath.Join(test.GetNodeFlag(gateway, "credentials"), feed.PortUseFile)
+			}
+			harness.WaitUntil(t, harness.IOTimeout, func() error {
+				if content, _ := os.ReadFile(getPath("gateway-0")); strings.Count(string(content), `"port"`) != 2 {
+					return fmt.Errorf("gateway-0 has saved %q, expected two ports", content)
+				}
+				return nil
+			})
+			test.RunSim("node", "kill", "gateways")
+			requireSuccess(t, os.WriteFile(getPath("gateway-1"), []byte("damaged"), 0o600))
+
+			rollBack()
+			// No running node knows the lost use, so the store accepts this until a gateway reports it.
+			test.RunOvgate("service", "publish", "other", "--public-port=20001")
+			test.RunSim("node", "start", "gateways")
+			harness.WaitUntil(t, harness.IOTimeout, func() error {
+				if listed := test.RunOvgate("service", "list"); strings.Contains(listed, "20001") || !strings.Contains(listed, "20000") {
+					return fmt.Errorf("the services are %q, expected only the public port 20000", listed)
+				}
+				return nil
+			})
+			test.requireRefusal("in quarantine", "service", "publish", "other", "--public-port=20001")
+			test.RunOvgate("service", "publish", "lost", "--public-port=20001")
 		})
 	}
 }

@@ -278,6 +278,7 @@ type FeedRecord struct {
 	//	*FeedRecord_RevocationList
 	//	*FeedRecord_ReleasedPort
 	//	*FeedRecord_QuarantineEnd
+	//	*FeedRecord_ExpiredPortUseUnixMs
 	Body          isFeedRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,6 +429,15 @@ func (x *FeedRecord) GetQuarantineEnd() uint32 {
 	return 0
 }
 
+func (x *FeedRecord) GetExpiredPortUseUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_ExpiredPortUseUnixMs); ok {
+			return x.ExpiredPortUseUnixMs
+		}
+	}
+	return 0
+}
+
 type isFeedRecord_Body interface {
 	isFeedRecord_Body()
 }
@@ -484,6 +494,11 @@ type FeedRecord_QuarantineEnd struct {
 	QuarantineEnd uint32 `protobuf:"varint,23,opt,name=quarantine_end,json=quarantineEnd,proto3,oneof"`
 }
 
+type FeedRecord_ExpiredPortUseUnixMs struct {
+	// Every use of a public port up to this time has had its quarantine.
+	ExpiredPortUseUnixMs int64 `protobuf:"varint,24,opt,name=expired_port_use_unix_ms,json=expiredPortUseUnixMs,proto3,oneof"`
+}
+
 func (*FeedRecord_Node) isFeedRecord_Body() {}
 
 func (*FeedRecord_Verdict) isFeedRecord_Body() {}
@@ -507,6 +522,8 @@ func (*FeedRecord_RevocationList) isFeedRecord_Body() {}
 func (*FeedRecord_ReleasedPort) isFeedRecord_Body() {}
 
 func (*FeedRecord_QuarantineEnd) isFeedRecord_Body() {}
+
+func (*FeedRecord_ExpiredPortUseUnixMs) isFeedRecord_Body() {}
 
 // AccessRecord states that a token, a VM's name and address, or a service with its backends exists.
 type AccessRecord struct {
@@ -731,7 +748,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xfd\x04\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xb7\x05\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -747,7 +764,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12<\n" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
-	"\x0equarantine_end\x18\x17 \x01(\rH\x00R\rquarantineEndB\x06\n" +
+	"\x0equarantine_end\x18\x17 \x01(\rH\x00R\rquarantineEnd\x128\n" +
+	"\x18expired_port_use_unix_ms\x18\x18 \x01(\x03H\x00R\x14expiredPortUseUnixMsB\x06\n" +
 	"\x04body\"@\n" +
 	"\fAccessRecord\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
@@ -843,6 +861,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_RevocationList)(nil),
 		(*FeedRecord_ReleasedPort)(nil),
 		(*FeedRecord_QuarantineEnd)(nil),
+		(*FeedRecord_ExpiredPortUseUnixMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

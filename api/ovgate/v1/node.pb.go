@@ -594,6 +594,51 @@ func (x *ReleasedPort) GetLastUseUnixMs() int64 {
 	return 0
 }
 
+// PortUses is the format of a gateway's file. It is not part of any RPC.
+type PortUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*ReleasedPort        `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortUses) Reset() {
+	*x = PortUses{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortUses) ProtoMessage() {}
+
+func (x *PortUses) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortUses.ProtoReflect.Descriptor instead.
+func (*PortUses) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PortUses) GetUses() []*ReleasedPort {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
 // HeardHosts lists the hosts that answer a gateway's heartbeats.
 type HeardHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +649,7 @@ type HeardHosts struct {
 
 func (x *HeardHosts) Reset() {
 	*x = HeardHosts{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	mi := &file_ovgate_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +661,7 @@ func (x *HeardHosts) String() string {
 func (*HeardHosts) ProtoMessage() {}
 
 func (x *HeardHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[7]
+	mi := &file_ovgate_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +674,7 @@ func (x *HeardHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeardHosts.ProtoReflect.Descriptor instead.
 func (*HeardHosts) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeardHosts) GetNames() []string {
@@ -651,7 +696,7 @@ type ReportGatewayResponse struct {
 
 func (x *ReportGatewayResponse) Reset() {
 	*x = ReportGatewayResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[8]
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +708,7 @@ func (x *ReportGatewayResponse) String() string {
 func (*ReportGatewayResponse) ProtoMessage() {}
 
 func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[8]
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +721,7 @@ func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayResponse.ProtoReflect.Descriptor instead.
 func (*ReportGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportGatewayResponse) GetHeardHostsVersion() uint64 {
@@ -702,7 +747,7 @@ type ReportLocationsRequest struct {
 
 func (x *ReportLocationsRequest) Reset() {
 	*x = ReportLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +759,7 @@ func (x *ReportLocationsRequest) String() string {
 func (*ReportLocationsRequest) ProtoMessage() {}
 
 func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +772,7 @@ func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportLocationsRequest) GetLocations() []*Location {
@@ -751,7 +796,7 @@ type ReportLocationsResponse struct {
 
 func (x *ReportLocationsResponse) Reset() {
 	*x = ReportLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +808,7 @@ func (x *ReportLocationsResponse) String() string {
 func (*ReportLocationsResponse) ProtoMessage() {}
 
 func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +821,7 @@ func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportLocationsResponse) GetNewer() []*Location {
@@ -821,7 +866,7 @@ type ReportDomainRequest struct {
 
 func (x *ReportDomainRequest) Reset() {
 	*x = ReportDomainRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +878,7 @@ func (x *ReportDomainRequest) String() string {
 func (*ReportDomainRequest) ProtoMessage() {}
 
 func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +891,7 @@ func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainRequest.ProtoReflect.Descriptor instead.
 func (*ReportDomainRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportDomainRequest) GetProviderId() string {
@@ -901,7 +946,7 @@ type ReportDomainResponse struct {
 
 func (x *ReportDomainResponse) Reset() {
 	*x = ReportDomainResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +958,7 @@ func (x *ReportDomainResponse) String() string {
 func (*ReportDomainResponse) ProtoMessage() {}
 
 func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +971,7 @@ func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
 func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportDomainResponse) GetVm() *VMIdentity {
@@ -945,7 +990,7 @@ type ReportStopRequest struct {
 
 func (x *ReportStopRequest) Reset() {
 	*x = ReportStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1002,7 @@ func (x *ReportStopRequest) String() string {
 func (*ReportStopRequest) ProtoMessage() {}
 
 func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1015,7 @@ func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
 func (*ReportStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportStopRequest) GetDeletion() *Location {
@@ -989,7 +1034,7 @@ type ReportStopResponse struct {
 
 func (x *ReportStopResponse) Reset() {
 	*x = ReportStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1046,7 @@ func (x *ReportStopResponse) String() string {
 func (*ReportStopResponse) ProtoMessage() {}
 
 func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1059,7 @@ func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
 func (*ReportStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
@@ -1033,7 +1078,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1090,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1103,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1078,7 +1123,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1135,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1148,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1122,7 +1167,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1179,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1192,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1165,7 +1210,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1222,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1235,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 type ReportRevocationsRequest struct {
@@ -1202,7 +1247,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1259,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1272,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1245,7 +1290,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1302,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1315,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 type CountHostRoutesRequest struct {
@@ -1282,7 +1327,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1339,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1352,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1326,7 +1371,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1383,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1396,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1413,7 +1458,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12'\n" +
-	"\x10last_use_unix_ms\x18\x05 \x01(\x03R\rlastUseUnixMs\"\"\n" +
+	"\x10last_use_unix_ms\x18\x05 \x01(\x03R\rlastUseUnixMs\"7\n" +
+	"\bPortUses\x12+\n" +
+	"\x04uses\x18\x01 \x03(\v2\x17.ovgate.v1.ReleasedPortR\x04uses\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"b\n" +
@@ -1482,7 +1529,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1491,77 +1538,79 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*Drain)(nil),                     // 4: ovgate.v1.Drain
 	(*ReportGatewayRequest)(nil),      // 5: ovgate.v1.ReportGatewayRequest
 	(*ReleasedPort)(nil),              // 6: ovgate.v1.ReleasedPort
-	(*HeardHosts)(nil),                // 7: ovgate.v1.HeardHosts
-	(*ReportGatewayResponse)(nil),     // 8: ovgate.v1.ReportGatewayResponse
-	(*ReportLocationsRequest)(nil),    // 9: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil),   // 10: ovgate.v1.ReportLocationsResponse
-	(*ReportDomainRequest)(nil),       // 11: ovgate.v1.ReportDomainRequest
-	(*ReportDomainResponse)(nil),      // 12: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),         // 13: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),        // 14: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),    // 15: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 16: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 17: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 18: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 19: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 20: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 21: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 22: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 23: ovgate.v1.Registration
-	(*Signed)(nil),                    // 24: ovgate.v1.Signed
-	(*Location)(nil),                  // 25: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 26: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 27: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 28: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 29: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 30: ovgate.v1.DeleteSessionResponse
+	(*PortUses)(nil),                  // 7: ovgate.v1.PortUses
+	(*HeardHosts)(nil),                // 8: ovgate.v1.HeardHosts
+	(*ReportGatewayResponse)(nil),     // 9: ovgate.v1.ReportGatewayResponse
+	(*ReportLocationsRequest)(nil),    // 10: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil),   // 11: ovgate.v1.ReportLocationsResponse
+	(*ReportDomainRequest)(nil),       // 12: ovgate.v1.ReportDomainRequest
+	(*ReportDomainResponse)(nil),      // 13: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 14: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 15: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),    // 16: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 17: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 18: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 19: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 20: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 21: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 22: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 23: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 24: ovgate.v1.Registration
+	(*Signed)(nil),                    // 25: ovgate.v1.Signed
+	(*Location)(nil),                  // 26: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 27: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 28: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 29: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 30: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 31: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	23, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	24, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	24, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
-	7,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
+	24, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	25, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	25, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	25, // 6: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	25, // 7: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	24, // 8: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	25, // 9: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	26, // 10: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	25, // 11: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	10, // 12: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	25, // 13: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	24, // 14: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	24, // 15: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 16: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 17: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 18: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	9,  // 19: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	11, // 20: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	13, // 21: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	15, // 22: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	17, // 23: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	19, // 24: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	27, // 25: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	28, // 26: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	21, // 27: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 28: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 29: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	8,  // 30: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	10, // 31: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	12, // 32: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	14, // 33: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	16, // 34: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	18, // 35: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	20, // 36: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	29, // 37: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	30, // 38: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	22, // 39: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	28, // [28:40] is the sub-list for method output_type
-	16, // [16:28] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
+	26, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	26, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	25, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	26, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	27, // 11: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	26, // 12: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	11, // 13: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	26, // 14: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	25, // 15: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	25, // 16: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 17: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 18: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 19: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	10, // 20: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	12, // 21: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	14, // 22: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	16, // 23: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	18, // 24: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	20, // 25: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	28, // 26: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	29, // 27: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	22, // 28: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 29: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 30: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 31: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	11, // 32: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	13, // 33: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	15, // 34: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	17, // 35: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	19, // 36: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	21, // 37: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	30, // 38: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	31, // 39: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	23, // 40: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1578,7 +1627,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

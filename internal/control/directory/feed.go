@@ -47,6 +47,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Revocation{Revocation: body.Revocation}}
 	case *ovgatev1.Record_ReleasedPort:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_ReleasedPort{ReleasedPort: body.ReleasedPort}}
+	case *ovgatev1.Record_ExpiredPortUseUnixMs:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_ExpiredPortUseUnixMs{ExpiredPortUseUnixMs: body.ExpiredPortUseUnixMs}}
 	case *ovgatev1.Record_Drain:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Drain{Drain: entry.getDrain()}}
 	}

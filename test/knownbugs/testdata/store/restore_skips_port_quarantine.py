@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A tenant publishes a port after a backup. No gateway process outlives the restore, and another tenant asks for that port.
+"""A tenant publishes a port after a backup. No gateway's process or disk outlives the restore, and another tenant asks for that port.
 
-CONTROL=1 leaves the gateways running.
+CONTROL=1 keeps the gateways' files.
 """
+import pathlib
 import socket
 import time
 from cluster import IS_CONTROL_RUN, run_scenario, start_cluster, wait_until
@@ -31,11 +32,14 @@ def check_port_after_restore():
         backup_path = cluster.write_backup()
         cluster.run_client("service", "publish", "first", "--public-port", str(PUBLIC_PORT))
         assert wait_until(lambda: has_greeting(cluster, "first demo"), 30), "the first service does not answer"
+        paths = [pathlib.Path(f"{cluster.directory}/credentials/nodes/gateway-{index}/public-ports.json") for index in range(2)]
+        assert wait_until(lambda: all(path.exists() for path in paths), 30), "a gateway did not save the port"
+        cluster.run_simulator("node", "kill", "gateways")
         if not IS_CONTROL_RUN:
-            cluster.run_simulator("node", "kill", "gateways")
+            for path in paths:
+                path.unlink()
         cluster.restore_backup(backup_path)
-        if not IS_CONTROL_RUN:
-            cluster.run_simulator("node", "start", "gateways")
+        cluster.run_simulator("node", "start", "gateways")
         time.sleep(5)  # The gateways report the ports that they know.
         result = cluster.run_client("service", "publish", "second", "--public-port", str(PUBLIC_PORT), check=False)
         if result.returncode != 0:

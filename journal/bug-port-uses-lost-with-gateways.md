@@ -1,0 +1,17 @@
+# A public port lost its quarantine if no gateway process outlived a restore
+
+**Found by** the independent test of the store, as the rest of [an earlier fix](bug-restore-reassigns-public-port.md).
+
+**Symptom.** After a restore and a restart of all gateways, a port that had been published since the backup reached another tenant's VM.
+
+**Cause.** Only the gateways' memory had that use.
+
+**Fix.** A gateway saves the uses in `public-ports.json` beside its credentials, after each change and every 30 s. Its next incarnation treats them like those of an earlier stream. The feed states up to which time quarantines have ended, so the file does not collect those whose end the node missed.
+
+**Rejected.** A quarantine of every free port after a restore stops publishing for a week, also for the services that the restore lost. It misses an old disk, and a port that the backup gives to its former tenant.
+
+**Cost.** One synced file in the background, and one more kind of feed record.
+
+**Left.** If no gateway's file survives, nothing distinguishes the restored store from one that lost nothing. A gateway on a new machine serves what the store has until another reports.
+
+**Tests.** `TestPortQuarantineOutlastsARollbackAndEveryGatewayProcess`, `TestUseIsSavedUntilItsQuarantineHasEnded`.
