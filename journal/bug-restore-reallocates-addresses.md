@@ -12,6 +12,8 @@
 
 **Cost.** That wait also follows each restart of a single member, or of a node with an external etcd. A host can withhold up to 4,096 addresses from allocation.
 
-**Limits.** An older agent reports neither value, and a host that is cut off reports late.
+**Hosts that do not report.** An older agent reports neither value, and a host that is cut off reports late. The lost allocations took the next free values, so a restored store now skips a quarter to three quarters of the free ones (of at most 1,024 addresses). The fraction follows from the restore's time, so two restores of one backup differ. Its VNIs are therefore large, and its addresses not consecutive. Refusing allocations until every host has reported was rejected: one dead host would stop them, and the backup lacks the hosts that joined later.
 
-**Tests.** `TestRollbackAllocatesNothingThatARunningVMUses`, `TestUnregisteredVMsAreBoundedAndExpire`.
+**Limits.** The skip is no guarantee for an address that was named, a nearly full overlay, or the addresses that an earlier restore allocated. A store on an old disk does not know that it should skip.
+
+**Tests.** `TestRollbackAllocatesNothingThatARunningVMUses`, `TestRestoreAllocatesNothingThatAVMOfACutOffHostUses`, `TestRestoredStoreSkipsTheNextAllocationsAndCanFillAnOverlay`, `TestUnregisteredVMsAreBoundedAndExpire`.

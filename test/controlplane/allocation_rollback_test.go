@@ -36,3 +36,24 @@ func TestRollbackAllocatesNothingThatARunningVMUses(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreAllocatesNothingThatAVMOfACutOffHostUses(t *testing.T) {
+	test := startWebTest(t, "--hosts=3")
+	rollBack := test.takeBackup()
+	test.RunOvgate("overlay", "create", "later", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.RunSim("vm", "create", "cache", "--host=host-2")
+	test.RunSim("vm", "create", "db", "--overlay=later", "--host=host-2")
+	listed, err := test.NewClient(client.Options{}).Admin().ListVMs(t.Context(), &ovgatev1.ListVMsRequest{Host: "host-2"})
+	requireSuccess(t, err)
+	lost := listed.Vms
+
+	test.RunSim("fault", "partition", "host-2", "controls,gateways")
+	rollBack()
+	test.RunOvgate("overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.RunSim("vm", "create", "new", "--host=host-0")
+	admin := test.NewClient(client.Options{}).Admin()
+	_, err = admin.CreateOverlay(t.Context(), &ovgatev1.CreateOverlayRequest{Overlay: &ovgatev1.Overlay{Name: "later", Tenant: "demo", Cidr: "10.8.0.0/24", Vni: lost[1].Vni}})
+	requireSuccess(t, err)
+	_, err = admin.CreateVMs(t.Context(), &ovgatev1.CreateVMsRequest{Vms: lost})
+	requireSuccess(t, err)
+}

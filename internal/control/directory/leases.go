@@ -96,7 +96,7 @@ func (state *State) findIngressAddress(ranges []netip.Prefix) (netip.Addr, error
 				overlapping[overlay.Prefix] = struct{}{}
 			}
 		}
-		if address, ok := newHostRange(prefix).findAddress(0, func(address netip.Addr) bool {
+		if address, ok := newHostRange(prefix).findAddress(0, 0, func(address netip.Addr) bool {
 			for used := range overlapping {
 				if used.Contains(address) {
 					return false

@@ -68,8 +68,9 @@ func (state *State) selectVNI(requested uint32) (uint32, error) {
 	case requested != 0:
 		return requested, nil
 	}
+	startIndex := len(state.Overlays) + state.getSkipCount(int(model.MaxVNI))
 	for offset := range int(model.MaxVNI) {
-		if vni := uint32((len(state.Overlays)+offset)%int(model.MaxVNI) + 1); state.Overlays[vni] == nil && state.unregistered.countByVNI[vni] == 0 {
+		if vni := uint32((startIndex+offset)%int(model.MaxVNI) + 1); state.Overlays[vni] == nil && state.unregistered.countByVNI[vni] == 0 {
 			return vni, nil
 		}
 	}

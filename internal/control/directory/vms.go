@@ -124,10 +124,11 @@ func (transaction *Transaction) selectVMAddress(overlay *Overlay, requested stri
 		// The first address is conventionally the router's, so it is allocated last.
 		startIndex := uint32(transaction.vmCountByVNI[overlay.Vni]) + 1
 		admitsFirst := startIndex >= hosts.count
+		skipCount := transaction.getSkipCount(min(int(hosts.count)-int(startIndex), maxAddressSkipRange))
 		if last := transaction.lastAddresses[overlay.Vni]; hosts.contains(last) {
-			startIndex = hosts.getIndex(last) // An import would otherwise scan the same addresses for each VM.
+			startIndex, skipCount = hosts.getIndex(last), 0 // An import would otherwise scan the same addresses for each VM.
 		}
-		if address, ok := hosts.findAddress(startIndex, func(address netip.Addr) bool {
+		if address, ok := hosts.findAddress(startIndex, skipCount, func(address netip.Addr) bool {
 			return getOwner(address) == nil && !transaction.unregistered.hasAddress(overlay.Vni, address) && (hosts.contains(address.Prev()) || admitsFirst)
 		}); ok {
 			transaction.lastAddresses[overlay.Vni] = address
