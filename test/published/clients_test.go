@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -65,7 +66,12 @@ func TestRealClientsThroughMigrations(t *testing.T) {
 		return err
 	})
 
-	download := sha256.Sum256(generateDownload())
+	// Under the race detector, a buffer for stdout can take longer to grow than the command's WaitDelay.
+	download, downloadPath := sha256.Sum256(generateDownload()), filepath.Join(t.TempDir(), "download")
+	isDownloadExact := func(string) bool {
+		content, err := os.ReadFile(downloadPath)
+		return err == nil && sha256.Sum256(content) == download
+	}
 	const queryCount = 100
 	psql := c.NewPostgresCommand(databaseEndpoints[1].String(), "psql", "-XAtq", "-v", "ON_ERROR_STOP=1")
 	psql.Stdin = strings.NewReader(strings.Repeat("select 42 from pg_sleep(0.08);\n", queryCount))
@@ -78,7 +84,7 @@ func TestRealClientsThroughMigrations(t *testing.T) {
 	}
 	var clients sync.WaitGroup
 	for command, isExpected := range map[*exec.Cmd]func(string) bool{
-		newCurl("/download", "--limit-rate", "3M"): func(output string) bool { return sha256.Sum256([]byte(output)) == download },
+		newCurl("/download", "--limit-rate", "3M", "--output", downloadPath): isDownloadExact,
 		newWrk("-c16"):                           isWrkClean,
 		newWrk("-c2", "-H", "Connection: close"): isWrkClean,
 		psql:                                     func(output string) bool { return output == strings.Repeat("42\n", queryCount) },

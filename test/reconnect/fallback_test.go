@@ -117,11 +117,13 @@ func readVMName(t *testing.T, stream io.Reader) string {
 	return strings.Fields(line)[0]
 }
 
-func (u *user) expectAttempt(target client.Target, expectedResult string, expectsBroker bool) {
+func (u *user) expectAttempt(target client.Target, expectedResult string, expectsBroker bool) *client.Conn {
 	u.t.Helper()
-	if current := u.attemptSession(target); current.result != expectedResult || current.usedBroker != expectsBroker {
+	current := u.attemptSession(target)
+	if current.result != expectedResult || current.usedBroker != expectsBroker {
 		u.t.Fatalf("%+v: result %q with broker use %t, expected %q with %t", target, current.result, current.usedBroker, expectedResult, expectsBroker)
 	}
+	return current.conn
 }
 
 // openSession returns a session at lostGateway.
@@ -155,7 +157,8 @@ func TestFallbackTicketServesItsTargetOnce(t *testing.T) {
 			u := startUser(t)
 			u.openSession(target).Abort()
 			conn := u.openSession(target)
-			u.expectAttempt(target, "first", true)
+			// If this session stayed open at lostGateway, it would store a second ticket.
+			u.expectAttempt(target, "first", true).Abort()
 			u.RequireMigration("first", 10*time.Millisecond)
 			u.killGateway(conn)
 			path := u.listTicketFiles()[0]
