@@ -67,11 +67,14 @@ type Conn struct {
 	finReceived bool
 	isClosed    bool // by Close or Abort
 	hasEnded    bool
+	// mayGuestRead is the last answer to a GuestProbe frame.
+	mayGuestRead, isGuestProbePending bool
 	// activityCount is the number of heartbeat datagrams until the session is idle. Stream data or a
 	// FIN in either direction sets it, and a Heartbeat frame clears it.
 	activityCount   uint8
 	heartbeatSource heartbeatSource
 	heardAt         time.Duration // a value of readClock
+	nextGuestProbe  time.Duration // a value of readClock
 	failure         *Error        // nil after an orderly end
 	endedAt         time.Duration // a value of readClock
 

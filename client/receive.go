@@ -177,6 +177,8 @@ func (conn *Conn) handleFrames(input []byte) error {
 			conn.handleHeartbeat()
 		case frame.TypeSuspected:
 			conn.handleSuspected()
+		case frame.TypeGuestProbe:
+			conn.handleGuestProbe(received.Payload)
 		case frame.TypeReclaim:
 			err = conn.releaseCredit(received.Payload)
 		case frame.TypeRemainder:

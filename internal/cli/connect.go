@@ -47,14 +47,19 @@ and received every byte of stdin that was read.`,
 			if isSSHHost {
 				target.Name = strings.TrimSuffix(target.Name, sshHostSuffix)
 			}
-			if isTerminal(app.In) && !command.Flags().Changed("half-close-timeout") {
+			isDefaultTimeout := !command.Flags().Changed("half-close-timeout")
+			// Neither a terminal's user nor SSH continues after the guest's end.
+			probesGuest := isDefaultTimeout && !isTerminal(app.In) && !isSSHHost
+			if isTerminal(app.In) && isDefaultTimeout {
 				halfCloseTimeout = idlePollInterval
 			}
-			return app.runWithQueuedMessages(func() error { return app.runConnect(command.Context(), target, halfCloseTimeout, isSSHHost) })
+			return app.runWithQueuedMessages(func() error {
+				return app.runConnect(command.Context(), target, halfCloseTimeout, probesGuest, isSSHHost)
+			})
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
-		"after the guest's stream has ended, exit once stdin has been idle for this long; 0 waits for its end; a terminal exits at once")
+		"after the guest's stream has ended, exit once stdin has been idle for this long; 0 waits for its end; by default, a terminal exits at once, and a Linux guest that has only half-closed is awaited")
 	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshHostSuffix)
 	return command
 }
@@ -68,7 +73,7 @@ func isTerminal(stream io.Reader) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration, isSSHHost bool) error {
+func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration, probesGuest, isSSHHost bool) error {
 	app.opensOneSession = true
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -76,7 +81,7 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return err
 	}
-	local.halfCloseTimeout = halfCloseTimeout
+	local.halfCloseTimeout, local.probesGuest = halfCloseTimeout, probesGuest
 	dialer, err := app.newClient()
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type localEnd struct {
 	// halfCloseTimeout, if not zero, ends the session once the guest's stream has ended and reader
 	// has delivered nothing for this long.
 	halfCloseTimeout time.Duration
+	// probesGuest suspends halfCloseTimeout while the guest may still read.
+	probesGuest bool
 }
 
 // idleReader counts the starts and ends of Read, so the count is odd while one blocks.
@@ -108,7 +110,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		case <-ended:
 			ended, err = nil, conn.Err()
 		case now := <-idlePolls:
-			if byteCount, count := input.byteCount.Load(), input.transitionCount.Load(); count != lastCount || count%2 == 0 {
+			if byteCount, count := input.byteCount.Load(), input.transitionCount.Load(); count != lastCount || count%2 == 0 || local.probesGuest && conn.ProbeGuest() {
 				lastCount, idleSince = count, now
 			} else if now.Sub(idleSince) >= local.halfCloseTimeout {
 				uploading, byteCountAtTimeout = nil, byteCount

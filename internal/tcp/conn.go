@@ -57,11 +57,15 @@ type Conn struct {
 	isLastSegmentCurrent bool
 	// isPassiveClose means that the peer's FIN preceded ours, so that the peer keeps TIME-WAIT.
 	isPassiveClose bool
+	// isSocketOpen is the result of the last ProbeSocket that the guest has answered.
+	isSocketOpen bool
 	// isGuestEstablished means that the guest has sent a segment after its SYN-ACK.
 	isGuestEstablished, isGuestLinux bool
 	pausedAt                         time.Duration
 	// keepaliveAt is the earliest time of the next keepalive probe.
 	keepaliveAt time.Duration
+	// socketProbeAt is the earliest time of the next probe of ProbeSocket.
+	socketProbeAt time.Duration
 	// preloadEnd is the argument of Preload, until Resume.
 	preloadEnd time.Duration
 

@@ -44,6 +44,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.isLastSegmentCurrent = c.send.unacknowledged.LessThanEq(in.acknowledgment)
 		if c.isLastSegmentCurrent {
 			c.confirmConnection(now)
+			c.recordSocketState(&in)
 		}
 		c.handleSegment(&in, now)
 	}
@@ -62,6 +63,7 @@ func (c *Conn) handleReset(in *incoming) {
 		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
 		// answers a probe or the ACK of a resume, which changes nothing, or the FIN, which completes the connection.
 		receive.repeatsLeft, c.keepaliveAt = 0, math.MaxInt64
+		c.isSocketOpen, c.socketProbeAt = false, math.MaxInt64
 		if c.send.isFinQueued {
 			c.finishConnection(stateClosed, nil)
 		}

@@ -288,7 +288,11 @@ func (c *Conn) retransmitFlight(index int, now time.Duration) {
 func (c *Conn) sendProbe(now time.Duration) {
 	s := &c.send
 	if len(s.flights) == 0 {
-		c.emitSegment(segment{sequence: s.getProbeSequence(), flags: header.TCPFlagAck}, now)
+		probe := segment{sequence: s.getProbeSequence(), flags: header.TCPFlagAck}
+		if s.probeCount > 0 && c.canProbeSocket() {
+			probe.payloadSize, probe.isProbe = 1, true
+		}
+		c.emitSegment(probe, now)
 		return
 	}
 	index := len(s.flights) - 1

@@ -32,6 +32,7 @@ const (
 	portCloseFirst
 	portAbort
 	portLastDigest
+	portLateClose
 )
 
 func TestMain(m *testing.M) {
@@ -63,6 +64,10 @@ func serveAsGuest() {
 			digests <- fmt.Sprintf("%x %v", sha256.Sum256(reply), err)
 		},
 		portCloseFirst: func(conn *net.TCPConn) { _, _ = conn.Write(generateBytes(1 << 20)) },
+		portLateClose: func(conn *net.TCPConn) {
+			_ = conn.CloseWrite()
+			time.Sleep(replyDelay)
+		},
 		portAbort: func(conn *net.TCPConn) {
 			_, _ = conn.Read(make([]byte, 1))
 			_, _ = conn.Write(generateBytes(1 << 20))
@@ -168,6 +173,27 @@ func TestStreamEndings(t *testing.T) {
 			t.Fatalf("the local connection ended with %v, expected a reset", err)
 		}
 	})
+}
+
+func TestConnectKeepsStdinWhileTheGuestReads(t *testing.T) {
+	cluster := startLinuxVM(t)
+	harness.StartProcess(t, cluster.NewSimCommand("vm", "exec", "Box", "--", os.Args[0], guestArgument))
+	command, stdin, stdout := startConnect(t, cluster, "Box", portHalfCloseFirst)
+	expectStream(t, stdout, generateBytes(1<<20))
+
+	// This session outlasts the first one's half-close timeout, and must end although its stdin stays open.
+	closed, _, _ := startConnect(t, cluster, "Box", portLateClose)
+	timer := time.AfterFunc(time.Minute, func() { _ = closed.Process.Kill() })
+	defer timer.Stop()
+	check(t, closed.Wait())
+
+	cluster.RunSim("vm", "migrate", "Box", "--blackout=6s")
+	reply := generateBytes(100)
+	_, err := stdin.Write(reply)
+	check(t, errors.Join(err, stdin.Close(), command.Wait()))
+	if digest, err := cluster.Connect("Box", portLastDigest, ""); digest != fmt.Sprintf("%x <nil>", sha256.Sum256(reply)) {
+		t.Fatalf("the guest reports %q with error %v, expected the digest of the reply", digest, err)
+	}
 }
 
 func TestOpenSSHThroughBothEntryPoints(t *testing.T) {

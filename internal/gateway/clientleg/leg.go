@@ -58,6 +58,7 @@ type Handler interface {
 	// OnClientSubscribe reports whether it accepts the subscription. The leg's heartbeats are then up to interval apart.
 	OnClientSubscribe(cookie frame.Cookie, interval time.Duration) bool
 	OnClientUnsubscribe()
+	OnClientGuestProbe()
 	// OnClientClose reports that the client takes no more bytes, and waits for the result.
 	OnClientClose()
 	// OnClientError reports a protocol violation.

@@ -141,6 +141,8 @@ func (leg *tlsLeg) handleFrame(received frame.Frame) error {
 		}
 	case frame.TypeSuspected:
 		leg.acceptsSuspected = true
+	case frame.TypeGuestProbe:
+		leg.handler.OnClientGuestProbe()
 	case frame.TypeReset:
 		leg.handler.OnClientLoss(session.LossAbort)
 	case frame.TypeOpen, frame.TypeOpened:

@@ -1,6 +1,9 @@
 package loop
 
-import "github.com/ovgate/ovgate/internal/gateway/session"
+import (
+	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+)
 
 func (s *relay) OnClientData(data []byte) {
 	s.countClientData(len(data))
@@ -14,6 +17,16 @@ func (s *relay) OnClientClose()                 { s.machine.OnClientClose(s.loop
 func (s *relay) OnClientError(err error)        { s.machine.OnClientError(err, s.loop.now) }
 func (s *relay) OnClientLoss(loss session.Loss) { s.machine.OnClientLoss(loss, s.loop.now) }
 func (s *relay) OnClientProgress()              { s.machine.Flush(s.loop.now) }
+
+func (s *relay) OnClientGuestProbe() {
+	var answer byte
+	if s.guest != nil && s.guest.conn.ProbeSocket() {
+		answer = 1
+	}
+	if !s.client.IsBlocked() {
+		s.client.SendControl(append(frame.AppendHeader(nil, frame.TypeGuestProbe, 1), answer))
+	}
+}
 
 func (s *relay) ReserveInputMemory(size int) int { return s.machine.ReserveInputMemory(size) }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest half-closes and keeps reading. The producer of the stdin of `connect` writes 15 s later.
+"""A guest without D-SACK half-closes and keeps reading. The producer of the stdin of `connect` writes 15 s later.
 
 CONTROL=1 writes at once.
 """
@@ -9,6 +9,8 @@ from testbed import *
 IDLE_TIME_S, MESSAGE = 0 if IS_CONTROL else 15, b"reply"
 SERVER = """
 import socket
+with open("/proc/sys/net/ipv4/tcp_dsack", "w") as setting:
+    setting.write("0")
 listener = socket.create_server(("", 9000))
 print("listening")
 connection = listener.accept()[0]

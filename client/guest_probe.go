@@ -1,0 +1,34 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ovgate/ovgate/internal/frame"
+)
+
+const guestProbeInterval = 500 * time.Millisecond
+
+// ProbeGuest reports whether the guest has only half-closed, or is paused, according to the gateway's last
+// answer. It asks again without blocking, so the caller polls it after the end of the guest's stream.
+// Only the open socket of a Linux guest with SACK can be detected.
+func (conn *Conn) ProbeGuest() (mayRead bool) {
+	now := readClock()
+	conn.mutex.Lock()
+	// A gateway that predates the frame never answers.
+	isDue := conn.finReceived && !conn.finSent && !conn.isGuestProbePending && now >= conn.nextGuestProbe
+	if isDue {
+		conn.isGuestProbePending, conn.nextGuestProbe = true, now+guestProbeInterval
+	}
+	mayRead = conn.mayGuestRead
+	conn.mutex.Unlock()
+	if isDue {
+		conn.queueFrame(frame.AppendHeader(nil, frame.TypeGuestProbe, 0))
+	}
+	return mayRead
+}
+
+func (conn *Conn) handleGuestProbe(payload []byte) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	conn.isGuestProbePending, conn.mayGuestRead = false, len(payload) > 0 && payload[0] == 1
+}
