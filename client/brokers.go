@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// attemptTimeout limits the two round trips of the handshakes with a broker or a gateway.
+	// attemptTimeout limits each of the TCP and TLS handshakes with a broker or a gateway.
 	attemptTimeout = 4 * time.Second
-	// requestTimeout limits one request to a broker, which adds a third round trip.
+	// requestTimeout limits one request to a broker. It restarts after each handshake.
 	requestTimeout = attemptTimeout * 3 / 2
 	// failurePenalty is the time for which a broker that failed or was silent is tried last.
 	failurePenalty = 5 * time.Second
@@ -71,6 +71,14 @@ type route struct {
 	broker *broker
 	// waitForHandshakeTurn is nil for a request that is not hedged.
 	waitForHandshakeTurn turnFunction
+	// timer is nil, or ends the request after requestTimeout.
+	timer *time.Timer
+}
+
+func (route route) restartTimer() {
+	if route.timer != nil {
+		route.timer.Reset(requestTimeout)
+	}
 }
 
 type routeKey struct{}
@@ -126,8 +134,6 @@ func (pool *brokerPool) dialBroker(ctx context.Context, _, _ string) (net.Conn, 
 
 // connectBroker runs a TLS handshake on the connection that wrapSocket returns. The error is a dialError.
 func (pool *brokerPool) connectBroker(ctx context.Context, route route, wrapSocket func(net.Conn) net.Conn) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
 	options := pool.options
 	if route.broker.isResolved {
 		options.Proxy = http.ProxyURL(nil) // No proxy applies to its name.
@@ -136,6 +142,9 @@ func (pool *brokerPool) connectBroker(ctx context.Context, route route, wrapSock
 	if err != nil {
 		return nil, dialError{err}
 	}
+	route.restartTimer()
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	config := pool.tlsConfig.Clone()
 	config.ServerName = route.serverName
 	conn := tls.Client(wrapSocket(socket), config)
@@ -143,6 +152,7 @@ func (pool *brokerPool) connectBroker(ctx context.Context, route route, wrapSock
 		socket.Close()
 		return nil, dialError{fmt.Errorf("TLS handshake: %w", err)}
 	}
+	route.restartTimer()
 	return conn, nil
 }
 
@@ -214,10 +224,12 @@ func hedgeBrokers[Response any](ctx context.Context, pool *brokerPool, credentia
 			return failure.Code != CodeIngressUnavailable || failure.RetryAfter > 0
 		},
 		attempt: func(ctx context.Context, index int, waitForHandshakeTurn turnFunction) (Response, error) {
-			attemptCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
+			attemptCtx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+			defer timer.Stop()
 			start := readClock()
-			response, err := call(withRoute(attemptCtx, route{credential, brokers[index], waitForHandshakeTurn}))
+			response, err := call(withRoute(attemptCtx, route{credential, brokers[index], waitForHandshakeTurn, timer}))
 			if err == nil {
 				return response, nil
 			}

@@ -45,6 +45,7 @@ type Conn struct {
 	brokerWitnesses unique.Handle[string]
 	done            chan struct{}
 	fallback        *heldFallback // may be nil
+	handshakeTime   time.Duration // of TCP and TLS
 
 	// Owned by the receiving goroutine.
 	decoder          frame.Decoder
@@ -110,6 +111,8 @@ func newConn(socket net.Conn, tlsConfig *tls.Config, monitor *monitor, info Info
 
 // runHandshake closes the socket if it fails.
 func (conn *Conn) runHandshake(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	if socket, ok := conn.transport.Conn.(tcpOptions); ok {
 		// The death of this process must look like a reset. TCP keepalive would end the session
 		// during a network outage that the client timeout tolerates.

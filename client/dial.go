@@ -26,7 +26,7 @@ const (
 )
 
 // resultTimeout limits one attempt from its start until the guest accepts, without the VM's pauses.
-// Dial also omits the broker's latency.
+// Dial also omits the broker's latency and the handshakes with the gateway.
 const resultTimeout = 7 * time.Second
 
 // minOpenTimeout is the shortest wait for the answer to a ticket, also beyond resultTimeout. By then the
@@ -73,6 +73,13 @@ type dialState struct {
 
 func (state *dialState) getRemainingTime() time.Duration {
 	return min(state.attemptDeadline, state.deadline) - readClock()
+}
+
+// omitLatency keeps a completed step on a slow path from using up the time of the later ones.
+func (state *dialState) omitLatency(latency time.Duration) {
+	if !state.isSingleAttempt {
+		state.attemptDeadline += latency
+	}
 }
 
 // gatewayPlan is what a connection to an offered gateway needs.
@@ -171,16 +178,14 @@ func (client *Client) requestTickets(ctx context.Context, target Target, needsSt
 // attemptThroughBroker requests tickets once, and tries their gateways.
 func (client *Client) attemptThroughBroker(ctx context.Context, target Target, state *dialState) (*Conn, *Error) {
 	start := readClock()
-	brokerCtx, cancel := context.WithTimeout(ctx, state.getRemainingTime())
+	brokerCtx, cancel := context.WithTimeout(ctx, state.deadline-start)
 	defer cancel()
 	tickets, failure := client.requestTickets(brokerCtx, target, false)
 	if failure != nil {
 		return nil, failure
 	}
 	brokerLatency := readClock() - start
-	if !state.isSingleAttempt {
-		state.attemptDeadline += brokerLatency // On a slow path, the gateway's three round trips need that time.
-	}
+	state.omitLatency(brokerLatency)
 	if failure := client.removeDeadOffers(ctx, tickets, brokerLatency); failure != nil {
 		return nil, failure
 	}
@@ -204,6 +209,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 		if failure, ok := errors.AsType[*Error](err); ok {
 			return nil, cmp.Or(unanswered, failure)
 		}
+		state.omitLatency(conn.handshakeTime)
 		previous, hadRefusal := failure, state.hasRefusal
 		if failure = client.presentTicket(ctx, conn, offers[index].Ticket, tickets.Witnesses, state); failure == nil {
 			return conn, nil
@@ -301,8 +307,7 @@ func (client *Client) connectAnyGateway(ctx context.Context, offers []*ovgatev1.
 
 // connectGateway returns a Conn that has completed its TLS handshake. The error is an *Error.
 func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer, plan gatewayPlan, waitForHandshakeTurn turnFunction) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+	start := readClock()
 	socket, err := client.options.dialServer(ctx, offer.Endpoint, waitForHandshakeTurn)
 	if err == nil {
 		fallback := client.holdFallback(plan.target, plan.tickets, offer)
@@ -310,6 +315,7 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 		conn := newConn(socket, tlsConfig, client.monitor, Info{Gateway: offer.Gateway, Incarnation: offer.Incarnation, GatewayEndpoint: offer.Endpoint})
 		conn.fallback = fallback
 		if err = conn.runHandshake(ctx); err == nil {
+			conn.handshakeTime = readClock() - start
 			return conn, nil
 		}
 	}

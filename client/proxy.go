@@ -40,7 +40,9 @@ func (options Options) getProxy(address string) (*url.URL, error) {
 
 // dialServer returns a connection on which the TLS handshake may start. waitForHandshakeTurn may be nil.
 func (options Options) dialServer(ctx context.Context, address string, waitForHandshakeTurn turnFunction) (net.Conn, error) {
-	socket, err := options.dialTCP(ctx, address)
+	dialCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	socket, err := options.dialTCP(dialCtx, address)
 	if err != nil || waitForHandshakeTurn == nil {
 		return socket, err
 	}

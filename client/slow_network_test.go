@@ -47,10 +47,13 @@ func newSlowDialer(slowNetwork string, dialDelay, roundTrip time.Duration) func(
 
 func TestDialOnASlowPath(t *testing.T) {
 	t.Parallel()
-	const roundTrip = 1500 * time.Millisecond
-	cluster := newFakeCluster(t)
-	client := cluster.newClient(Options{FreshBrokerConnection: true, DialContext: newSlowDialer("tcp", roundTrip, roundTrip)})
-	cluster.openSession(client)
+	for roundTrip, connectTimeout := range map[time.Duration]time.Duration{1500 * time.Millisecond: 0, 2500 * time.Millisecond: 40 * time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			cluster := newFakeCluster(t)
+			cluster.openSession(cluster.newClient(Options{ConnectTimeout: connectTimeout, FreshBrokerConnection: true, DialContext: newSlowDialer("tcp", roundTrip, roundTrip)}))
+		})
+	}
 }
 
 func TestSlowLookupDoesNotPreventDatagramQueries(t *testing.T) {
