@@ -8,6 +8,6 @@
 
 **Fix.** The block passes the `HostName` that ssh already has, and only a `HostName` that ends in `.ovgate` makes an alias.
 
-**Left.** `Match exec` has no token for ssh's `-F`. Reading the parent's command line would need another method on each system.
+**Left.** `Match exec` has no token for ssh's `-F`. [A later fix](bug-included-ssh-block.md) reads it on Linux.
 
 **Test.** `cli.TestManagedBlockSelectsOnlyVMsAndTheirAliases`.

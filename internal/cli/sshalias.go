@@ -59,7 +59,11 @@ func (app *application) checkAlias(host, hostName, encodedPath string) error {
 	}
 	environment := []string{lookupVariable + "=1"}
 	var options []string
-	settings, messages := querySSHSettings(environment, "--", host)
+	// A pipe cannot be read again.
+	if file := findSSHConfigFile(readCallerArguments()); isRegularFile(file) {
+		options = []string{"-F", file}
+	}
+	settings, messages := querySSHSettings(environment, append(options, "--", host)...)
 	if !strings.Contains(messages, encodedPath+"\n") {
 		options = []string{"-F", string(path)}
 		settings, _ = querySSHSettings(environment, append(options, "--", host)...)
@@ -76,6 +80,36 @@ func (app *application) checkAlias(host, hostName, encodedPath string) error {
 		return exitStatus(1)
 	}
 	return nil
+}
+
+// findSSHConfigFile returns the last -F among the arguments of ssh, for which Match exec has no token.
+func findSSHConfigFile(arguments []string) (file string) {
+	const optionsWithValue = "BDEFIJLOPQRSWbceilmopw"
+	hasDestination := false
+	for index := 0; index < len(arguments) && arguments[index] != "--"; index++ {
+		word := arguments[index]
+		if !strings.HasPrefix(word, "-") {
+			if hasDestination {
+				break // The remote command starts here.
+			}
+			hasDestination = true
+		} else if offset := strings.IndexAny(word, optionsWithValue); offset > 0 {
+			value := word[offset+1:]
+			if value == "" && index+1 < len(arguments) {
+				index++
+				value = arguments[index]
+			}
+			if word[offset] == 'F' {
+				file = value
+			}
+		}
+	}
+	return file
+}
+
+func isRegularFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // isAlias takes its arguments in lower case. VM.ovgate with any other HostName, such as an address, still names that VM.

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cli
+
+// readCallerArguments is implemented only for Linux.
+func readCallerArguments() []string { return nil }
