@@ -8,12 +8,9 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
-const (
-	// causeQueryTimeout bounds the queries that tell a lost gateway from one that has ended the session.
-	causeQueryTimeout = 2 * time.Second
-	// minOutage is twice the time in which a reachable client learns a verdict, so a gateway's loss causes no such query.
-	minOutage = 10 * time.Second
-)
+// causeQueryTimeout bounds the queries that tell a lost gateway from one that has ended the session. The
+// monitor watches a silent session meanwhile, so they do not delay the reset for a verdict.
+const causeQueryTimeout = 2 * time.Second
 
 // contacts describes a gateway's last bursts of frames. It uses the wall clock, because the
 // monotonic clock stops while the machine is suspended.
@@ -45,7 +42,7 @@ func (conn *Conn) failAfterOutage(heard *contacts) (hasFailed bool) {
 	outage := conn.measureOutage(heard)
 	gatewayTimeout := cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
 	timedOutAfter := heard.findOutage(time.Now(), gatewayTimeout)
-	if conn.Err() != nil || !conn.hasOpened() || (outage < minOutage && timedOutAfter == 0) {
+	if conn.Err() != nil || !conn.hasOpened() || (outage < silenceThreshold && timedOutAfter == 0) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), causeQueryTimeout)

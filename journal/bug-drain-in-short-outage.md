@@ -1,7 +1,13 @@
-# Open: a drain during a short outage is reported as `gateway_lost`
+# A drain during a short outage was reported as `gateway_lost`
 
 **Found by** the review of the journal.
 
-**Cause.** The returning client gets only a RST, and asks its gateway for the cause only after an outage of 10 s.
+**Cause.** The gateway closed the socket 1 s after its Reset frame. The returning client got only a RST, and asked its gateway for the cause only after an outage of 10 s.
 
-**Not tried.** Asking after every silence of 2.5 s would also apply to a gateway that freezes and is then killed. All its sessions would query for up to 2 s, within the 5 s that their resets may take. The session is reset either way, and only the code is wrong.
+**Fix.** The client asks after every silence of 2.5 s, and the gateway keeps the socket for 5 s, which delivers the frame after a shorter one. The 10 s were meant to keep these queries from delaying the resets for a lost gateway. But the verdict ends such a session while its query runs. An incarnation that has ended answers no such query until it has issued its own verdict.
+
+**Cost.** An unreachable client holds up a drain for 5 s after its deadline instead of 1 s. If a gateway freezes and is killed just before its verdict, each session sends one further query.
+
+**Still open.** A suspend stops the clock that measures the silence of a subscribed session, so one below 40 s can still give `gateway_lost`.
+
+**Test.** `failures.TestClientLearnsOfADrainDuringAShortOutage`.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -45,16 +46,27 @@ func (listener transportListener) Accept() (net.Conn, error) {
 }
 
 // acceptClients runs until listener is closed.
-func (inc *incarnation) acceptClients(listener *net.TCPListener) {
+func (inc *incarnation) acceptClients(ctx context.Context, listener *net.TCPListener) {
 	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
 	admission.New(admission.Config{
 		Classify:            inc.gate.classifyHint,
-		AnswerPlaintext:     inc.mesh.AnswerStreamQuery,
+		AnswerPlaintext:     func(input []byte) []byte { return inc.answerStreamQuery(ctx, input) },
 		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
 		GetRateLimit:        inc.GetAdmissionRate,
 		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
 		OnRefusal:           func(reason admission.Reason) { inc.metrics.refusals.WithLabelValues(string(reason)).Inc() },
 	}, inc.newClientTLS()).Serve(transportListener{listener}, inc.serveClient)
+}
+
+// answerStreamQuery returns an empty answer from the incarnation's end until its own verdict. A client whose socket
+// it has closed would take an answer for that of a gateway that still runs.
+func (inc *incarnation) answerStreamQuery(ctx context.Context, input []byte) []byte {
+	awaitsVerdict := ctx.Err() != nil && inc.mesh.GetVerdict(inc.id) == nil
+	answer := inc.mesh.AnswerStreamQuery(input)
+	if answer != nil && awaitsVerdict {
+		return []byte{}
+	}
+	return answer
 }
 
 // serveClient hands conn to an event loop, or closes it.

@@ -102,7 +102,7 @@ func (p *process) runIncarnation(drainContext context.Context) error {
 	server := inc.newClusterServer()
 	clusterListener := admission.LimitConnections(listeners.cluster, reservedDescriptors/2)
 	workers.Go(func() { _ = server.ServeTLS(clusterListener, "", "") })
-	workers.Go(func() { inc.acceptClients(listeners.clients) })
+	workers.Go(func() { inc.acceptClients(ctx, listeners.clients) })
 	workers.Go(func() { inc.mesh.ServeVerdictQueries(listeners.verdictQueries, &inc.cookieKey) })
 	workers.Go(inc.mesh.Serve)
 	if inc.public != nil {

@@ -61,3 +61,18 @@ func TestClientLearnsOfADrainDuringAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestClientLearnsOfADrainDuringAShortOutage(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"before the socket's close": nil, "after the socket's close": {"--wait"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := startTestbed(t)
+			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+			bed.disconnectClient()
+			bed.runAdminCommand(append([]string{"gateway", "drain", victim, "--deadline", "100ms"}, flags...)...)
+			time.Sleep(1600 * time.Millisecond)
+			duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, bed.reconnectClient(), harness.IOTimeout)
+		})
+	}
+}

@@ -73,6 +73,10 @@ func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
 	return count
 }
 
+// evictionLinger covers the 2.5 s of silence after which a client asks for the cause of a RST, and the
+// next retransmission of the Reset frame after a shorter outage.
+const evictionLinger = 5 * time.Second
+
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
 // If allowsRetry, a session that is still connecting is refused instead, so that its client tries another gateway.
 func (loop *Loop) ResetSessions(matches func(*Request) bool, message string, allowsRetry bool) (count int) {
@@ -83,7 +87,7 @@ func (loop *Loop) ResetSessions(matches func(*Request) bool, message string, all
 				failure.Code = ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE
 			}
 			// A client that has vanished must not hold up a drain, even if its session had ended before.
-			s.evict(failure, time.Second)
+			s.evict(failure, evictionLinger)
 			count++
 		}
 	})
