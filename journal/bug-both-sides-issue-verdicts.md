@@ -16,7 +16,17 @@
 
 **The first version had a regression**, found by the independent test of the fix. With 3 of 5 hosts down, one gateway froze while another was between its stop and its start, and it got no verdict. So new gateway nodes do count if the suspect's last heartbeat said that it heard no majority of the hosts.
 
-**Cost.** If a gateway and most hosts fail within about 1.5 s, starting a new gateway node no longer completes a quorum. That case looks exactly like the partition, and the hosts' return ends it.
+They also count if half of the earlier hosts confirm, as after the loss of one of two racks: the suspect's side then has no quorum. If that is a partition, the suspect does not expect a verdict, and learns it only at the end.
+
+**Cost.** If a gateway and most hosts fail within about 1.5 s, starting a new gateway node no longer completes a quorum. The hosts' return, a start of the lost gateway's node or `node remove` ends that.
+
+**No rule avoids that cost.** Take side A with gateway g0 and most hosts, and side B with g1, the control nodes and the other hosts. g2 then starts on B.
+
+1. If B has crashed, g0 must issue a verdict on g1: resets are promised without the control plane, given most hosts and half of the gateway nodes.
+2. If A has crashed, the cost would be avoided only by a verdict of B on g0.
+3. In a partition, A receives exactly the messages of 1, and B those of 2. Both would issue verdicts.
+
+Counting a stopped g2 on both sides would give up 1 instead of 2. A missing verdict delays resets, while two verdicts end every session, so 2 yields.
 
 **Not covered.** A gateway that lacked most hosts and regains them only on the other side of the partition, a host that joins while every observer of its side restarts, a new gateway node that also crashes and restarts while every other observer does, and `node remove --force` of nodes on the other side.
 

@@ -63,12 +63,13 @@ func (monitor *Monitor) recordOwnJoin() {
 // gateway may know. all is the result of countVotes.
 //
 // Only the side with the control plane can gain nodes. It needs no gateway for the first kind of
-// quorum and no host for the second. New gateway nodes count if gateway last reported no majority of the
-// hosts, which its own side would need.
+// quorum and no host for the second. New gateway nodes count if gateway's own side lacks the majority of
+// the hosts that it would need: gateway has reported that, or half of them confirm its silence.
 func (monitor *Monitor) findQuorums(gateway *peer, all tally, ownVote vote, getVote func(*peer) vote) (hasHostQuorum, hasObserverMajorities bool) {
 	earlier := monitor.countEarlierVotes(gateway, all, ownVote, getVote)
 	hasEarlierHosts := earlier.hosts.isMajority() || earlier.hosts.groupSize == 0
-	return all.hasHostQuorum() && hasEarlierHosts, all.hasObserverMajorities() && (gateway.lacksMajority || earlier.hasObserverMajorities())
+	lacksHosts := gateway.lacksMajority || earlier.hosts.isAtLeastHalf()
+	return all.hasHostQuorum() && hasEarlierHosts, all.hasObserverMajorities() && (lacksHosts || earlier.hasObserverMajorities())
 }
 
 // countEarlierVotes is countVotes without the nodes that have joined since gateway was last heard.

@@ -89,6 +89,8 @@ func TestJoiningNodesMakeNoQuorum(t *testing.T) {
 		"a gateway joins and starts a second":     {"c0 g1 h2", "g0 h0 h1", "g2 g2'", false},
 		"a gateway and control nodes join":        {"c0 g1 h2", "g0 h0 h1", "g2 c1 c2", false},
 		"hosts join":                              {"c0 g1 h2", "g0 h0 h1", "h3 h4", false},
+		"a gateway joins half of the hosts":       {"c0 g1 h1", "g0 h0", "g2", true},
+		"a gateway and a host join":               {"c0 g1 h2", "g0 h0 h1", "g2 h3", false},
 		"the quorum does not need the new nodes":  {"c0 g1 g2 h2", "g0 h0 h1", "g3 h3", true},
 		"a dead gateway node starts again":        {"c0 g1 h2", "g0 g2 h0 h1", "g2'", true},
 		"the suspect's node starts again":         {"c0 h2", "g0 h0 h1", "g0'", true},
