@@ -46,7 +46,7 @@ func measureLateVerdict(hostCount int, delay time.Duration) time.Duration {
 
 func TestLateConfirmationsMakeAVerdict(t *testing.T) {
 	for _, hostCount := range []int{3, 100} {
-		for _, delay := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second} {
+		for _, delay := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second, 4 * time.Second, 8 * time.Second} {
 			// The sample and the poll take one round trip each.
 			limit := SilenceThreshold + 2*delay*5/4 + 2*lastRequestTimeout
 			if actual := measureLateVerdict(hostCount, delay); actual == 0 || actual > limit {
@@ -54,7 +54,33 @@ func TestLateConfirmationsMakeAVerdict(t *testing.T) {
 			}
 		}
 	}
-	if actual := measureLateVerdict(3, 4*time.Second); actual != 0 {
-		t.Errorf("confirmations that are older than the suspicion made a verdict at %v", actual)
+}
+
+func TestOutdatedConfirmationMakesNoVerdict(t *testing.T) {
+	const roundTrip = 5 * time.Second
+	for name, test := range map[string]struct {
+		// passRoundTrip advances the time from the query to its answer.
+		passRoundTrip               func(side *partitionSide)
+		isWithdrawn, expectsVerdict bool
+	}{
+		"the suspect stays silent":         {func(side *partitionSide) { side.runFor(roundTrip) }, false, true},
+		"the host hears the suspect again": {func(side *partitionSide) { side.runFor(roundTrip) }, true, false},
+		"the observer is frozen":           {func(side *partitionSide) { side.now += roundTrip }, false, false},
+		"the query is from an earlier suspicion": {func(side *partitionSide) {
+			side.runFor(time.Second, "c0")
+			side.runFor(roundTrip - time.Second)
+		}, false, false},
+	} {
+		side := newPartitionSide("c0", "g0 h0")
+		side.runFor(SilenceThreshold)
+		observer, host, suspect, askedAt := side.monitors[side.nodes["c0"].ID], side.nodes["h0"].ID, side.nodes["g0"].ID, side.now
+		test.passRoundTrip(side)
+		observer.RecordAnswer(host, Answer{Subject: suspect, AskedAt: askedAt, IsConfirmation: true}, side.now)
+		if test.isWithdrawn {
+			observer.RecordAnswer(host, Answer{Subject: suspect, AskedAt: askedAt + PeerInterval, IsObjection: true}, side.now)
+		}
+		if side.runFor(time.Second); side.hasVerdict != test.expectsVerdict {
+			t.Errorf("%s: a verdict on g0 is %t, expected %t", name, side.hasVerdict, test.expectsVerdict)
+		}
 	}
 }

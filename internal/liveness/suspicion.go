@@ -99,12 +99,13 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 		state.unopposedSince = 0
 	}
 	if !answer.IsConfirmation {
+		delete(state.confirmations, from)
 		return nil
 	}
 	if answer.IsNewNode {
 		suspect.recordMembershipChange(&witness.Node, true)
 	}
-	start := getLifetimeStart(answer.AskedAt, now)
+	start := getLifetimeStart(answer.AskedAt, now, monitor.clock.Read(now)-suspect.silentSince)
 	state.confirmations[from] = max(state.confirmations[from], start)
 	if witness.Role == ovgatev1.Role_ROLE_HOST {
 		isFirst := now >= state.hostConfirmationExpiry
@@ -119,10 +120,11 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 }
 
 // getLifetimeStart returns the monotonic time from which ConfirmationLifetime counts. That is askedAt, unless the
-// answer is late: it then lasts for another round trip. One that may precede the suspicion gets no extension.
-func getLifetimeStart(askedAt, now time.Duration) time.Duration {
-	if roundTrip := now - askedAt; roundTrip < SilenceThreshold {
-		return max(askedAt, now+roundTrip-ConfirmationLifetime)
+// answer is late: it then lasts for another round trip, up to SilenceThreshold. One whose query may precede the
+// suspect's silence, which is in running time, gets no extension.
+func getLifetimeStart(askedAt, now, silence time.Duration) time.Duration {
+	if roundTrip := now - askedAt; roundTrip < silence {
+		return max(askedAt, now+min(roundTrip, SilenceThreshold)-ConfirmationLifetime)
 	}
 	return askedAt
 }
