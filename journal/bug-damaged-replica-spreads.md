@@ -17,6 +17,6 @@
 
 **Cost.** A start reads the database four times, and a running member once a minute. A member keeps a hash for each key in memory, appends 36 bytes for each revision, and syncs that file at most once a second. The recovery protocol has two optional fields and one more path. Records and backups are unchanged.
 
-**Limits.** A replica written by an older version has no checksums until its first start, so only its structure is checked. After a power loss, the last second's revisions may have none. Between two inspections, etcd can itself read a damaged record for a transaction's condition or a watch that is behind.
+**Limits.** A replica written by an older version has no checksums until its first start, so only its structure is checked. After a power loss, the last second's revisions may have none. Between two inspections, etcd can itself read a damaged record for a watch that is behind. A transaction's conditions [are verified](bug-damaged-revision-changes-outcome.md).
 
 **Tests.** `internal/store/damage_test.go`: bit flips and zeroed sectors in the database and the log, on leaders and followers, running and stopped, and 900 seeded random ones.

@@ -18,7 +18,9 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ovgate/ovgate/internal/store"
 	"github.com/ovgate/ovgate/internal/store/storetest"
@@ -306,4 +308,32 @@ func TestRaftSnapshotIsVerified(t *testing.T) {
 			waitUntil(t, "the follower makes a backup", func() bool { return c.store(follower).Backup(t.Context(), io.Discard) == nil })
 		})
 	}
+}
+
+func TestDamagedRevisionChangesNoTransactionsOutcome(t *testing.T) {
+	c := newFilledCluster(t, 3) // bbolt may read a small bucket from a copy in memory.
+	const key = "/compared-key"
+	written, err := c.store(0).Client().Put(t.Context(), key, "old")
+	requireSuccess(t, err)
+	_, err = c.store(1).ConfirmQuorum(t.Context())
+	requireSuccess(t, err)
+	requireSuccess(t, c.store(1).Backup(t.Context(), io.Discard)) // This commits the database.
+	revision := written.Header.Revision
+	prefix, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(key), CreateRevision: revision, ModRevision: revision})
+	requireSuccess(t, err)
+	damageFile(t, c.findFile(1, databasePattern), func(content []byte) {
+		for _, offset := range listOffsets(content, prefix) {
+			content[offset+len(prefix)-1] ^= 1
+		}
+	})
+
+	response, err := c.store(0).Client().Txn(t.Context()).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).
+		Then(clientv3.OpPut(key, "committed")).Else(clientv3.OpPut(key, "conflict")).Commit()
+	requireSuccess(t, err)
+	waitUntil(t, "the damaged member applies the transaction", func() bool { return c.store(1).ReadLocalValue(t.Context(), key) != "old" })
+	if value := c.store(1).ReadLocalValue(t.Context(), key); value != "committed" || !response.Succeeded {
+		t.Fatalf("the damaged member has the value %q after a transaction with success %t, expected a commit on both", value, response.Succeeded)
+	}
+	requireErrorText(t, c.store(1).Err(), "store replica is damaged")
+	c.reopenUntilReady()
 }

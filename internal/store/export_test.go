@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 // SetCompactionRetention shortens the retention, so that a test can observe a compaction.
@@ -21,4 +23,13 @@ func (s *Store) FetchDatabase(ctx context.Context, read func(io.Reader) error) e
 func VerifyBackup(input io.Reader) error {
 	_, _, err := decodeBackup(input)
 	return err
+}
+
+// ReadLocalValue returns the value of key in the embedded member, also after the Store has ended.
+func (s *Store) ReadLocalValue(ctx context.Context, key string) string {
+	result, err := s.node.etcd.Load().server.KV().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil || len(result.KVs) == 0 {
+		return ""
+	}
+	return string(result.KVs[0].Value)
 }
