@@ -12,6 +12,6 @@
 
 **Cost.** A lost SYN-ACK waits for the gateway's next SYN, and a lost SYN on a long path for two round trips.
 
-**Still open.** A SYN-ACK that is later than that, as after a sudden rise of the delay, can still split a handshake. Closing that needs a connection that acknowledges both sequence numbers, and lets the guest's next segment choose.
+**A later SYN-ACK**, as after a sudden rise of the delay, still split the handshake. An unconfirmed connection now also acknowledges and probes up to three other initial sequence numbers, and takes the one that the guest's next segment continues. Data goes to one number at a time, so two sockets cannot both read it. Simply taking the newest SYN-ACK was rejected: the two can arrive in either order.
 
-**Tests.** `TestSYNIsNotRepeatedWithinTheRoundTrip` and `TestSYNACKKeepsItsTimestamp`.
+**Tests.** `TestSYNIsNotRepeatedWithinTheRoundTrip`, `TestSYNACKKeepsItsTimestamp` and, with a Linux listener, `tcp.TestHandshakeWithTwoInitialSequenceNumbers`.

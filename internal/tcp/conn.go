@@ -76,6 +76,8 @@ type Conn struct {
 	write      guestWrite
 	// restart is not nil from a sign of an outage until the guest has recovered from it.
 	restart *restart
+	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
+	otherSynAcks []incoming
 }
 
 // Open starts the handshake. The connection is paused until Resume.
@@ -152,7 +154,7 @@ func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
 	c.send.flights, c.send.timerAt, c.receive.reassembly = nil, 0, nil
-	c.restart = nil
+	c.restart, c.otherSynAcks = nil, nil
 }
 
 // finishConnection reports the end of the connection.

@@ -56,26 +56,33 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	case !in.flags.Contains(header.TCPFlagSyn):
 		return
 	}
-	options := header.ParseSynOptions(in.options, true)
-	c.hasSACK = options.SACKPermitted
-	send.offeredMSS = max(minMSS, options.MSS)
-	send.mss = min(send.mss, int32(send.offeredMSS))
-	if options.TS {
-		c.timestamps.isEnabled, c.timestamps.recent = true, options.TSVal
-		send.mss -= timestampOptionSize
-	}
-	c.receive.open(in.sequence+1, options.WS >= 0, now)
-	c.receive.meanSegmentSize = uint16(send.mss)
-	send.windowScale = uint8(max(0, options.WS))
+	c.applySynAck(in, now)
 	if syn := send.flights[0]; !syn.isRetransmitted {
 		send.roundTrip.addSample(now - syn.sentAt)
 	}
 	send.open(in)
-	c.openGuestWrite(in, options)
 	send.isUnconfirmed = true
 	c.keepaliveAt = now + keepaliveDelay
 	c.state = stateSynchronized
 	c.owner.OnConnected()
+}
+
+// applySynAck takes the guest's initial sequence number and options.
+func (c *Conn) applySynAck(in *incoming, now time.Duration) {
+	send := &c.send
+	mtu := baseHeaderSize + int(send.mss)
+	if c.timestamps.isEnabled {
+		mtu += timestampOptionSize
+	}
+	options := header.ParseSynOptions(in.options, true)
+	c.hasSACK = options.SACKPermitted
+	c.timestamps.isEnabled, c.timestamps.recent = options.TS, options.TSVal
+	send.offeredMSS = max(minMSS, options.MSS)
+	c.SetMTU(mtu)
+	c.receive.open(in.sequence+1, options.WS >= 0, now)
+	c.receive.meanSegmentSize = uint16(send.mss)
+	send.windowScale = uint8(max(0, options.WS))
+	c.openGuestWrite(in, options)
 }
 
 // SetMTU limits the size of the packets that the connection emits from now on, retransmissions

@@ -24,6 +24,9 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.preloadEnd != 0 {
 		c.send.handlePreloadDelivery(now) // The guest's ACK can overtake the announcement of the resume.
 	}
+	if c.otherSynAcks != nil && c.selectOtherSynAck(&in, now) && in.flags == header.TCPFlagAck && len(in.payload) == 0 {
+		return // A request socket sends such an ACK too, so it confirms nothing.
+	}
 	c.observeSegment(&in, now)
 	switch {
 	case c.state == stateSynSent:
@@ -35,6 +38,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.emitSegment(segment{sequence: in.acknowledgment, flags: header.TCPFlagRst}, now)
 	case in.flags.Contains(header.TCPFlagSyn):
 		c.receive.isAckDue = true // RFC 5961, section 4.2. It also repeats a lost handshake ACK.
+		c.recordOtherSynAck(&in)
 	case !in.flags.Contains(header.TCPFlagAck):
 	case !c.isAcceptable(&in, now):
 		if len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin) || now >= c.receive.nextChallenge {

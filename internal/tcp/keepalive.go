@@ -32,7 +32,7 @@ func (c *Conn) confirmConnection(now time.Duration) {
 		c.keepaliveAt = now + halfClosedKeepaliveDelay
 	}
 	if c.send.isUnconfirmed {
-		c.send.isUnconfirmed = false
+		c.send.isUnconfirmed, c.otherSynAcks = false, nil
 		c.receive.repeatsLeft, c.receive.timerAt = 0, 0
 	}
 }

@@ -154,6 +154,7 @@ func (c *Conn) flushAck(now time.Duration) {
 		var options [4 + 8*maxSACKBlockCount]byte
 		c.emitSegment(segment{sequence: c.send.getAcceptableSequence(), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
+		c.acknowledgeOtherSynAcks(now)
 	}
 	switch {
 	case r.timerAt != 0 || r.isRepeatDue:

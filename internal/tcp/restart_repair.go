@@ -212,9 +212,6 @@ func (c *Conn) emitUnreachable(sequence seqnum.Value, count int) {
 // advertiseRestartWindow is receiver.advertiseWindow during a restart.
 func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (acknowledgment seqnum.Value, window uint16) {
 	r, receive := c.restart, &c.receive
-	if repair := outgoing.repair; repair != nil {
-		return repair.acknowledgment, receive.encodeWindow(repair.window)
-	}
 	if c.isHoldingAck() {
 		window = uint16(receive.getWindow() >> receive.windowScale)
 		if outgoing.isProbe {

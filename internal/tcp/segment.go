@@ -93,9 +93,12 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 
 	acknowledgment, window := seqnum.Value(0), uint16(0xFFFF)
 	if outgoing.flags.Contains(header.TCPFlagAck) {
-		if c.restart == nil {
+		switch {
+		case outgoing.repair != nil:
+			acknowledgment, window = outgoing.repair.acknowledgment, c.receive.encodeWindow(outgoing.repair.window)
+		case c.restart == nil:
 			acknowledgment, window = c.receive.advertiseWindow()
-		} else {
+		default:
 			acknowledgment, window = c.advertiseRestartWindow(&outgoing, now)
 		}
 	}

@@ -1,0 +1,59 @@
+package tcp
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// A busy listener can answer a SYN with a cookie, and its repetition with a request socket, which
+// has another initial sequence number and shadows the cookie. The SYN-ACKs do not show which of
+// them the guest will accept, and a RST for one would also end the other. So the connection
+// acknowledges each, and the guest's next segment selects one. Data goes only to the selected
+// one, so that two sockets cannot both read it.
+
+// maxOtherSynAckCount bounds the memory and the packets that a guest can cause.
+const maxOtherSynAckCount = 3
+
+func (c *Conn) recordOtherSynAck(in *incoming) {
+	if !c.send.isUnconfirmed || !in.flags.Contains(header.TCPFlagAck) || in.acknowledgment != c.send.unacknowledged || in.sequence+1 == c.receive.next {
+		return
+	}
+	others := slices.DeleteFunc(c.otherSynAcks, func(other incoming) bool { return other.sequence == in.sequence })
+	if len(others) == maxOtherSynAckCount {
+		others = slices.Delete(others, 0, 1)
+	}
+	others = append(others, incoming{sequence: in.sequence, timestamp: in.timestamp, options: bytes.Clone(in.options)})
+	c.otherSynAcks = others
+}
+
+// acknowledgeOtherSynAcks follows each ACK with a probe, since a guest may have nothing to send.
+func (c *Conn) acknowledgeOtherSynAcks(now time.Duration) {
+	recent := c.timestamps.recent
+	for _, other := range c.otherSynAcks {
+		c.timestamps.recent = other.timestamp
+		fields := repairAck{acknowledgment: other.sequence + 1, window: InitialWindow}
+		c.emitRepairAck(fields, now)
+		c.emitSegment(segment{sequence: c.send.getProbeSequence(), flags: header.TCPFlagAck, repair: &fields}, now)
+	}
+	c.timestamps.recent = recent
+}
+
+// selectOtherSynAck reports whether in continues another SYN-ACK, which then replaces the first one.
+func (c *Conn) selectOtherSynAck(in *incoming, now time.Duration) bool {
+	send, receive := &c.send, &c.receive
+	index := slices.IndexFunc(c.otherSynAcks, func(other incoming) bool { return in.sequence.InWindow(other.sequence+1, InitialWindow+1) })
+	isAck := in.flags&(header.TCPFlagSyn|header.TCPFlagAck) == header.TCPFlagAck && in.acknowledgment.InRange(send.unacknowledged, send.next+1)
+	if index < 0 || !isAck || in.sequence.InRange(receive.next, receive.edge+1) {
+		return false
+	}
+	window, credit := receive.next.Size(receive.edge), receive.credit
+	c.applySynAck(&c.otherSynAcks[index], now)
+	receive.edge, receive.credit = receive.next.Add(window), credit
+	send.windowSequence = receive.next - 1
+	send.markAllLost(true)
+	c.otherSynAcks = nil
+	return true
+}
