@@ -41,10 +41,15 @@ type scoreboard struct {
 	deliveredRoundTrip time.Duration
 	highestDelivered   seqnum.Value
 	reorderingSteps    uint8
+	// sackRoundTrip is that of the last first transmission with a SACK. No guest delays a SACK, and
+	// unlike the minimum round trip, it follows a path that has become longer.
+	sackRoundTrip time.Duration
 
 	isRecovering, isFastRetransmitDue bool
 	recoveryPoint                     seqnum.Value
 	duplicateAckCount                 uint8
+	// priorWindow and priorThreshold are the congestion state before the last recovery.
+	priorWindow, priorThreshold int32
 }
 
 func (s *sender) getFlightStart(index int) seqnum.Value {
@@ -164,16 +169,18 @@ func (s *sender) removeFlights(acknowledgment seqnum.Value, now time.Duration) {
 
 // recordDelivery follows RFC 8985, section 6.2, steps 2 and 3, for the part of f up to end.
 func (s *sender) recordDelivery(f *flight, end seqnum.Value, now time.Duration) {
+	roundTrip := now - f.sentAt
+	isEarlierTransmission := f.isRetransmitted && roundTrip < max(s.roundTrip.minimum, s.sackRoundTrip/2)
 	if s.highestDelivered.LessThan(end) {
 		s.highestDelivered = end
-	} else if !f.isRetransmitted {
+	} else if !f.isRetransmitted || isEarlierTransmission {
+		// The recovery has assumed a path that keeps the order. A long one would need seconds to regain its rate.
+		if s.reorderingSteps == 0 && s.isRecovering {
+			s.congestionWindow, s.slowStartThreshold = s.priorWindow, s.priorThreshold
+		}
 		s.reorderingSteps = min(s.reorderingSteps+1, maxReorderingSteps)
 	}
-	roundTrip := now - f.sentAt
-	if f.isRetransmitted && roundTrip < s.roundTrip.minimum {
-		return // The ACK is for the earlier transmission.
-	}
-	if !s.wasSentBeforeDelivered(f.order, end) {
+	if !isEarlierTransmission && !s.wasSentBeforeDelivered(f.order, end) {
 		s.deliveredOrder, s.deliveredEnd, s.deliveredRoundTrip = f.order, end, roundTrip
 	}
 }
@@ -199,6 +206,9 @@ func (s *sender) applySACK(blocks []byte, now time.Duration) {
 				continue
 			}
 			s.splitFlight(index, end)
+			if f := &s.flights[index]; !f.isRetransmitted {
+				s.sackRoundTrip = min(now-f.sentAt, minRetransmissionTimeout)
+			}
 			s.recordDelivery(&s.flights[index], s.flights[index].end, now)
 			s.setFlightState(index, true, false)
 		}
@@ -211,7 +221,9 @@ func (s *sender) detectLoss(now time.Duration) {
 		return
 	}
 	window := time.Duration(max(1, s.reorderingSteps)) * max(s.roundTrip.minimum/4, minReorderingStep)
-	if s.reorderingSteps == 0 && (s.isRecovering || s.sackedBytes >= duplicateAckThreshold*s.mss) {
+	if s.reorderingSteps > 0 {
+		window = max(window, s.sackRoundTrip)
+	} else if s.isRecovering || s.sackedBytes >= duplicateAckThreshold*s.mss {
 		window = 0
 	}
 	for index := range s.flights {

@@ -155,6 +155,7 @@ func (s *sender) advanceUnacknowledged(acknowledgment seqnum.Value, now time.Dur
 func (s *sender) enterRecovery() {
 	if !s.isRecovering {
 		s.isRecovering, s.recoveryPoint = true, s.next
+		s.priorWindow, s.priorThreshold = s.congestionWindow, s.slowStartThreshold
 		s.slowStartThreshold = max(min(s.getOutstanding(), s.congestionWindow)/2, 2*s.mss)
 		s.congestionWindow, s.avoidanceCredit = s.slowStartThreshold, 0
 		s.isFastRetransmitDue = true
