@@ -10,11 +10,10 @@ import (
 // One that is fixed moves to TestLinuxGuestIsNotPacedByAPause.
 func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 	t.Parallel()
-	const pause, cut = 5 * time.Second, 8 * time.Second
+	const cut = 8 * time.Second
 	noTimestamps := []string{"tcp_timestamps"}
 	cases := []pacingCase{
 		{name: "CUBIC's lost flight without ICMP", algorithm: "cubic", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
-		{name: "second pause without timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 9 * time.Second, disabledOptions: noTimestamps},
 		{name: "later write with neither", algorithm: "bbr", segmentCount: 1, pause: cut, idleTime: 1500 * time.Millisecond, dropsICMP: true, disabledOptions: noTimestamps},
 		{name: "no SACK with neither", algorithm: "bbr", segmentCount: 1, pause: cut, dropsICMP: true, disabledOptions: []string{"tcp_timestamps", "tcp_sack"}},
 	}

@@ -246,6 +246,9 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "long pause after a freeze", algorithm: "bbr", segmentCount: 1, pause: 6 * time.Second, freezeTime: 2500 * time.Millisecond},
 		{name: "short second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 25 * time.Millisecond},
 		{name: "long second pause", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 3400 * time.Millisecond},
+		{name: "short second pause without timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 25 * time.Millisecond, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "second pause without timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 9 * time.Second, disabledOptions: []string{"tcp_timestamps"}},
+		{name: "second pause after a lost segment", algorithm: "bbr", segmentCount: 1, pause: pause, isQueueLost: true, secondPause: 25 * time.Millisecond},
 		{name: "lost flight after a slow path", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, previousDelay: 3 * time.Millisecond},
 		{name: "no SACK", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	}

@@ -112,6 +112,8 @@ type restart struct {
 	// requestCount counts the entries into restartRequesting, and requestedBlock is the segment that has ended the last one.
 	requestCount   uint8
 	requestedBlock header.SACKBlock
+	// hasAcknowledgedGap means that the SACK for that segment may have moved SND.UNA beyond guestUnacknowledged.
+	hasAcknowledgedGap bool
 
 	// window, unless it is 0, limits the advertised window for the guest's next segmentsLeft segments.
 	window       seqnum.Size
@@ -199,7 +201,12 @@ func (c *Conn) beginRestart() *restart {
 		}
 		c.restart = next
 	}
-	c.restart.requestCount = 0
+	if r := c.restart; r.hasAcknowledgedGap && !c.hasLostGuestData() {
+		// The pause is in the rate sample of the gap, which a further request would not replace.
+		r.guestUnacknowledged = c.getGapStart()
+	} else {
+		r.requestCount = 0
+	}
 	c.restart.hasRecentFragment = false
 	c.restart.enterPhase(restartProbing)
 	return c.restart
@@ -398,7 +405,10 @@ func (c *Conn) handleNewData(in *incoming, now time.Duration) {
 	switch {
 	case r == nil:
 	case r.phase != restartReleased:
-		r.window = 0 // This data replaces the rate sample of an earlier outage.
+		// This data replaces the rate sample of an earlier outage, unless it is a part of what that has lost.
+		if r.guestNext.LessThanEq(in.getPayloadEnd()) {
+			r.window = 0
+		}
 	case r.window != 0 && r.segmentsLeft > 1 && !r.guestNext.LessThan(in.getPayloadEnd()):
 		r.segmentsLeft--
 		r.deadline = now + MaxRetransmissionTimeout

@@ -44,6 +44,7 @@ func (c *Conn) emitRepairAck(fields repairAck, now time.Duration, blocks ...head
 // beginRequest needs the guest's exact SND.UNA in guestUnacknowledged. A higher value acts as a window of one segment.
 func (r *restart) beginRequest() {
 	r.requestCount++
+	r.hasAcknowledgedGap = false
 	r.enterPhase(restartRequesting)
 }
 
@@ -92,19 +93,24 @@ func (r *restart) awaitValidSample(now time.Duration) {
 	r.isHeldAckUnsafe = true // Data would open the window.
 }
 
-// acknowledgeRequestedData leaves a gap of one byte before the requested segment, or else of the lost data.
+// getGapStart leaves a gap of one byte before the requested segment, or else of the lost data.
+func (c *Conn) getGapStart() seqnum.Value {
+	if start := c.restart.requestedBlock.Start - 1; start.LessThan(c.receive.next) {
+		return start
+	}
+	return c.receive.next
+}
+
 func (c *Conn) acknowledgeRequestedData(now time.Duration) {
 	r := c.restart
 	// With an old echo, the guest would take its timeouts for spurious, and then not retransmit the gap again.
 	c.timestamps.recent = r.timestamp
-	acknowledgment := r.requestedBlock.Start - 1
-	if c.receive.next.LessThan(acknowledgment) {
-		acknowledgment = c.receive.next
-	}
+	acknowledgment := c.getGapStart()
 	if acknowledgment == r.guestUnacknowledged {
 		// Without a higher acknowledgment number, Linux shrinks a window only to zero.
 		c.emitRepairAck(repairAck{acknowledgment, 0}, now)
 	}
 	c.emitRepairAck(repairAck{acknowledgment, smallRestartWindow}, now, r.requestedBlock)
+	r.hasAcknowledgedGap = true
 	r.startAttemptTimer(now)
 }
