@@ -161,6 +161,7 @@ func (loop *Loop) moveRoute(r *route, location model.Location) {
 	}
 	switch location.State {
 	case model.StateRunning:
+		r.vm.BeginCatchUp()
 		loop.resumeRoute(r)
 	case model.StateDeleted:
 		failRoute(r, func(s *relay) *ovgatev1.Failure { return newVMGoneFailure(s.getTarget().Name) })

@@ -24,6 +24,10 @@ const (
 	maxPacingInterval = time.Second
 	// pacedTurnCost holds most interactive messages whole.
 	pacedTurnCost = quantum / 4
+	// For catchUpPeriod after a resume, the VM's flows get catchUpTurnCount turns in each interval.
+	// With one, the backlog of a short pause would last for tens of seconds.
+	catchUpPeriod    = 5 * time.Second
+	catchUpTurnCount = 16
 	// A path without prompt ACKs measures its round trip after both sampleCost and minSampleInterval.
 	sampleCost        = 12 * TransmissionCost
 	minSampleInterval = 100 * time.Millisecond
@@ -193,10 +197,20 @@ func (flow *Flow) GetMinTimeout() time.Duration {
 	return path.getMinTimeout()
 }
 
+// BeginCatchUp follows the end of the VM's pause.
+func (vm *VM) BeginCatchUp() { vm.catchUpEnd = vm.path.scheduler.getTime() + catchUpPeriod }
+
+func (flow *Flow) getPacingInterval() time.Duration {
+	interval := flow.vm.path.getPacingInterval()
+	if interval > 0 && flow.getTime() < flow.vm.catchUpEnd {
+		return interval / catchUpTurnCount
+	}
+	return interval
+}
+
 // getNextTurnTime returns a time in the past unless the path is congested.
 func (flow *Flow) getNextTurnTime() time.Duration {
-	path := flow.vm.path
-	return max(flow.lastTurnAt+path.getPacingInterval(), flow.smallMessageAt+path.getMergeInterval())
+	return max(flow.lastTurnAt+flow.getPacingInterval(), flow.smallMessageAt+flow.vm.path.getMergeInterval())
 }
 
 // pacingTimer is a Flow that waits for getNextTurnTime. It implements timerwheel.Timer.

@@ -233,3 +233,20 @@ func TestOverdueProbeAdoptsTheDelayOfAnotherPath(t *testing.T) {
 		t.Error("a path with a prompt receipt is congested")
 	}
 }
+
+func TestResumedVMWorksOffItsBacklogOnAPacedPath(t *testing.T) {
+	const backlogSize = 600 << 10
+	s := newScript(t)
+	vm := s.addVM("a")
+	s.congestion.excessDelay = 175 * time.Millisecond
+	s.scheduler.linkQueue = linkQueue{pacingEnd: s.now + time.Minute, sharedUntil: s.now + time.Minute}
+	vm.BeginCatchUp()
+	conn := s.addConns(vm, 1, testConn{unsentSize: backlogSize})[0]
+	if s.advanceTime(2 * time.Second); conn.unsentSize != 0 {
+		t.Fatalf("%d bytes wait 2 s after the resume, expected 0", conn.unsentSize)
+	}
+	s.advanceTime(catchUpPeriod)
+	if interval := conn.getPacingInterval(); interval != 700*time.Millisecond {
+		t.Errorf("the pacing interval is %s after catchUpPeriod, expected 700ms", interval)
+	}
+}

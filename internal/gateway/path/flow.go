@@ -108,11 +108,11 @@ func (flow *Flow) transmit(allowedCost int) { flow.transmitWithin(allowedCost, a
 func (flow *Flow) transmitWithin(dataCost, updateCost int) {
 	path, now := flow.vm.path, flow.getTime()
 	switch {
-	case now < flow.lastTurnAt+path.getPacingInterval():
+	case now < flow.lastTurnAt+flow.getPacingInterval():
 		dataCost, updateCost = 0, 0
 	case now < flow.getNextTurnTime():
 		dataCost = 0
-	case path.getPacingInterval() > 0:
+	case flow.getPacingInterval() > 0:
 		dataCost, updateCost = min(dataCost, pacedTurnCost), min(updateCost, pacedTurnCost)
 	}
 	start := path.window.sentPosition

@@ -46,6 +46,8 @@ type VM struct {
 	promptSentAt time.Duration
 	// probingFlow is the only flow that sends tail loss probes until the guest answers, or nil.
 	probingFlow *Flow
+	// catchUpEnd ends the catchUpPeriod of the last resume.
+	catchUpEnd time.Duration
 }
 
 // attachment is one stay of a VM on a path. It remains in the tenant's turns after the VM has left.
