@@ -83,6 +83,17 @@ func (packet *Packet) GetDestinationPort() uint16 {
 	return 0
 }
 
+// ParseUnreachable returns the ports and the sequence number that an ICMP error from EncodeUnreachable quotes.
+func (packet *Packet) ParseUnreachable() (lost EmptySegment, isValid bool) {
+	const quotedOffset, quotedSize = header.ICMPv4MinimumSize + header.IPv4MinimumSize, 8
+	icmp := header.ICMPv4(header.IPv4(packet.Data).Payload())
+	if packet.TCP != nil || len(icmp) < quotedOffset+quotedSize || icmp.Type() != header.ICMPv4DstUnreachable || icmp.Code() != header.ICMPv4NetUnreachable {
+		return lost, false
+	}
+	quoted := header.TCP(icmp[quotedOffset:])
+	return EmptySegment{SourcePort: quoted.SourcePort(), DestinationPort: quoted.DestinationPort(), Sequence: quoted.SequenceNumber()}, true
+}
+
 // ParseFragmentationNeeded decodes the ICMP error "fragmentation needed" (RFC 1191): the next hop's MTU,
 // and the sequence number of the quoted TCP segment. It reports false for any other or a corrupted packet.
 func (packet *Packet) ParseFragmentationNeeded() (mtu int, sequence uint32, isValid bool) {

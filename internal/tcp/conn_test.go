@@ -34,18 +34,21 @@ type script struct {
 	received   []byte
 	isBusy     bool
 	minTimeout time.Duration
+	// queuedAt is the send time of the packets that are in transit.
+	queuedAt time.Duration
 	// identification is that in the IP header of the last injected packet.
 	identification uint8
 }
 
-func (s *script) OnConnected()                 { s.events = append(s.events, "connected") }
-func (s *script) OnData(data []byte)           { s.received = append(s.received, data...) }
-func (s *script) OnFin()                       { s.events = append(s.events, "fin") }
-func (s *script) OnAcknowledged(count int)     { s.events = append(s.events, fmt.Sprint("acked ", count)) }
-func (s *script) GetMinTimeout() time.Duration { return s.minTimeout }
-func (s *script) AllowProbe() bool             { return !s.isBusy }
-func (s *script) OnTimeout()                   { s.events = append(s.events, "timeout") }
-func (s *script) OnClosed(err error)           { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
+func (s *script) OnConnected()                          { s.events = append(s.events, "connected") }
+func (s *script) OnData(data []byte)                    { s.received = append(s.received, data...) }
+func (s *script) OnFin()                                { s.events = append(s.events, "fin") }
+func (s *script) OnAcknowledged(count int)              { s.events = append(s.events, fmt.Sprint("acked ", count)) }
+func (s *script) GetMinTimeout() time.Duration          { return s.minTimeout }
+func (s *script) IsInTransit(sentAt time.Duration) bool { return sentAt == s.queuedAt }
+func (s *script) AllowProbe() bool                      { return !s.isBusy }
+func (s *script) OnTimeout()                            { s.events = append(s.events, "timeout") }
+func (s *script) OnClosed(err error)                    { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
 
 func (s *script) ReservePacket(size int) []byte {
 	s.packets = append(s.packets, make([]byte, size))

@@ -52,6 +52,9 @@ type Owner interface {
 	// GetMinTimeout is asked when a timer would retransmit. It returns the time for which a segment and
 	// its ACK may wait in a congested network, or zero. One connection has too few samples to know that.
 	GetMinTimeout() time.Duration
+	// IsInTransit is asked before a restart repeats its packets. It reports whether those sent at sentAt
+	// may still wait in a queue on their way to the guest's host.
+	IsInTransit(sentAt time.Duration) bool
 	// OnTimeout reports each expiry of the retransmission timer.
 	OnTimeout()
 	// OnClosed is the last event. A nil error means that both FINs were delivered; until Release, the

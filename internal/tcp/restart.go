@@ -73,6 +73,8 @@ type restart struct {
 	// isDue asks for advanceRestart. RunTimers sets it at deadline, unless that is 0.
 	isDue    bool
 	deadline time.Duration
+	// attemptedAt is the time of the packets that deadline would repeat, or 0.
+	attemptedAt time.Duration
 
 	// heldAcknowledgment is the start of the guest's last write if possible, and otherwise the last ACK.
 	heldAcknowledgment seqnum.Value
@@ -129,7 +131,7 @@ func (r *restart) enterPhase(phase restartPhase) {
 	r.phase = phase
 	r.attemptCount = 0
 	r.isDue = true
-	r.deadline = 0
+	r.deadline, r.attemptedAt = 0, 0
 }
 
 func (r *restart) startAttemptTimer(now time.Duration) {
@@ -158,9 +160,13 @@ func (c *Conn) getRestartDeadline() time.Duration {
 }
 
 func (c *Conn) runRestartTimer(now time.Duration) {
-	if deadline := c.getRestartDeadline(); deadline != 0 && deadline <= now {
-		c.restart.deadline = 0
-		c.restart.isDue = true
+	switch r := c.restart; {
+	case r == nil || r.deadline == 0 || now < r.deadline:
+	case r.attemptedAt != 0 && c.owner.IsInTransit(r.attemptedAt):
+		// All connections of a host restart together, so their repeats would multiply that queue.
+		r.deadline = now + min(max(minProbeTimeout, (now-r.attemptedAt)/4), MaxRetransmissionTimeout)
+	default:
+		r.deadline, r.isDue = 0, true
 	}
 }
 

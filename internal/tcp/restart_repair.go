@@ -54,6 +54,7 @@ func (c *Conn) probeGuest(now time.Duration) {
 	// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
 	c.emitSegment(segment{sequence: c.send.unacknowledged - 1 - seqnum.Value(size), flags: header.TCPFlagAck, payloadSize: size, isProbe: true}, now)
 	c.restart.startAttemptTimer(now)
+	c.restart.attemptedAt = now
 }
 
 func (c *Conn) hasLostGuestData() bool { return c.receive.next.LessThan(c.restart.guestNext) }
@@ -79,7 +80,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 		return mss, true
 	case c.hasLostGuestData():
 		c.revertBackoffAfterLostAcks()
-		c.revertBackoff(r.guestUnacknowledged)
+		c.revertBackoff(r.guestUnacknowledged, now)
 		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
 		isSampled := c.write.isContinuedBy(c.receive.next, c.send.unacknowledged) || (segmentCount > 0 && c.write.hasSentBulk)
 		if isSampled && isLinux && r.requestCount == 0 {
@@ -106,7 +107,7 @@ func (c *Conn) chooseWindow(now time.Duration) (window seqnum.Size, isChosen boo
 	}
 	// The small window costs the guest's timeout, which the echo or else revertBackoff frees of its backoff.
 	if r.isRevertDue {
-		c.revertBackoff(r.guestUnacknowledged)
+		c.revertBackoff(r.guestUnacknowledged, now)
 	}
 	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
 		return smallRestartWindow, true
@@ -154,7 +155,7 @@ func (c *Conn) releaseAck(window seqnum.Size, now time.Duration) {
 	r.exactAckEnd = now + exactAckPeriod
 	r.deadline = now + smallWindowTimeout
 	if c.hasLostGuestData() {
-		r.deadline = now + MaxRetransmissionTimeout
+		r.deadline, r.attemptedAt = now+MaxRetransmissionTimeout, now
 	}
 }
 
@@ -166,12 +167,12 @@ func (c *Conn) repeatRepair(now time.Duration) {
 		c.restart = nil
 		return
 	}
-	c.revertBackoff(c.receive.next)
+	c.revertBackoff(c.receive.next, now)
 	r := c.restart
 	if r.window != 0 {
 		r.window = c.write.mss // Not every guest cuts a retransmission to the window.
 	}
-	r.deadline = now + MaxRetransmissionTimeout
+	r.deadline, r.attemptedAt = now+MaxRetransmissionTimeout, now
 	r.attemptCount++
 	// The guest may ignore ICMP.
 	if c.hasSACK && c.isSenderLinux() && r.requestCount < maxRequestCount {
@@ -184,19 +185,28 @@ func (c *Conn) repeatRepair(now time.Duration) {
 // small segments when it retransmits them. An ACK for a part of such a segment restarts no timer, and makes it ignore ICMP errors.
 func (c *Conn) revertBackoffAfterLostAcks() {
 	r := c.restart
-	backoffCount := min(bits.Len64(uint64(r.elapsed/minGuestTimeout)), unreachableCount)
 	for _, acknowledgment := range c.receive.earlierAcks[:c.receive.earlierAckCount] {
 		if acknowledgment.InRange(c.receive.next-seqnum.Value(c.write.mss)+1, r.guestUnacknowledged) {
-			c.emitUnreachable(acknowledgment, backoffCount)
+			c.emitUnreachable(acknowledgment, getMaxBackoff(r.elapsed))
 		}
 	}
 }
 
 // revertBackoff sends ICMP errors "network unreachable" for the guest's segment at sequence. If that is
 // its SND.UNA, each reverts one doubling of its timeout, and it retransmits once that has passed (RFC 6069).
-func (c *Conn) revertBackoff(sequence seqnum.Value) {
-	c.emitUnreachable(sequence, unreachableCount)
+func (c *Conn) revertBackoff(sequence seqnum.Value, now time.Duration) {
+	count := unreachableCount
+	// Without timestamps, lastData can be the start of a pause that followed a cut.
+	if c.timestamps.isEnabled {
+		count = getMaxBackoff(2 * (now - c.restart.lastData))
+	}
+	c.emitUnreachable(sequence, count)
 	c.restart.isRevertDue = false
+}
+
+// getMaxBackoff returns how often a guest's timeout can have doubled in outage.
+func getMaxBackoff(outage time.Duration) int {
+	return min(bits.Len64(uint64(outage/minGuestTimeout)), unreachableCount)
 }
 
 func (c *Conn) emitUnreachable(sequence seqnum.Value, count int) {

@@ -372,7 +372,7 @@ func TestDataLostInACutIsRequestedAgain(t *testing.T) {
 			s.sendSegment(15, 0)
 			s.expectUnreachableCount(0, 9)
 			for range 2 {
-				s.expectUnreachable(10)
+				s.expectUnreachableCount(10, map[bool]int{true: 10, false: unreachableCount}[hasTimestamps])
 				s.expect("A 0+0 ack 10")
 				s.now += MaxRetransmissionTimeout
 			}
@@ -392,8 +392,32 @@ func TestBackoffIsRevertedIfTheCutHasLostTheLastAcks(t *testing.T) {
 	for _, offset := range []int{988, 998, 1008} {
 		s.expectUnreachableCount(offset, 6)
 	}
-	s.expectUnreachable(1018)
+	s.expectUnreachableCount(1018, 7)
 	s.expect("A 0+0 ack 1018")
+}
+
+func TestRestartRepeatsNoPacketThatIsInTransit(t *testing.T) {
+	s := startRestartScript(t, true, fullSize)
+	expectSilenceInTransit := func() {
+		t.Helper()
+		for s.queuedAt = s.now; s.now < s.queuedAt+3*time.Second; s.expect("") {
+			s.now = s.GetDeadline()
+			s.RunTimers(s.now)
+		}
+		s.now, s.queuedAt = s.GetDeadline(), 0
+		s.RunTimers(s.now)
+	}
+	s.now += 4 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 988")
+	expectSilenceInTransit()
+	s.expect("A -2+1 ack 988")
+	s.sendSegment(2*fullSize, 0)
+	s.expectUnreachableCount(fullSize, 7)
+	s.expect("A 0+0 ack 988")
+	s.receive.repeatsLeft, s.receive.timerAt = 0, 0
+	expectSilenceInTransit()
+	s.expectUnreachableCount(fullSize, 7)
 }
 
 // The guest has run on a host that did not forward its packets.
@@ -404,7 +428,7 @@ func TestLongAnnouncedPauseIsProbed(t *testing.T) {
 	s.pauseFor(0, 0, 0) // The new host claims the VM with another epoch.
 	s.expect("A -2+1 ack 10")
 	s.sendSegment(15, 0)
-	s.expectUnreachable(10)
+	s.expectUnreachableCount(10, 6)
 }
 
 func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
@@ -413,7 +437,7 @@ func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
 	s.Resume(s.now)
 	s.expect("A -2+1 ack 988")
 	s.sendSegment(5*fullSize, 0)
-	s.expectUnreachable(fullSize)
+	s.expectUnreachableCount(fullSize, 7)
 	s.expectWindow("A 0+0 ack 988", smallRestartWindow)
 	s.sendSegment(988, smallRestartWindow)
 	s.expectWindow("A 0+0 ack 1020", smallRestartWindow)
@@ -428,7 +452,7 @@ func TestDuplicateDoesNotEndTheSmallWindow(t *testing.T) {
 	s.Resume(s.now)
 	s.expect("A -2+1 ack 1976")
 	s.sendSegment(5*fullSize, 0)
-	s.expectUnreachable(2 * fullSize)
+	s.expectUnreachableCount(2*fullSize, 7)
 	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)
 	s.sendSegment(fullSize, fullSize)
 	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)

@@ -80,6 +80,8 @@ func (x *transfer) OnAcknowledged(count int) {
 func (x *transfer) OnConnected()                 { x.isConnected = true }
 func (x *transfer) GetMinTimeout() time.Duration { return x.flow.GetMinTimeout() }
 
+func (x *transfer) IsInTransit(sentAt time.Duration) bool { return x.flow.IsInTransit(sentAt) }
+
 func (x *transfer) AllowProbe() bool { return x.flow.AllowProbe() }
 func (x *transfer) OnTimeout()       { x.flow.HandleTimeout() }
 func (x *transfer) OnFin()           { x.OnClosed(nil) }

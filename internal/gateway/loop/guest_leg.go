@@ -153,6 +153,10 @@ func (leg *guestLeg) GetMinTimeout() time.Duration {
 
 func (leg *guestLeg) AllowProbe() bool { return leg.flow.AllowProbe() }
 
+func (leg *guestLeg) IsInTransit(sentAt time.Duration) bool {
+	return leg.flow.IsInTransit(sentAt)
+}
+
 func (leg *guestLeg) OnTimeout() {
 	loop := leg.loop
 	loop.config.Metrics.retransmissionTimeouts.Inc()

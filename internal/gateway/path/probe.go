@@ -62,6 +62,16 @@ func (path *Path) RequestProbe() {
 	}
 }
 
+// IsInTransit reports whether no receipt has followed the packets sent at sentAt, and then requests one.
+func (flow *Flow) IsInTransit(sentAt time.Duration) bool {
+	path := flow.vm.path
+	if sentAt < path.latestReceipt.SentAt {
+		return false
+	}
+	path.RequestProbe()
+	return true
+}
+
 // probeIfDue follows each transmission. A path with little traffic needs few probes, because
 // the guests' ACKs also show what has been delivered.
 func (path *Path) probeIfDue() {

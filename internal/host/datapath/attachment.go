@@ -136,6 +136,8 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				attached.unsolicited.allowAnswer()
 			}
 			attached.inspectAckLocked(key, &inbound.Packet)
+		default:
+			attached.inspectICMPLocked(inbound)
 		}
 		attached.output = append(attached.output, inbound.Data)
 		byteCount += len(inbound.Data)

@@ -11,8 +11,8 @@ import (
 // congestionPeriod is the time for which a gateway's link counts as congested after a probe has stated that.
 const congestionPeriod = 3 * time.Second
 
-// congestedGateways holds the gateways to which the agent sends no packets of its own, such as copies
-// of a guest's segments. On a saturated link those displace the guests' packets, whose timers back off.
+// congestedGateways holds the gateways to which the agent sends no packets of its own, such as unrequested
+// copies of a guest's segments. On a saturated link those displace the guests' packets, whose timers back off.
 type congestedGateways struct {
 	mutex sync.Mutex
 	// endTimes are uptimes.

@@ -6,17 +6,18 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/ovgate/ovgate/internal/packet"
 	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
-func TestCongestedGatewayGetsNoCopiesForOnePeriod(t *testing.T) {
-	t.Parallel()
-	path, sent := newRecordedPath(t)
+// newCongestedPath has a copy of the guest's segment at sequence number 100, and is congested since start.
+func newCongestedPath(t *testing.T) (path testPath, sent *sendRecorder, start time.Time) {
+	path, sent = newRecordedPath(t)
 	path.receiveDatagram(path.encodeDatagram(newSegment(ingressAddress, testVM.Address, 1)))
 	probe := tunnel.Probe{Incarnation: path.gateway.Incarnation, Size: tunnel.ProbeSize, IsCongested: true}
 	datagram := make([]byte, tunnel.ProbeSize)
 	probe.Encode(datagram)
-	start := time.Now()
+	start = time.Now()
 	path.receiveDatagram(datagram)
 
 	data := header.IPv4(append(newSegment(testVM.Address, ingressAddress, 100), "data"...))
@@ -27,8 +28,28 @@ func TestCongestedGatewayGetsNoCopiesForOnePeriod(t *testing.T) {
 		receiveValue(t, sent.packets)
 		time.Sleep(minGuestTimeout)
 	}
+	return path, sent, start
+}
+
+func TestCongestedGatewayGetsNoCopiesForOnePeriod(t *testing.T) {
+	t.Parallel()
+	_, sent, start := newCongestedPath(t)
 	receiveValue(t, sent.packets)
 	if elapsed := time.Since(start); elapsed < congestionPeriod {
 		t.Errorf("the first copy left %s after the probe, expected at least %s", elapsed, congestionPeriod)
+	}
+}
+
+func TestCongestedGatewayGetsTheCopiesThatItRequests(t *testing.T) {
+	t.Parallel()
+	const errorCount = 16
+	path, sent, _ := newCongestedPath(t)
+	lost := packet.EmptySegment{Source: testVM.Address.As4(), Destination: ingressAddress.As4(), SourcePort: 22, DestinationPort: 22, Sequence: 100}
+	message := lost.EncodeUnreachable()
+	for range errorCount {
+		path.receiveDatagram(path.encodeDatagram(message[:]))
+	}
+	if count := len(sent.packets); count == 0 || count >= errorCount {
+		t.Errorf("%d ICMP errors caused %d copies, expected one for the burst", errorCount, count)
 	}
 }

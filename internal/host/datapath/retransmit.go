@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/host/placement"
@@ -76,6 +77,18 @@ func (attached *Attachment) inspectAckLocked(key conntrack.Key, inbound *packet.
 		cache.SendImported(key, inbound, batch.queueCopyLocked)
 		batch.sendCopies()
 		attached.scheduleRetransmissionLocked(cache.Acknowledge(key, inbound, plane.getUptime()))
+	}
+}
+
+// inspectICMPLocked takes each other packet. A gateway's "network unreachable" names data that an outage
+// has lost. Its copies are no duplicates, so a congested gateway gets them too.
+func (attached *Attachment) inspectICMPLocked(inbound *inboundPacket) {
+	now := attached.plane.getUptime()
+	if lost, isValid := inbound.ParseUnreachable(); isValid && attached.plane.congested.isCongested(inbound.gateway, now) {
+		key := conntrack.Key{Gateway: inbound.Source, GatewayPort: lost.DestinationPort, GuestPort: lost.SourcePort}
+		batch := outboundBatch{attached: attached}
+		attached.retransmitter.cache.SendRequested(key, seqnum.Value(lost.Sequence), now, batch.queueCopyLocked)
+		batch.sendCopies()
 	}
 }
 

@@ -61,6 +61,8 @@ type connection struct {
 	storedTimestamp     uint32
 	storedAt, deadline  time.Duration
 	retransmissionCount uint8
+	// nextRequestAt lets SendRequested answer a burst of requests once.
+	nextRequestAt time.Duration
 	// isImported lasts from Import until the gateway's first packet.
 	isImported bool
 	// awaitsGuest is set while the gateway answers a retransmission only by asking for an earlier segment, which has
@@ -261,6 +263,21 @@ func (cache *Cache) SendImported(key conntrack.Key, inbound *packet.Packet, send
 	c.isImported = false
 	for _, s := range c.segments {
 		c.sendSegment(key, s, send)
+	}
+}
+
+// SendRequested sends a connection's segments from sequence on, which the gateway has reported as lost.
+func (cache *Cache) SendRequested(key conntrack.Key, sequence seqnum.Value, now time.Duration, send SendFunc) {
+	c := cache.connections[key]
+	if c == nil || now < c.nextRequestAt {
+		return
+	}
+	for _, s := range c.segments {
+		// Later segments could not replace the guest's own retransmission of a gap.
+		if sequence.InRange(s.start, s.end) {
+			c.sendSegment(key, s, send)
+			sequence, c.nextRequestAt = s.end, now+maxTimeout/2
+		}
 	}
 }
 
