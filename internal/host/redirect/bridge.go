@@ -10,17 +10,17 @@ import (
 	"github.com/ovgate/ovgate/internal/host/tap"
 )
 
-// ProtectBridges calls protectBridge for every bridge, since a guest may arrive on any while no agent runs.
+// ProtectBridges calls addBridgeRule, and protectBridge for every bridge, since a guest may arrive on any while no agent runs.
 func ProtectBridges() error {
 	devices, err := netlink.LinkList()
 	for _, device := range devices {
 		err = errors.Join(err, protectBridge(device))
 	}
-	return err
+	return errors.Join(err, addBridgeRule())
 }
 
 // protectBridge makes tap.RedirectMAC a local address of device, if that is a Linux bridge. The bridge would otherwise
-// flood a guest's frames for the agent while the guest's device has no filters. The entry outlasts the agent.
+// flood a guest's frames for the agent while the guest's device has no filters. The entry outlasts the agent and a flush of the ruleset.
 func protectBridge(device netlink.Link) error {
 	if device.Type() != "bridge" {
 		return nil
@@ -32,15 +32,15 @@ func protectBridge(device netlink.Link) error {
 	return nil
 }
 
-// ProtectBridge calls protectBridge for the master of the interface's device, if it has one.
+// ProtectBridge calls protectBridge and addBridgeRule if the master of the interface's device is a Linux bridge.
 func (guest Interface) ProtectBridge() error {
 	device, err := netlink.LinkByIndex(guest.DeviceIndex)
 	if err != nil || device.Attrs().MasterIndex == 0 {
 		return err
 	}
 	master, err := netlink.LinkByIndex(device.Attrs().MasterIndex)
-	if err != nil {
+	if err != nil || master.Type() != "bridge" {
 		return err
 	}
-	return protectBridge(master)
+	return errors.Join(protectBridge(master), addBridgeRule())
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A domain that is sending on a session migrates to a host whose bridge was created after its agent had stopped.
+"""A domain that is sending on a session migrates to a host on which no agent has run since its boot.
 
-A further port of that bridge stands for another VM. CONTROL=1 keeps the bridge that the agent has seen.
+A further port of that bridge stands for another VM. CONTROL=1 keeps the bridge and the ruleset that the agent has seen.
 """
 import socket
 import subprocess
@@ -21,7 +21,7 @@ def check_flooding(site):
     domain, destination, has_leaked = site.start_domain(), site.hosts[1], threading.Event()
     destination.stop_agent()
     if not IS_CONTROL:
-        destination.run("sh", "-ec", "ip link delete br0; ip link add br0 up type bridge")
+        destination.run("sh", "-ec", "nft flush ruleset; ip link delete br0; ip link add br0 up type bridge")
     site.run("ip", "link", "add", "neighbor", "up", "type", "veth", "peer", "name", "neighbor", "netns", str(destination.holder.pid))
     destination.run("ip", "link", "set", "neighbor", "master", "br0", "up")
     capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
