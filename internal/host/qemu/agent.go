@@ -11,6 +11,7 @@
 //	ranges.go   the addresses that the filters select
 //	set.go      the start and the end of a follower
 //	record.go   the files
+//	writer.go   the files of libvirt domains, off the migration's path
 //
 // Lock order: Set.commandMutex, Follower.mutex, the locks of the Agent.
 package qemu

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -32,18 +31,21 @@ func (set *Set) saveRecord(record *ovgatev1.QEMURecord) error {
 	if err != nil {
 		return err
 	}
-	err = atomicfile.WriteBytes(set.getRecordPath(record), encoded, 0o600)
-	if err != nil && record.Domain != nil {
-		// libvirt migrates regardless, and the domain's metadata replaces the file.
-		set.Logger.Warn("the record of a libvirt domain was not saved", "vm", record.Vm.GetId(), "error", err)
-		return nil
+	return set.changeFile(record, encoded)
+}
+
+// changeFile gives the file of record the given content, or removes it if that is nil.
+func (set *Set) changeFile(record *ovgatev1.QEMURecord, content []byte) error {
+	if record.Domain == nil {
+		return writeOrRemoveFile(set.getRecordPath(record), content)
 	}
-	return err
+	set.domainFiles.setContent(set.getRecordPath(record), content)
+	return nil
 }
 
 // RemoveRecord removes the file of a follower that has ended. A Set does that itself, except for a domain.
 func (set *Set) RemoveRecord(record *ovgatev1.QEMURecord) error {
-	return os.RemoveAll(set.getRecordPath(record))
+	return set.changeFile(record, nil)
 }
 
 // RestoreFollowers follows the processes of an earlier agent again. No VM is announced before its guest

@@ -39,8 +39,9 @@ type Config struct {
 type Set struct {
 	Config
 	// ctx ends when the agent closes.
-	ctx        context.Context
-	goroutines sync.WaitGroup
+	ctx         context.Context
+	goroutines  sync.WaitGroup
+	domainFiles backgroundWriter
 
 	// commandMutex serializes the changes of byID. Followers do not wait for it.
 	commandMutex sync.Mutex
@@ -57,14 +58,18 @@ type Set struct {
 
 // NewSet returns an empty Set whose followers end with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, departures: map[model.VMID]*departure{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges}}
+	return &Set{
+		Config: config, ctx: ctx, byID: map[model.VMID]*Follower{}, departures: map[model.VMID]*departure{}, ranges: redirect.Ranges{Prefixes: config.IngressRanges},
+		domainFiles: backgroundWriter{logger: config.Logger, applyChange: writeOrRemoveFile},
+	}
 }
 
-// Close waits for the followers' goroutines. The context of NewSet must have ended.
+// Close waits for the followers' goroutines and files. The context of NewSet must have ended.
 func (set *Set) Close() error {
 	// No follower starts after the command in progress.
 	_ = set.runCommand(func() error { return nil })
 	set.goroutines.Wait()
+	set.domainFiles.waitForChanges()
 	return nil
 }
 
