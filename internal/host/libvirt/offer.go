@@ -80,6 +80,9 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	// A write would wait for the job, and occupy one of the few calls that libvirt allows a client. The job of an
 	// incoming migration is about to end, and a write that waits for it precedes the next migration.
 	if follower.GetRecord().ReceivedOffer == nil {
+		if err := d.requireIdleMonitor(client); err != nil {
+			return err
+		}
 		if err := d.requireNoJob(client); err != nil {
 			return err
 		}
@@ -99,6 +102,18 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	}
 	d.written = writtenOffer{content: content, keySeed: offer.KeySeed, time: time.Now()}
 	return follower.CommitStandingOffer(content.epochs, content.mac)
+}
+
+// requireIdleMonitor does not wait. requireNoJob does, for 30 s, behind another client's call to a QEMU process that hangs.
+func (d *domain) requireIdleMonitor(client *golibvirt.Libvirt) error {
+	state, _, _, err := client.DomainGetControlInfo(newReference(d.uuid), 0)
+	if err != nil {
+		return fmt.Errorf("read the state of its monitor: %w", err)
+	}
+	if golibvirt.DomainControlState(state) != golibvirt.DomainControlOk {
+		return errJobActive
+	}
+	return nil
 }
 
 func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {

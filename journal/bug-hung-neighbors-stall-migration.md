@@ -1,0 +1,17 @@
+# Hung domains stalled another domain's arrival
+
+**Found by** the independent test of hosts.
+
+**Symptom.** Five QEMU processes on a host hung, each with another client's call outstanding. After a gateway had started, a domain that migrated there stalled for 26 s.
+
+**Cause.** The agent renewed every offer, and first read each domain's job. That call waits 30 s for the domain's monitor, and libvirtd serves five calls of a client at a time.
+
+**Fix.** The agent first reads the monitor's state, which does not wait, and renews the offer later if that is occupied. The stall is 0.1 s.
+
+**Rejected.** A connection for each domain would fill libvirtd's pool of workers instead.
+
+**What remains.** A call still waits if the monitor becomes occupied between the two, or if the hung domain is itself a paused arrival. A stall takes five of those.
+
+**Cost.** One more call for each renewal.
+
+**Test.** `TestHungNeighbors` in `test/qemu`.
