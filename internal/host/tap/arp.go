@@ -16,6 +16,8 @@ const (
 	// idleTimeout is the time without a write after which the next one asks at once. It is below the
 	// time to a verdict, so that the first round of tickles finds the address.
 	idleTimeout = 2 * time.Second
+	// preferredRequestCount is the number of ARP requests after a guest's IP packet for which the interface of that packet is preferred.
+	preferredRequestCount = 4
 )
 
 // startTime is the origin of the monotonic times in this package.
@@ -26,6 +28,9 @@ var broadcastMAC = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 // neighbor holds the guest's MAC address. A guest that changes it need not announce that, and ignores
 // the frames for the old one. So the reader learns the address from each frame, and the writer sends
 // an ARP request to a guest that does not answer.
+//
+// Linux answers that request on every interface, also one on which it accepts no packet. So the reply of
+// the interface that has sent the last IP packet outranks the others, in whichever order they arrive.
 type neighbor struct {
 	// mac holds the address in its first 6 bytes.
 	mac atomic.Uint64
@@ -33,6 +38,14 @@ type neighbor struct {
 	isConfirmed atomic.Bool
 	// nextCheck belongs to the writer.
 	nextCheck time.Duration
+	// requestCount is the number of ARP requests so far.
+	requestCount atomic.Uint64
+
+	// The other fields belong to the reader. preferredMAC is the source of the last IP packet, while requestCount is below preferenceEnd.
+	preferredMAC  [6]byte
+	preferenceEnd uint64
+	// answeredRequestCount is the requestCount at the last frame from preferredMAC.
+	answeredRequestCount uint64
 }
 
 func (guest *neighbor) setMAC(mac [6]byte) {
@@ -58,6 +71,24 @@ func (guest *neighbor) confirmMAC(mac [6]byte) {
 	}
 }
 
+// handlePacketSource takes the source of a frame with an IP packet from the guest's address.
+func (guest *neighbor) handlePacketSource(mac [6]byte) {
+	count := guest.requestCount.Load()
+	guest.preferredMAC, guest.preferenceEnd, guest.answeredRequestCount = mac, count+1+preferredRequestCount, count
+	guest.confirmMAC(mac)
+}
+
+// handleReplySource takes the sender of an ARP reply for the guest's address.
+func (guest *neighbor) handleReplySource(mac [6]byte) {
+	switch count := guest.requestCount.Load(); {
+	case mac == guest.preferredMAC:
+		guest.answeredRequestCount = count
+	case count == guest.answeredRequestCount && count < guest.preferenceEnd:
+		return
+	}
+	guest.confirmMAC(mac)
+}
+
 // isResolutionDue reports whether an ARP request must accompany a write at the time now.
 func (guest *neighbor) isResolutionDue(now time.Duration) bool {
 	if now < guest.nextCheck {
@@ -66,7 +97,11 @@ func (guest *neighbor) isResolutionDue(now time.Duration) bool {
 	wasIdle := now > guest.nextCheck+idleTimeout
 	guest.nextCheck = now + resolutionInterval
 	isConfirmed := guest.isConfirmed.Swap(false)
-	return wasIdle || !isConfirmed
+	if isConfirmed && !wasIdle {
+		return false
+	}
+	guest.requestCount.Add(1)
+	return true
 }
 
 // buildARPRequest writes to frame the request for the destination of the IPv4 packet ip. The sender
@@ -101,7 +136,9 @@ func (device *Device) handleARP(frame []byte, handler Handler) (reply []byte) {
 	senderMAC := [6]byte(arp.HardwareAddressSender())
 	target := [4]byte(arp.ProtocolAddressTarget())
 	isFromGuest := sender == handler.GetGuestAddress()
-	if isFromGuest {
+	if isFromGuest && arp.Op() == header.ARPReply {
+		device.neighbor.handleReplySource(senderMAC)
+	} else if isFromGuest {
 		device.neighbor.confirmMAC(senderMAC)
 	}
 	isForAgent := netip.AddrFrom4(target) == device.router || handler.IsIngressAddress(target)

@@ -147,7 +147,7 @@ func (device *Device) handleFrame(frame []byte, handler Handler) (reply []byte) 
 		switch ethernet := header.Ethernet(frame[virtioHeaderSize:]); {
 		case ethernet.Type() == header.IPv4ProtocolNumber && (device.isRedirected || [6]byte(ethernet) == RouterMAC):
 			if ip := frame[frameHeaderSize:]; len(ip) >= header.IPv4MinimumSize && [4]byte(ip[12:]) == handler.GetGuestAddress() {
-				device.neighbor.confirmMAC([6]byte(ethernet[6:]))
+				device.neighbor.handlePacketSource([6]byte(ethernet[6:]))
 			}
 			offload := Offload{NeedsChecksum: frame[flagsOffset]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0}
 			if frame[gsoTypeOffset] != unix.VIRTIO_NET_HDR_GSO_NONE {

@@ -105,6 +105,32 @@ func TestMACIsLearnedOnlyFromTheGuestsAddress(t *testing.T) {
 	}
 }
 
+func TestRepliesOfTwoInterfaces(t *testing.T) {
+	otherMAC := [6]byte{2, 0, 0, 0, 0, 9}
+	for name, test := range map[string]struct {
+		requestCount int
+		senders      [][6]byte
+		expected     [6]byte
+	}{
+		"the interface in use is first":     {1, [][6]byte{guestMAC, otherMAC}, guestMAC},
+		"the interface in use is last":      {1, [][6]byte{otherMAC, guestMAC}, guestMAC},
+		"the address has changed":           {1, [][6]byte{otherMAC}, otherMAC},
+		"the interface is no longer in use": {preferredRequestCount + 1, [][6]byte{guestMAC, otherMAC}, otherMAC},
+	} {
+		device := &Device{}
+		device.handleFrame(newFrame(RouterMAC, guestMAC, []byte{8, 0}, make([]byte, 12), guestAddress[:], ingressAddress[:]), &countingHandler{})
+		for index := range test.requestCount {
+			device.neighbor.isResolutionDue(time.Duration(index+1) * time.Minute)
+			for _, mac := range test.senders {
+				device.handleFrame(newFrame(RouterMAC, mac, []byte{8, 6}, []byte{0, 1, 8, 0, 6, 4, 0, 2}, mac[:], guestAddress[:], RouterMAC[:], ingressAddress[:]), &countingHandler{})
+			}
+		}
+		if mac := device.GetGuestMAC(); mac != test.expected {
+			t.Errorf("%s: the MAC address is %x, expected %x", name, mac, test.expected)
+		}
+	}
+}
+
 func TestOnlyASilentGuestIsAskedForItsMAC(t *testing.T) {
 	var guest neighbor
 	for index, step := range []struct {

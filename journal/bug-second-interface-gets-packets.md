@@ -1,0 +1,13 @@
+# A guest's second interface got a session's packets
+
+**Found by** the independent test of hosts.
+
+**Symptom.** A libvirt guest dropped all input on a second interface. After 2 s of idle time, a command in a session waited for up to 3.8 s.
+
+**Cause.** The agent's ARP request goes to every interface, Linux answers on each, and the last reply won.
+
+**Fix.** If the interface of the guest's last IP packet answers, the other replies to that request are ignored. A changed MAC address is still adopted at once, since the old one does not answer. The preference ends after four requests without an IP packet, because an interface also answers after the address has left it. In two runs of 50 commands, the second interface got no segment and the longest delay was 0.07 s.
+
+**What remains.** The last reply wins before the guest's first IP packet on a host, and after those four requests. Another interface that answers first is used until the preferred one does.
+
+**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/tap`.
