@@ -15,6 +15,9 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
+// revocationDelay follows the write of an offer. A gateway takes each new epoch for a resume, which must not disturb the recovery from a migration.
+const revocationDelay = 30 * time.Second
+
 var errJobActive = errors.New("a migration or another job of the domain is in progress")
 
 // offerContent identifies what an offer says apart from its key.
@@ -71,7 +74,10 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 		return err
 	}
 	if content == d.written.content && bytes.Equal(d.description.offer.GetKeySeed(), d.written.keySeed) {
-		return follower.ApplySpareGrant()
+		if err := follower.ApplySpareGrant(); err != nil || time.Since(d.written.time) < revocationDelay {
+			return err
+		}
+		return follower.RevokePreviousOffer()
 	}
 	client, err := d.manager.getClient()
 	if err != nil {

@@ -53,3 +53,10 @@ func (table *Table) ApplySpareGrant(now time.Time, spare model.Grant) (isApplied
 func (table *Table) ExcludeDestination(id model.VMID) {
 	table.getRecord(id).isDestinationExcluded = true
 }
+
+// RaiseEpoch states that the running VM is at epoch. Unlike after Attach, a node that has missed the VM's arrival accepts that.
+func (table *Table) RaiseEpoch(now time.Time, id model.VMID, epoch model.Epoch) {
+	if record := table.getRecord(id); record.role == RoleRunning && epoch > record.location.Epoch {
+		table.runVM(now, record, epoch)
+	}
+}

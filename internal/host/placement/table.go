@@ -221,6 +221,9 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	if !record.isAbortEpoch(epoch) {
 		record.isUnconfirmed = true
 	}
+	if record.role == RoleForwarding {
+		record.reservedEpoch = 0 // The offer of the earlier stay would hide a refusal.
+	}
 	record.eventEpoch = epoch
 	table.setLocation(now, record, RoleRunning, epoch, table.self)
 	if !isNew {

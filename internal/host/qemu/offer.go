@@ -162,6 +162,25 @@ func (f *Follower) ApplySpareGrant() error {
 	})
 }
 
+// RevokePreviousOffer states an epoch above those at which the previous host, or a reader of its offer, can claim the VM.
+// It does so once for each arrival. The caller has replaced that offer and knows that the guest is here.
+func (f *Follower) RevokePreviousOffer() error {
+	return f.runCommand(func() error {
+		entry := f.agent.GetEntry(f.ID)
+		if f.record.Domain.SpareGrant == nil || f.record.Destination != nil || !entry.Accepted || entry.Location.State != model.StateRunning {
+			return nil
+		}
+		epoch := entry.Location.Epoch + placement.SpareEpochOffset + 1
+		if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Epoch, record.Domain.SpareGrant = uint64(epoch), nil }); err != nil {
+			return err
+		}
+		return f.agent.UpdateTable(func(table *placement.Table, now time.Time) error {
+			table.RaiseEpoch(now, f.ID, epoch)
+			return nil
+		})
+	})
+}
+
 // AcceptDestination records that destination has the standing offer with reservedEpoch, and returns the VM's connections.
 func (f *Follower) AcceptDestination(destination model.Host, reservedEpoch model.Epoch) (connections []byte, err error) {
 	err = f.runCommand(func() error {
