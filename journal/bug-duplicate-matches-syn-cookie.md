@@ -12,6 +12,10 @@
 
 **Rejected.** Dropping every first segment of a closed connection would block a retransmission whose ACK was lost.
 
-**Left.** The agent knows the SYN's number only on the host that delivered it, and forgets it when the gateway resets an open connection.
+**Second fix.** The independent test of fault histories still had 10 of 10 requests repeated after a client's reset, and after an orderly close and a migration: the entry held the numbers, and did not outlast either. Each SYN now begins a record in the table of aborts, which lasts as long as a cookie and is part of handoffs and the state file. It replaces the rule for closed entries.
 
-**Test.** `datapath.TestDuplicatesOfAnEndedConnectionDoNotReachTheListener`.
+**Cost.** One map entry for each connection for up to 150 s, one more lookup for each packet, and 36 more bytes in the state file.
+
+**Left.** A handoff has the newest 2,048 records of each gateway. After a gateway's RST, a duplicate of the bare handshake ACK still passes, because a tickle can have the same numbers. It can open a socket, which gets no data.
+
+**Tests.** `datapath.TestDuplicatesOfAnEndedConnectionDoNotReachTheListener` and `datapath.TestDuplicateRequestDoesNotReachTheListenerOnAnyHost`.

@@ -1,6 +1,8 @@
 package conntrack
 
 import (
+	"cmp"
+
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
@@ -18,8 +20,9 @@ const (
 	maxEncodedAbortCount = 2048
 )
 
-// abortRecord outlasts the entry of its connection.
+// abortRecord outlasts the entry of its connection. duplicates.go has the states other than stateAborted.
 type abortRecord struct {
+	state                       recordState
 	initialSequence, gatewayAck seqnum.Value
 	// serialNumber counts the records of one gateway address.
 	serialNumber        uint32
@@ -33,8 +36,13 @@ func (table *Table) addAbort(key Key, record abortRecord) {
 	if table.aborted == nil {
 		table.aborted, table.abortCounts = map[Key]abortRecord{}, map[[4]byte]uint32{}
 	}
-	table.abortCounts[key.Gateway]++
-	record.serialNumber = table.abortCounts[key.Gateway]
+	previous, found := table.aborted[key]
+	record.serialNumber = previous.serialNumber
+	// A short connection takes one number for all its states.
+	if !found || table.abortCounts[key.Gateway]-previous.serialNumber >= maxEncodedAbortCount/2 {
+		table.abortCounts[key.Gateway]++
+		record.serialNumber = table.abortCounts[key.Gateway]
+	}
 	table.aborted[key] = record
 }
 
@@ -42,13 +50,14 @@ func (table *Table) addAbort(key Key, record abortRecord) {
 func appendAbort(buffer []byte, key Key, record abortRecord) []byte {
 	return appendRecord(buffer, key, entry{
 		incarnation: model.IncarnationID(record.initialSequence)<<32 | model.IncarnationID(record.gatewayAck),
-		flags:       flagAborted | flagDisowned | flagsClosed,
+		flags:       flagAborted | flagDisowned | uint8(record.state),
 		idleCount:   idleSweepCount + maxProbeCount + record.remainingSweepCount,
 	})
 }
 
 func decodeAbort(value entry) abortRecord {
 	return abortRecord{
+		state:               recordState(value.flags & flagsClosed),
 		initialSequence:     seqnum.Value(value.incarnation >> 32),
 		gatewayAck:          seqnum.Value(value.incarnation),
 		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), halfClosedSweepCount),
@@ -67,7 +76,7 @@ func (table *Table) appendAborts(buffer []byte) []byte {
 
 func (table *Table) addMissingAborts(saved *Table) {
 	for key, record := range saved.aborted {
-		if _, found := table.aborted[key]; !found {
+		if present, found := table.aborted[key]; !found || present.initialSequence == record.initialSequence && present.state < record.state {
 			table.addAbort(key, record)
 		}
 	}
@@ -86,10 +95,11 @@ func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seq
 	if !found || isOld || value.isDead() || ack == value.initialSequence+1 {
 		return nil
 	}
-	if previous, found := table.aborted[key]; found && !previous.requiresMatch {
+	previous := table.aborted[key]
+	if previous.state == stateAborted && !previous.requiresMatch {
 		return nil
 	}
-	record := abortRecord{initialSequence: value.initialSequence, gatewayAck: value.gatewayAck, remainingSweepCount: abortedSweepCount}
+	record := abortRecord{state: stateAborted, initialSequence: cmp.Or(value.initialSequence, previous.initialSequence), gatewayAck: value.gatewayAck, remainingSweepCount: abortedSweepCount}
 	if value.flags&flagsClosed == flagGuestFin {
 		record.remainingSweepCount = halfClosedSweepCount
 	}
@@ -103,7 +113,8 @@ func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seq
 // RejectAfterAbort reports whether the owner must answer a gateway's segment as a closed port would,
 // instead of delivering it. A SYN with another sequence number begins a new connection.
 func (table *Table) RejectAfterAbort(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) bool {
-	record, isAborted := table.aborted[key]
+	record := table.aborted[key]
+	isAborted := record.state == stateAborted
 	if isAborted && flags.Contains(header.TCPFlagSyn) && sequence != record.initialSequence {
 		delete(table.aborted, key)
 		return false
@@ -113,13 +124,6 @@ func (table *Table) RejectAfterAbort(key Key, flags header.TCPFlags, sequence, a
 		return false
 	}
 	return isAborted && !flags.Contains(header.TCPFlagRst)
-}
-
-// IsOldFirstSegment reports whether a gateway's segment with the ACK flag is a late duplicate of the one that followed the SYN
-// of a closed connection, which a listener would take for a SYN cookie. A retransmission has the current acknowledgment number.
-func (table *Table) IsOldFirstSegment(key Key, sequence, ack seqnum.Value) bool {
-	value := table.entries[key]
-	return value.flags&flagsClosed == flagsClosed && sequence == value.initialSequence+1 && value.hasGatewayNumbers && ack.LessThan(value.gatewayAck)
 }
 
 // IsClosed reports whether the connection has had both FINs or the gateway's RST.

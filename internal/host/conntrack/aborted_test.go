@@ -86,3 +86,15 @@ func TestAbortAfterTheGuestsFinOutlastsTheHostTimeout(t *testing.T) {
 		t.Error("the record has ended within 5 min")
 	}
 }
+
+func TestStaleHalfClosedEntryPassesANewSYN(t *testing.T) {
+	var saved, restarted Table
+	key := Key{GuestPort: 80}
+	saved.TrackInbound(key, 1, header.TCPFlagFin)
+	if err := restarted.AddUnverified(saved.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	if restarted.IsOldSYN(key, 5000, false) {
+		t.Error("IsOldSYN is true for an unknown sequence number, expected false")
+	}
+}

@@ -94,7 +94,7 @@ func (value entry) isDisowned() bool { return value.flags&flagDisowned != 0 }
 // Table holds the connections of one guest. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
 	entries map[Key]entry
-	// aborted holds the connections that TrackAbort has recorded.
+	// aborted holds the connections that TrackSYN and TrackAbort have recorded.
 	aborted map[Key]abortRecord
 	// abortCounts holds the last abortRecord.serialNumber of each gateway address.
 	abortCounts map[[4]byte]uint32
@@ -156,11 +156,6 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 // A forwarded SYN may predate this host's entry, and a gateway repeats a current one directly.
 func (table *Table) IsOldSYN(key Key, sequence seqnum.Value, isForwarded bool) bool {
 	value := table.entries[key]
-	// A handoff and the state file omit initialSequence. A gateway opens no connection on the port of a half-closed one.
-	isHalfClosed := value.flags&flagsClosed != 0 && value.flags&flagsClosed != flagsClosed
-	if isHalfClosed && value.initialSequence == 0 && (!value.hasGatewayNumbers || sequence.LessThan(value.gatewaySequence)) {
-		return true
-	}
 	return value.flags&flagsClosed != 0 && (isForwarded || sequence == value.initialSequence)
 }
 
@@ -169,6 +164,7 @@ func (table *Table) TrackSYN(key Key, sequence seqnum.Value) {
 	if value, found := table.entries[key]; found {
 		value.initialSequence = sequence
 		table.entries[key] = value
+		table.addAbort(key, abortRecord{state: stateOpen, initialSequence: sequence, remainingSweepCount: abortedSweepCount})
 	}
 }
 
@@ -201,9 +197,7 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 		next.flags |= flagDisowned
 		next.idleCount, next.resetCount = 0, 0
 	}
-	// IsOldFirstSegment needs the entry of a connection that has closed in order. Its late duplicates get RSTs.
-	isClosedInOrder := previous.flags&flagsClosed == flagsClosed && previous.initialSequence != 0
-	if flags.Contains(header.TCPFlagRst) && !isDead && !isClosedInOrder {
+	if flags.Contains(header.TCPFlagRst) && !isDead {
 		delete(table.entries, key)
 	} else if next != previous {
 		table.entries[key] = next

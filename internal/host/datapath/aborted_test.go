@@ -99,3 +99,50 @@ func TestAbortOutlastsARestartOfTheAgent(t *testing.T) {
 	restarted.attached.restoreConnections()
 	restarted.receiveDatagram(restarted.encodeDatagram(request))
 }
+
+func TestDuplicateRequestDoesNotReachTheListenerOnAnyHost(t *testing.T) {
+	for name, endFlags := range map[string]header.TCPFlags{"gateway's RST": header.TCPFlagRst, "FIN": header.TCPFlagFin} {
+		for _, migration := range []string{"never", "before the end", "after the end"} {
+			t.Run(name+", migration "+migration, func(t *testing.T) {
+				deliveredCount := 0
+				newHost := func() testPath {
+					return newTestPath(t, NewMemoryPort(func(packets [][]byte) { deliveredCount += len(packets) }), nil)
+				}
+				path := newHost()
+				migrateIf := func(time string) {
+					if migration == time {
+						connections := path.attached.EncodeConnections()
+						path = newHost()
+						requireSuccess(t, path.attached.AddConnections(connections))
+					}
+				}
+				isDelivered := func(flags header.TCPFlags, sequence, ack uint32, payload string) bool {
+					segment, previousCount := header.IPv4(append(newSegment(ingressAddress, testVM.Address, sequence), payload...)), deliveredCount
+					segment.SetTotalLength(uint16(len(segment)))
+					header.TCP(segment.Payload()).SetFlags(uint8(flags))
+					header.TCP(segment.Payload()).SetAckNumber(ack)
+					path.receiveDatagram(path.encodeDatagram(segment))
+					return deliveredCount > previousCount
+				}
+				isDelivered(header.TCPFlagSyn, 99, 0, "")
+				for range 2 {
+					if !isDelivered(header.TCPFlagAck, 100, 500, "request") {
+						t.Fatal("the request of an open connection was dropped")
+					}
+				}
+				migrateIf("before the end")
+				if isDelivered(header.TCPFlagAck|endFlags, 107, 500, ""); endFlags == header.TCPFlagFin {
+					path.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 108, flags: endFlags}.encode()})
+					isDelivered(header.TCPFlagAck, 108, 501, "")
+				}
+				migrateIf("after the end")
+				if isDelivered(header.TCPFlagSyn, 99, 0, "") || isDelivered(header.TCPFlagAck, 100, 500, "request") {
+					t.Error("a duplicate was delivered")
+				}
+				if !isDelivered(header.TCPFlagSyn, 5000, 0, "") || !isDelivered(header.TCPFlagAck, 5001, 20, "request") {
+					t.Error("a segment of the next connection was dropped")
+				}
+			})
+		}
+	}
+}

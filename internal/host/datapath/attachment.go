@@ -105,15 +105,19 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 			continue
 		case inbound.TCP != nil:
 			key := conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
-			sequence := seqnum.Value(inbound.TCP.SequenceNumber())
-			if attached.connections.RejectAfterAbort(key, inbound.TCP.Flags(), sequence, seqnum.Value(inbound.TCP.AckNumber())) {
+			sequence, end := inbound.GetSequenceRange()
+			flags, ack := inbound.TCP.Flags(), seqnum.Value(inbound.TCP.AckNumber())
+			if attached.connections.RejectAfterAbort(key, flags, sequence, ack) {
 				attached.repeatGuestReset(inbound)
 				continue
 			}
-			if flags := inbound.TCP.Flags(); key != previousKey || changesConnection(flags) {
-				isSYN, ack := flags.Contains(header.TCPFlagSyn), seqnum.Value(inbound.TCP.AckNumber())
-				isOld := isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded) ||
-					flags.Contains(header.TCPFlagAck) && attached.connections.IsOldFirstSegment(key, sequence, ack)
+			if attached.connections.IsLateDuplicate(key, flags, sequence, ack, sequence == end) {
+				plane.CountDrops("old_syn", 1)
+				continue
+			}
+			if key != previousKey || changesConnection(flags) {
+				isSYN := flags.Contains(header.TCPFlagSyn)
+				isOld := isSYN && attached.connections.IsOldSYN(key, sequence, inbound.isForwarded)
 				if isOld && attached.connections.GetIncarnation(key) == inbound.gateway {
 					plane.CountDrops("old_syn", 1)
 					continue
@@ -124,11 +128,14 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				}
 				if isSYN {
 					attached.connections.TrackSYN(key, sequence)
-				} else if flags.Contains(header.TCPFlagAck) {
+				} else {
+					newConnections = append(newConnections, attached.connections.TrackProgress(key, flags, sequence, ack)...)
+				}
+				if flags.Contains(header.TCPFlagAck) {
 					attached.connections.TrackGatewayNumbers(key, sequence, ack)
 				}
-				// Each segment of a closed connection may be a duplicate.
-				if previousKey = key; attached.connections.IsClosed(key) {
+				// TrackProgress needs the segments that follow a SYN or both FINs.
+				if previousKey = key; isSYN || attached.connections.IsClosed(key) {
 					previousKey = conntrack.Key{}
 				}
 			}

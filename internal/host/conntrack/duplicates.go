@@ -1,0 +1,72 @@
+package conntrack
+
+import (
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// A connection's first segment matches a SYN cookie for two minutes. Once the guest has closed its
+// socket, a duplicate would open another one, which reads the request again. So each SYN begins a
+// record, whose gatewayAck is that of the first segment, or 0 before it.
+
+// recordState is encoded in the bits of flagsClosed.
+type recordState uint8
+
+const (
+	stateOpen recordState = iota
+	// stateReset follows the gateway's RST.
+	stateReset
+	// stateClosed follows both FINs, once the gateway has acknowledged more than the SYN-ACK.
+	stateClosed
+	// stateAborted follows the guest's RST.
+	stateAborted
+)
+
+// cookieSequenceRange covers the sequence numbers that Linux takes for the same cookie with another MSS.
+const cookieSequenceRange = 8
+
+// IsLateDuplicate reports whether a gateway's segment repeats the SYN of an established connection, or the
+// first segment of an ended one. isEmpty means that it occupies no sequence number.
+func (table *Table) IsLateDuplicate(key Key, flags header.TCPFlags, sequence, ack seqnum.Value, isEmpty bool) bool {
+	switch record := table.aborted[key]; {
+	case record.gatewayAck == 0 || flags.Contains(header.TCPFlagRst):
+		return false
+	case flags.Contains(header.TCPFlagSyn):
+		return sequence == record.initialSequence
+	default:
+		// The tickles that follow a RST can have the same numbers.
+		hasEnded := record.state == stateClosed || record.state == stateReset && !isEmpty
+		return hasEnded && ack == record.gatewayAck && sequence.InWindow(record.initialSequence+1, cookieSequenceRange)
+	}
+}
+
+// TrackProgress takes a gateway's segment other than a SYN after TrackInbound. It returns the
+// encoding of the connection's record if that has changed, and otherwise nil.
+func (table *Table) TrackProgress(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (encoded []byte) {
+	record, found := table.aborted[key]
+	if !found || record.state != stateOpen {
+		return nil
+	}
+	value, isReset := table.entries[key], flags.Contains(header.TCPFlagRst)
+	switch {
+	case record.gatewayAck == 0:
+		if isReset || sequence != record.initialSequence+1 {
+			return nil
+		}
+		record.gatewayAck = ack
+	case isReset:
+		// A RST with other numbers is for an older connection on the same ports.
+		isCurrent := flags.Contains(header.TCPFlagAck) && (value.isNearGatewayAck(ack) || ack.InWindow(record.gatewayAck, maxResetDistance)) ||
+			value.guestAck != 0 && sequence == value.guestAck
+		if !isCurrent {
+			return nil
+		}
+		record.state = stateReset
+	case value.flags&flagsClosed == flagsClosed && ack != record.gatewayAck:
+		record.state = stateClosed
+	default:
+		return nil
+	}
+	table.addAbort(key, record)
+	return appendAbort(nil, key, record)
+}
