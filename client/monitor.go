@@ -68,6 +68,9 @@ type watch struct {
 	suspicions   map[*Conn]time.Duration
 	witnessLists [2]string // from brokers and from the gateway, each of the last session that had one
 	witnesses    []string
+
+	// needsStreamSample belongs to the watch's goroutine. It adds a query to the gateway over TCP.
+	needsStreamSample bool
 }
 
 // evidence is what the queries of a watch have shown. All times are values of readClock.
@@ -78,6 +81,7 @@ type evidence struct {
 	// clientAddress is the source address that the gateway itself reported at gatewayAnsweredAt.
 	clientAddress     string
 	gatewayAnsweredAt time.Duration
+	addresses         addressSamples
 	// localAddress is the source address of the last socket toward the gateway. It needs no answer over UDP.
 	localAddress string
 }
@@ -226,8 +230,15 @@ func (monitor *monitor) runWatch(watch *watch) {
 // recordAnswer takes a reply about the watched incarnation.
 func (monitor *monitor) recordAnswer(state *evidence, received answer) {
 	state.answeredAt = readClock()
-	if received.Witness == received.Incarnation && received.transport == transportDatagram {
-		state.gatewayAnsweredAt, state.clientAddress = state.answeredAt, received.ClientAddress
+	// An older gateway reports no address over TCP.
+	if received.Witness == received.Incarnation && received.ClientAddress != "" {
+		if state.answeredAt-state.gatewayAnsweredAt >= outageDelay {
+			state.addresses = addressSamples{}
+		}
+		state.addresses.addSample(received.ClientAddress, received.transport)
+		if received.transport == transportDatagram {
+			state.gatewayAnsweredAt, state.clientAddress = state.answeredAt, received.ClientAddress
+		}
 	}
 	verdict := monitor.verifyVerdict(received.Verdict, received.Incarnation)
 	state.isDead = verdict != nil
@@ -265,6 +276,7 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 	if ok = len(watch.sessions)+len(watch.suspicions) > 0; !ok {
 		delete(monitor.watches, watch.incarnation)
 	}
+	watch.needsStreamSample = false
 	for conn, silence := range watch.sessions {
 		if !conn.isIdle() {
 			silence.markActive(now)
@@ -272,6 +284,9 @@ func (monitor *monitor) applyEvidence(watch *watch, state evidence) (ok bool) {
 		silence.isRTOCapped = updateRTOCap(conn.transport.Conn, silence.isRTOCapped)
 		if next := silence.decideAction(now, state, &monitor.options); next != actionWait {
 			actions[conn] = next
+		}
+		if silence.newAddress != "" && !state.addresses.isMixed {
+			watch.needsStreamSample = true
 		}
 	}
 	monitor.mutex.Unlock()

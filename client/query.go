@@ -214,7 +214,7 @@ func (q *querier) startRound(ctx context.Context, answeredAt time.Duration) {
 	}
 	if next.asksGateway {
 		// The gateway has probably failed, so a connection to it is the last resort.
-		queryEndpoint(q.watch.endpoint, streamCount == maxRoundSize)
+		queryEndpoint(q.watch.endpoint, streamCount == maxRoundSize || q.watch.needsStreamSample)
 	}
 	if next.queryCounts[transportBroker] > 0 && !q.isAskingBrokers {
 		q.isAskingBrokers = true

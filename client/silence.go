@@ -77,23 +77,24 @@ func (silence *silence) findNewAddress(now time.Duration, evidence evidence) str
 // checkPeerUnreachable reports whether the kernel has retransmitted for addressChangeDelay without an
 // ACK. Another address alone proves nothing, since a NAT with several addresses can give the queries
 // another one than the session. Neither does an old ACK, since a late process may have sent no probe.
-// Unless the local address has changed too, the timeouts of an earlier outage do not count.
-func (silence *silence) checkPeerUnreachable(now time.Duration, localAddress string) bool {
+// The timeouts of an earlier outage count only if the local address has changed, or that of every new socket.
+func (silence *silence) checkPeerUnreachable(now time.Duration, evidence evidence) bool {
 	if now-silence.checkedAt < tcpCheckInterval {
 		return false
 	}
 	silence.checkedAt = now
+	isLocalChange := isDifferentAddress(evidence.localAddress, silence.localAddress)
 	state, ok := silence.readTCPState()
 	switch {
 	case !ok:
-		return true // The address is the only evidence.
+		return isLocalChange || !evidence.addresses.isMixed // The addresses are the only evidence.
 	case state.timeoutCount == 0:
 		silence.stalledAt = 0
 		return false
 	case silence.stalledAt == 0 || state.acknowledgedAt >= silence.stalledAt:
 		silence.stalledAt, silence.stalledCount = state.readAt, state.timeoutCount
 	}
-	if !isDifferentAddress(localAddress, silence.localAddress) {
+	if !isLocalChange && !evidence.addresses.isUniform() {
 		state.timeoutCount -= silence.stalledCount
 	}
 	return state.timeoutCount >= minTimeoutCount && state.readAt-silence.stalledAt >= addressChangeDelay
@@ -110,7 +111,7 @@ func (silence *silence) decideAction(now time.Duration, evidence evidence, optio
 		return actionResetDead
 	case now-silence.start >= options.idleClientTimeout, silence.activeAt != 0 && now-silence.activeAt >= options.ClientTimeout:
 		return actionResetTimeout
-	case hasNewAddress && silence.checkPeerUnreachable(now, evidence.localAddress) && now-silence.changedAt >= addressChangeDelay:
+	case hasNewAddress && silence.checkPeerUnreachable(now, evidence) && now-silence.changedAt >= addressChangeDelay:
 		return actionResetMoved
 	case (hasNewAddress || now-evidence.answeredAt < queryTimeout) && now-silence.probedAt >= probeInterval:
 		// A segment draws a TCP reset if a NAT lost the connection. During an outage it would only

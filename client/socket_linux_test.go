@@ -67,7 +67,7 @@ func TestZeroWindowOfALivePeerIsNotUnreachable(t *testing.T) {
 	}
 	state := &silence{localAddress: "192.0.2.1", readTCPState: func() (tcpState, bool) { return readTCPState(socket) }}
 	for start := readClock(); readClock()-start < addressChangeDelay+3*tcpCheckInterval; time.Sleep(queryInterval) {
-		if state.checkPeerUnreachable(readClock(), "192.0.2.2") {
+		if state.checkPeerUnreachable(readClock(), evidence{localAddress: "192.0.2.2"}) {
 			t.Fatalf("the peer counts as unreachable after %v with a zero window", readClock()-start)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"math"
+	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -66,7 +67,7 @@ type Config struct {
 	GetRateLimit func(tenant string) rate.Limit
 	// AnswerPlaintext, if set, sees a connection's first bytes. A result other than nil takes the
 	// place of the handshake. It must not block.
-	AnswerPlaintext func(input []byte) []byte
+	AnswerPlaintext func(input []byte, source net.Addr) []byte
 	// OnRefusal, if set, is called once for each connection that is evicted or does not complete its handshake.
 	OnRefusal func(Reason)
 }

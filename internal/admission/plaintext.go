@@ -11,7 +11,7 @@ func (conn *admittedConn) answerPlaintext() bool {
 	if getAnswer == nil {
 		return false
 	}
-	answer := getAnswer(conn.hello)
+	answer := getAnswer(conn.hello, conn.RemoteAddr())
 	if answer == nil {
 		return false
 	}

@@ -50,7 +50,7 @@ func (inc *incarnation) acceptClients(ctx context.Context, listener *net.TCPList
 	descriptorBudget := inc.descriptorLimit - min(inc.descriptorLimit/4, reservedDescriptors)
 	admission.New(admission.Config{
 		Classify:            inc.gate.classifyHint,
-		AnswerPlaintext:     func(input []byte) []byte { return inc.answerStreamQuery(ctx, input) },
+		AnswerPlaintext:     func(input []byte, source net.Addr) []byte { return inc.answerStreamQuery(ctx, input, source) },
 		IsFull:              func() bool { return inc.gate.getStatus().sessionCount >= inc.gate.capacity },
 		GetRateLimit:        inc.GetAdmissionRate,
 		GetDescriptorBudget: func() int { return descriptorBudget - inc.gate.getStatus().sessionCount },
@@ -60,9 +60,9 @@ func (inc *incarnation) acceptClients(ctx context.Context, listener *net.TCPList
 
 // answerStreamQuery returns an empty answer from the incarnation's end until its own verdict. A client whose socket
 // it has closed would take an answer for that of a gateway that still runs.
-func (inc *incarnation) answerStreamQuery(ctx context.Context, input []byte) []byte {
+func (inc *incarnation) answerStreamQuery(ctx context.Context, input []byte, source net.Addr) []byte {
 	awaitsVerdict := ctx.Err() != nil && inc.mesh.GetVerdict(inc.id) == nil
-	answer := inc.mesh.AnswerStreamQuery(input)
+	answer := inc.mesh.AnswerStreamQuery(input, source)
 	if answer != nil && awaitsVerdict {
 		return []byte{}
 	}

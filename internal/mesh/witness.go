@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"log/slog"
+	"net"
 	"net/netip"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -32,12 +33,14 @@ func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.Co
 }
 
 // AnswerStreamQuery returns the answer to the first bytes of a TCP connection, or nil if they are not a verdict query.
-func (mesh *Mesh) AnswerStreamQuery(input []byte) []byte {
+func (mesh *Mesh) AnswerStreamQuery(input []byte, source net.Addr) []byte {
 	subject, ok := frame.ParseStreamQuery(input)
 	if !ok {
 		return nil
 	}
-	return frame.EncodeStreamAnswer(encodeVerdictAnswer(mesh.buildVerdictAnswer(subject)))
+	answer := mesh.buildVerdictAnswer(subject)
+	answer.ClientAddress, _, _ = net.SplitHostPort(source.String())
+	return frame.EncodeStreamAnswer(encodeVerdictAnswer(answer))
 }
 
 func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.VerdictAnswer {
