@@ -5,7 +5,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/admission"
@@ -18,9 +20,7 @@ import (
 // that merely answers at the address can neither supply its own CA nor learn the token. If the token
 // names a CA, only that one and its successors are accepted, even from a server that has a backup.
 func FetchCA(ctx context.Context, brokers []string, token string, options Options) (string, error) {
-	options = options.withDefaults()
-	// No CA is known yet. The proof authenticates the answer instead of the certificate.
-	pool, err := newBrokerPool(brokers, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}, options)
+	pool, err := newUnverifiedPool(brokers, options.withDefaults())
 	if err != nil {
 		return "", err
 	}
@@ -39,6 +39,39 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 		}
 	}
 	return string(response.CaPem), nil
+}
+
+// newUnverifiedPool is for brokers whose CA is unknown. The caller must authenticate their answers, and send no token.
+func newUnverifiedPool(brokers []string, options Options) (*brokerPool, error) {
+	return newBrokerPool(brokers, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}, options)
+}
+
+// fetchSuccessor returns a verifier for the cluster's current CAs, or nil unless control nodes that
+// the Client does not know as removed have signed each replacement since Config.CA.
+func (client *Client) fetchSuccessor(ctx context.Context) *pki.Verifier {
+	var addresses []string
+	for _, broker := range client.brokers.brokers {
+		addresses = append(addresses, broker.address)
+	}
+	pool, err := newUnverifiedPool(addresses, client.options)
+	if err != nil {
+		return nil
+	}
+	defer pool.transport.CloseIdleConnections()
+	hash := sha256.Sum256([]byte(client.credential.token))
+	response, _, failure := requestAuthority(ctx, pool, client.credential, hash[:])
+	if failure != nil {
+		return nil
+	}
+	rotations := slices.DeleteFunc(response.Rotations, func(signed *ovgatev1.Signed) bool {
+		signer, err := x509.ParseCertificate(signed.GetCertificate())
+		return err != nil || client.verifier.CheckRevocation(signer) != nil
+	})
+	if !pki.IsSuccessor(response.CaPem, []byte(client.ca), rotations) {
+		return nil
+	}
+	verifier, _ := client.verifier.WithAuthorities(response.CaPem) // IsSuccessor has found a certificate.
+	return verifier
 }
 
 // IsSameCluster reports whether previousCA, an earlier Config.CA, belongs to the cluster of this Client.

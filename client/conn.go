@@ -40,6 +40,7 @@ type Conn struct {
 	transport       transport
 	tls             *tls.Conn
 	monitor         *monitor
+	client          *Client
 	info            Info
 	clientAddress   string
 	brokerWitnesses unique.Handle[string]

@@ -313,7 +313,7 @@ func (client *Client) connectGateway(ctx context.Context, offer *ovgatev1.Offer,
 		fallback := client.holdFallback(plan.target, plan.tickets, offer)
 		tlsConfig := client.newGatewayTLS(plan, offer.Incarnation, fallback)
 		conn := newConn(socket, tlsConfig, client.monitor, Info{Gateway: offer.Gateway, Incarnation: offer.Incarnation, GatewayEndpoint: offer.Endpoint})
-		conn.fallback = fallback
+		conn.client, conn.fallback = client, fallback
 		if err = conn.runHandshake(ctx); err == nil {
 			conn.handshakeTime = readClock() - start
 			return conn, nil

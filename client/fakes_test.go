@@ -112,6 +112,8 @@ type fakeBroker struct {
 	tickets         *ovgatev1.IssueTicketsResponse
 	refusal         atomic.Pointer[connect.Error]
 	verdict         atomic.Pointer[ovgatev1.Signed]
+	rotations       []*ovgatev1.Signed
+	authorityCount  atomic.Int32
 	connectionCount atomic.Int32
 	ticketCount     atomic.Int32
 	mutationCount   atomic.Int32
@@ -157,7 +159,8 @@ func (broker *fakeBroker) GetVerdict(context.Context, *ovgatev1.GetVerdictReques
 
 func (broker *fakeBroker) GetAuthority(context.Context, *ovgatev1.GetAuthorityRequest) (*ovgatev1.GetAuthorityResponse, error) {
 	hash := sha256.Sum256([]byte(testToken))
-	return &ovgatev1.GetAuthorityResponse{CaPem: broker.caPEM, Proof: admission.ComputeAuthorityProof(hash[:], broker.caPEM)}, nil
+	broker.authorityCount.Add(1)
+	return &ovgatev1.GetAuthorityResponse{CaPem: broker.caPEM, Rotations: broker.rotations, Proof: admission.ComputeAuthorityProof(hash[:], broker.caPEM)}, nil
 }
 
 func (*fakeBroker) GetIdentity(context.Context, *ovgatev1.GetIdentityRequest) (*ovgatev1.GetIdentityResponse, error) {

@@ -25,6 +25,8 @@ const (
 	queryTimeout     = time.Second
 	// suspicionLifetime lets the queries continue from a Suspected frame until its session is silent.
 	suspicionLifetime = silenceThreshold + 2*queryInterval
+	// authorityInterval separates a watch's requests for the CA of a verdict that it cannot verify.
+	authorityInterval = 2 * time.Second
 	// warningDelay is the time without an answer from anybody after which the user is told.
 	warningDelay = 5 * time.Second
 )
@@ -68,6 +70,8 @@ type watch struct {
 	suspicions   map[*Conn]time.Duration
 	witnessLists [2]string // from brokers and from the gateway, each of the last session that had one
 	witnesses    []string
+	// client is that of the last session. Its token can ask for the cluster's CAs.
+	client *Client
 
 	// needsStreamSample belongs to the watch's goroutine. It adds a query to the gateway over TCP.
 	needsStreamSample bool
@@ -144,6 +148,7 @@ func (monitor *monitor) acquireWatchLocked(conn *Conn) *watch {
 		monitor.watches[current.incarnation] = current
 		go monitor.runWatch(current)
 	}
+	current.client = conn.client
 	previousLists := current.witnessLists
 	for index, list := range [2]unique.Handle[string]{conn.brokerWitnesses, conn.gatewayWitnesses} {
 		// A session that has not opened has no list from its gateway.
@@ -190,10 +195,17 @@ func (monitor *monitor) runWatch(watch *watch) {
 	state := evidence{answeredAt: start - silenceThreshold}
 	roundTimer := time.NewTimer(0)
 	defer roundTimer.Stop()
+	// rechecked is nil unless recheckVerdict runs.
+	var rechecked chan *ovgatev1.Verdict
 	for hasWarned, isRoundDue := false, false; ; {
 		select {
 		case <-roundTimer.C:
 			isRoundDue = true
+		case verdict := <-rechecked:
+			rechecked = nil
+			if verdict != nil {
+				state.isDead, state.isRetired = true, verdict.Retired
+			}
 		case received := <-queries.answers:
 			wasAnswered := state.answeredAt >= start
 			if received.query == (query{transportDatagram, watch.endpoint}) {
@@ -204,6 +216,10 @@ func (monitor *monitor) runWatch(watch *watch) {
 			if queries.finishQuery(received) && !state.isDead {
 				monitor.recordAnswer(&state, received)
 				allowsAction = state.isDead || !wasAnswered
+				if received.Verdict != nil && !state.isDead && rechecked == nil {
+					rechecked = make(chan *ovgatev1.Verdict, 1)
+					go monitor.recheckVerdict(ctx, watch, received.Verdict, rechecked)
+				}
 			}
 			if !allowsAction && !isRoundDue {
 				continue
@@ -250,14 +266,37 @@ func (monitor *monitor) verifyVerdict(signed *ovgatev1.Signed, incarnation uint6
 	if signed == nil {
 		return nil
 	}
-	verdict, err := monitor.verifier.VerifyVerdict(signed)
-	if rotation := monitor.getRotationAuthorities(); err != nil && rotation != nil {
-		verdict, err = rotation.verifier.VerifyVerdict(signed)
-	}
-	if err != nil || verdict.Incarnation != incarnation {
-		return nil
+	verdict := decodeVerdict(monitor.verifier, signed, incarnation)
+	if rotation := monitor.getRotationAuthorities(); verdict == nil && rotation != nil {
+		return decodeVerdict(rotation.verifier, signed, incarnation)
 	}
 	return verdict
+}
+
+func decodeVerdict(verifier *pki.Verifier, signed *ovgatev1.Signed, incarnation uint64) *ovgatev1.Verdict {
+	if verdict, err := verifier.VerifyVerdict(signed); err == nil && verdict.Incarnation == incarnation {
+		return verdict
+	}
+	return nil
+}
+
+// recheckVerdict serves a client that has missed a replacement of the CA. It sends the verdict in signed
+// to result, or nil after authorityInterval.
+func (monitor *monitor) recheckVerdict(ctx context.Context, watch *watch, signed *ovgatev1.Signed, result chan<- *ovgatev1.Verdict) {
+	monitor.mutex.Lock()
+	client := watch.client
+	monitor.mutex.Unlock()
+	var verdict *ovgatev1.Verdict
+	if verifier := client.fetchSuccessor(ctx); verifier != nil {
+		verdict = decodeVerdict(verifier, signed, watch.incarnation)
+	}
+	if verdict == nil {
+		select {
+		case <-time.After(authorityInterval):
+		case <-ctx.Done():
+		}
+	}
+	result <- verdict
 }
 
 // applyEvidence probes or resets the watch's sessions. It ends the watch and returns false if there is none.

@@ -85,7 +85,14 @@ func VerifyAuthorities(caPEM []byte, pin string, rotations []*ovgatev1.Signed) e
 // IsSameCluster reports whether caPEM has a CA of previousPEM, or follows from one by rotations.
 func IsSameCluster(caPEM, previousPEM []byte, rotations []*ovgatev1.Signed) bool {
 	return slices.ContainsFunc(parseCertificates(previousPEM), func(previous *x509.Certificate) bool {
-		return slices.ContainsFunc(parseCertificates(caPEM), previous.Equal) || VerifyAuthorities(caPEM, computePin(previous), rotations) == nil
+		return slices.ContainsFunc(parseCertificates(caPEM), previous.Equal)
+	}) || IsSuccessor(caPEM, previousPEM, rotations)
+}
+
+// IsSuccessor reports whether every CA of caPEM follows by rotations from one of previousPEM.
+func IsSuccessor(caPEM, previousPEM []byte, rotations []*ovgatev1.Signed) bool {
+	return slices.ContainsFunc(parseCertificates(previousPEM), func(previous *x509.Certificate) bool {
+		return VerifyAuthorities(caPEM, computePin(previous), rotations) == nil
 	})
 }
 
