@@ -10,6 +10,8 @@
 
 **Cost.** One report of every VM at each of those events.
 
-**Limits.** Gateways keep the placement that they have. An agent that restarts while the store is down gets its proof from them, so after such a replacement its moved VMs need `ovgate vm place`.
+**An agent that restarted while the store was down** got its proof from the gateways, which keep the old signatures. The state file now holds each VM's last placement, which takes under 1 KiB for each answer. It goes only into reports to the directory, which ignores an outdated one, so an old disk does no harm. Announcing each renewed placement was rejected: every gateway would verify one signature for each VM of the fleet at once.
+
+**Limits.** If such an agent has also lost its state file, its moved VMs need `ovgate vm place`.
 
 **Tests.** `TestRestoreTakesBackAMovedVMAfterItsPlacementsSignerWasRemoved`, `TestLaterPlacementWithAnotherCertificateReplacesItsEqual`.

@@ -85,6 +85,9 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 		if attached := agent.plane.GetAttachment(report.Location.VM); attached != nil {
 			reports[index].VNI, reports[index].Address = attached.VM().VNI, attached.VM().Address
 		}
+		if saved, isFound := agent.state.GetPlacement(report.Location.VM); isFound && !model.Chain(report.Grants).Covers(saved) {
+			reports[index].Grants = append(slices.Clone(report.Grants), saved)
+		}
 	}
 	stops := slices.DeleteFunc(slices.Clone(reports), func(report model.Claim) bool { return !report.IsStop })
 	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return report.IsStop })
@@ -125,6 +128,11 @@ func countBatch(reports []model.Claim) int {
 
 func (reporter *reporter) handleAnswers(reports []model.Claim, answers map[model.VMID]feed.ReportAnswer) {
 	for _, report := range reports {
+		for _, grant := range answers[report.Location.VM].Grants {
+			if grant.IsPlacement() {
+				reporter.agent.state.SetPlacement(grant)
+			}
+		}
 		if !isFinalAnswer(report.Location, answers[report.Location.VM]) {
 			reporter.retryAt[report.Location] = time.Now().Add(repeatDelay)
 		}

@@ -291,6 +291,16 @@ func TestRestoreKeepsTheAddressOfAnUnreachableGateway(t *testing.T) {
 	harness.RequireEcho(t, session)
 }
 
+func killAgent(t *testing.T, c *harness.Cluster, host string) {
+	requireSuccess(t, syscall.Kill(c.GetNode(host).PID, syscall.SIGKILL))
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if pid := c.GetNode(host).PID; pid != 0 {
+			return fmt.Errorf("the agent still has PID %d", pid)
+		}
+		return nil
+	})
+}
+
 func TestHostAgentRestart(t *testing.T) {
 	testenv.RequireRoot(t)
 	for _, disk := range []string{"current", "old", "empty"} {
@@ -305,13 +315,7 @@ func TestHostAgentRestart(t *testing.T) {
 			}
 			directory := c.GetNode("host-0").DataDirectory
 			restartAgent := func(whileDown func()) {
-				requireSuccess(t, syscall.Kill(c.GetNode("host-0").PID, syscall.SIGKILL))
-				harness.WaitUntil(t, harness.IOTimeout, func() error {
-					if pid := c.GetNode("host-0").PID; pid != 0 {
-						return fmt.Errorf("the agent still has PID %d", pid)
-					}
-					return nil
-				})
+				killAgent(t, c, "host-0")
 				whileDown()
 				c.RunSim("node", "start", "host-0", "--timeout=1ms")
 			}

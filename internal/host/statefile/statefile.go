@@ -1,5 +1,5 @@
 // Package statefile stores what lets a restarted host agent reset its guests' idle connections, and
-// reach the gateways without the control plane. It stores no location.
+// reach the gateways without the control plane. Its placements are only for the directory.
 //
 // The file is fileHeader followed by length-prefixed HostStateRecords: a snapshot, then additions.
 // Closed connections leave it only at the next snapshot. It is never synced, because whatever loses
@@ -23,6 +23,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const (
@@ -58,13 +59,14 @@ type File struct {
 
 	mutex sync.Mutex
 	// unclaimed holds the loaded connections of VMs that are not attached yet.
-	unclaimed map[model.VMID][]byte
-	pending   changes
+	unclaimed  map[model.VMID][]byte
+	placements map[model.VMID]savedPlacement
+	pending    changes
 }
 
 // New returns the File in directory, which must exist. It performs no I/O.
 func New(directory string) *File {
-	return &File{path: filepath.Join(directory, fileName), signal: wait.NewSignal(), createdAt: time.Now()}
+	return &File{path: filepath.Join(directory, fileName), signal: wait.NewSignal(), createdAt: time.Now(), placements: map[model.VMID]savedPlacement{}}
 }
 
 // Load reads the file, keeps its connections for TakeConnections, and returns its gateways. A missing
@@ -79,14 +81,14 @@ func (file *File) Load() (gateways *ovgatev1.GatewayDocuments, err error) {
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	if gateways, file.unclaimed, err = decodeState(data); err != nil {
+	if gateways, file.unclaimed, err = decodeState(data, file.placements); err != nil {
 		return gateways, fmt.Errorf("read %s: %w", file.path, err)
 	}
 	return gateways, nil
 }
 
-// decodeState returns the content of the records before the first error.
-func decodeState(data []byte) (gateways *ovgatev1.GatewayDocuments, connections map[model.VMID][]byte, err error) {
+// decodeState returns the content of the records before the first error, and adds to placements.
+func decodeState(data []byte, placements map[model.VMID]savedPlacement) (gateways *ovgatev1.GatewayDocuments, connections map[model.VMID][]byte, err error) {
 	records, hasHeader := bytes.CutPrefix(data, []byte(fileHeader))
 	if !hasHeader {
 		return nil, nil, fmt.Errorf("the file does not start with %q", fileHeader)
@@ -106,6 +108,9 @@ func decodeState(data []byte) (gateways *ovgatev1.GatewayDocuments, connections 
 				return gateways, connections, err
 			}
 			connections[id] = append(connections[id], vm.Connections...)
+			if grant, err := wire.DecodeGrant(vm.Placement); err == nil && grant.VM == id {
+				placements[id] = savedPlacement{grant: grant, isLoaded: true}
+			}
 		}
 	}
 	return gateways, connections, nil
@@ -136,13 +141,17 @@ func (file *File) AddConnections(id model.VMID, connections []byte) {
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
+	file.queueLocked(&ovgatev1.VMConnections{VmId: bytes.Clone(id[:]), Connections: connections}, len(connections))
+}
+
+func (file *File) queueLocked(vm *ovgatev1.VMConnections, size int) {
 	pending := &file.pending
-	pending.addedSize += len(connections)
+	pending.addedSize += size
 	if pending.addedSize > maxAppendedSize {
 		// A snapshot includes whatever a full queue leaves out.
 		pending.needsSnapshot = true
 	} else {
-		pending.added = append(pending.added, &ovgatev1.VMConnections{VmId: bytes.Clone(id[:]), Connections: connections})
+		pending.added = append(pending.added, vm)
 	}
 	file.signal.Notify()
 }
@@ -170,6 +179,7 @@ func (file *File) takeRecord(source Source, requestsSnapshot bool) (record *ovga
 	file.mutex.Unlock()
 	if isSnapshot {
 		record.Vms = append(record.Vms, source.ListConnections()...)
+		file.addPlacements(record.Vms)
 	} else {
 		record.Vms = pending.added
 	}
