@@ -12,6 +12,8 @@
 
 **A killed node** still lost the records of its last commits. It now writes them to a file in `pending-audit` before the commit, and deletes that once the lines have left the log's queue. The next start logs what is left, with `outcome=unknown`. That costs one unsynced file for each audited write. A kill just after the line repeats the record. Records in the store were rejected: a transaction of an import has no operation to spare, and no other node knows what was logged.
 
-**Left.** A node with an external etcd has no data directory. Records of tickets and sessions, and of `DeleteSession`, are only queued.
+A node with an external etcd has no data directory, and keeps `pending-audit` beside its credentials.
 
-**Tests.** `TestWriteOfADisconnectedClientIsAudited`, `TestWriteOfAKilledControlNodeIsAudited`.
+**Left.** Records of tickets and sessions, and of `DeleteSession`, are only queued. Saving them first would let a slow disk or reader stop new sessions, so that was not built.
+
+**Tests.** `TestWriteOfADisconnectedClientIsAudited`, `TestWriteOfAKilledControlNodeIsAudited`, `TestWriteOfAKilledNodeWithAnExternalStoreIsAudited`.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,10 +30,13 @@ type Mutation func(*directory.Transaction) ([]Record, error)
 // Log is a control node's log of writes.
 type Log struct {
 	Logger *slog.Logger
-	// Directory, unless empty, holds the records that may be committed and have not reached the output.
+	// Directory holds the records that may be committed and have not reached the output.
 	Directory string
 	// RunAfterOutput calls its argument when the records of Logger so far have reached the output.
 	RunAfterOutput func(func())
+
+	// hasSaveFailed limits a read-only Directory to one warning.
+	hasSaveFailed atomic.Bool
 }
 
 // Write is writer.Write, and logs the records of mutate, each after prefix, unless it has certainly written nothing.
@@ -56,7 +60,7 @@ func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record,
 	savePending := func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if path != "" && len(records) > 0 && !hasReturned {
+		if len(records) > 0 && !hasReturned {
 			isSaved = true
 			log.savePending(path, records)
 		}

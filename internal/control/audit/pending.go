@@ -33,11 +33,8 @@ func (stored storedAttr) decodeAttr() slog.Attr {
 	return slog.String(stored.Key, stored.Text)
 }
 
-// newPendingPath returns "" without a Directory. The paths sort by time.
+// newPendingPath returns paths that sort by time.
 func (log *Log) newPendingPath() string {
-	if log.Directory == "" {
-		return ""
-	}
 	return filepath.Join(log.Directory, fmt.Sprintf("%020d-%s", time.Now().UnixNano(), rand.Text()))
 }
 
@@ -53,7 +50,7 @@ func (log *Log) savePending(path string, records []Record) {
 	if err == nil {
 		err = errors.Join(os.MkdirAll(log.Directory, 0o700), os.WriteFile(path, content, 0o600))
 	}
-	if err != nil {
+	if hadFailed := log.hasSaveFailed.Swap(err != nil); err != nil && !hadFailed {
 		log.Logger.Warn("audit records not saved before their commit", "error", err)
 	}
 }
