@@ -103,7 +103,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	// Connect's own limit would read and discard the whole of an oversized body.
 	brokerPath, brokerHandler := ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes))
 	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
-	mux.Handle(adminServer.NewHandler(withoutCompression))
+	mux.Handle(adminServer.NewHandler(withoutCompression, withAdminCodecs))
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
@@ -119,7 +119,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 // serveClusterAPI serves NodeService and FeedService, until ctx ends. It is outside the clients'
 // admission control, so that a flood of them cannot cost a gateway its coverage.
 func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
-	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithCodec(boundedCodec{}))
+	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithCodec(nodeCodec))
 	mux := http.NewServeMux()
 	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options)
 	mux.Handle(nodePath, limitNodes(nodeHandler, nodeAllowance))
