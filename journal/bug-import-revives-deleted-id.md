@@ -2,7 +2,7 @@
 
 **Found by** a review of [control-writes.md](control-writes.md). It is open.
 
-**Symptom.** An hour after a VM's deletion, `CreateVMs` accepts its ID again.
+**Symptom.** An hour after a VM's deletion, `CreateVMs` accepts its ID again. With a simulated clock, the directory refused it after 59 min and accepted it after 60.
 
 **Cause.** The tombstone has expired, and an import may name any ID.
 

@@ -12,4 +12,6 @@
 
 **Left.** Until a node with the list reaches a control node, a removed node is accepted there. The adoption then ends it. A list whose signer has expired or been revoked proves nothing; its holder logs the removals to repeat.
 
+**No safe default closes that.** With new control machines and every other node down, a removed node presents exactly what the same node would without its removal. The store could only refuse both. Waiting for every node of the backup never ends if one is lost. Waiting for a majority stops a recovery from the loss of most machines, and a removal need not have reached a majority. Neither was built.
+
 **Tests.** `TestRemovalOutlastsARestoreOnNewMachines`, `TestReportedRemovalsNeedAControlSignatureAndKeepLaterEnrollments`.
