@@ -147,7 +147,7 @@ func startCore(t *testing.T) *site {
 	t.Cleanup(s.checkLogs)
 	s.createNetwork(t)
 	ovgated := harness.GetBinary(t, "ovgated")
-	requireSuccess(t, s.newCommand(s.core, ovgated, "init", "--dir", "cluster", "--gateways", "gateway-0,gateway-1", "--hosts", "host-0,host-1"))
+	requireSuccess(t, s.newCommand(s.core, ovgated, "init", "--dir", "cluster", "--gateways", "gateway-0,gateway-1", "--hosts", "host-0,host-1,host-2,host-3"))
 	s.startControl(t)
 	s.startGateways(t)
 	return s

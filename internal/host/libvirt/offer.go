@@ -47,6 +47,10 @@ func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offe
 		return nil, offerContent{}, err
 	}
 	transfer.ReservedEpoch = uint64(epochs.Reserved)
+	if spare := record.Domain.SpareGrant; spare != nil {
+		// This host may learn too late that it needs that grant, which then connects the next host to the recorded owner.
+		transfer.Grants = append(transfer.Grants, spare)
+	}
 	signatures := [][]byte{transfer.SourceRegistration.Signature}
 	for _, signed := range slices.Concat(transfer.Gateways.Registrations, transfer.Gateways.Verdicts, transfer.Grants) {
 		signatures = append(signatures, signed.Signature)
