@@ -16,4 +16,4 @@
 
 **Tests.** `TestUnusualRuns/withdrawal` and `TestLibvirtInterruptions/migrations_with_an_old_definition` in `test/qemu`; `TestOnlyAHostThatMayHaveTheGuestIsEntitled` in `internal/host/qemu`.
 
-**Still open,** from the independent test of this fix. An old file strands the guest if a cancelled migration meets an agent's outage: `addFollower` deletes the departure for a process that is only prepared, and `isEntitled` refuses while the record has a destination, even if that is the requester. Neither has been attempted.
+The independent test of this fix found [cases with an agent's outage](bug-old-definition-and-agent-outage.md).

@@ -62,7 +62,8 @@ func (s *libvirtScenario) testBackupBeforeFirstReport(t *testing.T) {
 	s.waitForOffer(t)
 }
 
-func (s *libvirtScenario) testOldDefinition(t *testing.T) {
+// writeVoidDefinition returns the path of a definition whose offer a cancelled migration has voided.
+func (s *libvirtScenario) writeVoidDefinition(t *testing.T) string {
 	path := s.current.writeXML(t, s.current.runVirsh(t, "dumpxml", "--migratable", domainName))
 	disclosedEpoch := s.waitForOffer(t)
 	result := s.startSlowMigration(t, "--live", "--xml", path)
@@ -74,6 +75,11 @@ func (s *libvirtScenario) testOldDefinition(t *testing.T) {
 		}
 		return nil
 	})
+	return path
+}
+
+func (s *libvirtScenario) testOldDefinition(t *testing.T) {
+	path := s.writeVoidDefinition(t)
 	// In the second migration, the offer is that of the destination, which still forwards at a later epoch.
 	for range 2 {
 		s.migrateDomain(t, "--live", "--xml", path, "--bandwidth", "10000")

@@ -28,8 +28,10 @@ func (table *Table) SignRequestedGrant(known model.Location, requester string, m
 func (table *Table) ApplyRequestedGrant(now time.Time, grant model.Grant) (isApplied bool) {
 	record := table.getRecord(grant.VM)
 	owner, isRefused := table.FindRefusingOwner(grant.VM)
+	// An answer may have brought the grant of a cancelled migration to this host, at the same epoch.
+	isUsed := record.chain.Covers(grant) && record.location.Epoch >= grant.Epoch
 	if !isRefused || grant.From != owner.Name || grant.To != table.self.Name || grant.Epoch > model.MaxEpoch ||
-		grant.Generation != record.foreignLocation.Generation || grant.Generation < record.generation || record.chain.Covers(grant) {
+		grant.Generation != record.foreignLocation.Generation || grant.Generation < record.generation || isUsed {
 		return false
 	}
 	record.addTransfer(Transfer{Generation: grant.Generation, Grants: []model.Grant{grant}})

@@ -45,6 +45,8 @@ type Agent interface {
 	ReleaseVM(id model.VMID) error
 	// FindLocation returns the newest location that the gateways and the directory have.
 	FindLocation(ctx context.Context, id model.VMID) (model.Location, error)
+	// AskDestination asks destination whether it has a process for the VM, or has passed it on above epoch.
+	AskDestination(ctx context.Context, destination model.Host, id model.VMID, epoch model.Epoch) (mayHaveGuest, hasAnswer bool)
 	// RequestGrant asks the VM's recorded owner for a grant, if the VM runs here and its location is refused.
 	RequestGrant(id model.VMID, runID []byte)
 	// EncodeConnections returns nil unless the VM is connected.

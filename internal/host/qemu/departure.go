@@ -11,6 +11,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/wire"
 )
 
 const (
@@ -36,8 +37,7 @@ func (left *departure) isEntitled(requester string, runID []byte) bool {
 		return false
 	}
 	if domain := left.record.Domain; domain != nil {
-		// A destination with the current offer has a grant already.
-		return left.record.Destination == nil && len(runID) > 0 && bytes.Equal(runID, domain.RunId)
+		return len(runID) > 0 && bytes.Equal(runID, domain.RunId)
 	}
 	offer := &ovgatev1.Transfer{}
 	return proto.Unmarshal(left.record.ReceivedOffer, offer) == nil && offer.Source.GetName() == requester
@@ -137,7 +137,10 @@ func (set *Set) SignRequestedGrant(requester string, id model.VMID, runID []byte
 	}
 	left.isSigning = true
 	set.mutex.Unlock()
-	known, err := set.Agent.FindLocation(set.ctx, id)
+	var known model.Location
+	if err = set.checkOtherDestination(id, left.record, requester); err == nil {
+		known, err = set.Agent.FindLocation(set.ctx, id)
+	}
 	if err == nil {
 		// At the epoch of the current offer, the grant leaves that offer valid.
 		err = set.Agent.UpdateTable(func(table *placement.Table, _ time.Time) (err error) {
@@ -159,6 +162,17 @@ func (set *Set) SignRequestedGrant(requester string, id model.VMID, runID []byte
 		left.grantee = requester
 	}
 	return grant, err
+}
+
+// checkOtherDestination fails if another host than requester has the offer of record, unless that host denies having the guest.
+func (set *Set) checkOtherDestination(id model.VMID, record *ovgatev1.QEMURecord, requester string) error {
+	if record.Destination == nil || record.Destination.Name == requester {
+		return nil
+	}
+	if mayHaveGuest, hasAnswer := set.Agent.AskDestination(set.ctx, wire.DecodeHost(record.Destination), id, model.Epoch(record.ReservedEpoch)); mayHaveGuest || !hasAnswer {
+		return fmt.Errorf("the guest of VM %s may have left for host %s: %w", id, record.Destination.Name, placement.ErrConflict)
+	}
+	return nil
 }
 
 // requestGrants asks the recorded owner for the VM whenever the guest is here and its location is refused.

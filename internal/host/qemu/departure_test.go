@@ -1,11 +1,14 @@
 package qemu
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 func TestOnlyAHostThatMayHaveTheGuestIsEntitled(t *testing.T) {
@@ -19,15 +22,49 @@ func TestOnlyAHostThatMayHaveTheGuestIsEntitled(t *testing.T) {
 		requester, runID string
 		isEntitled       bool
 	}{
-		"source of a QEMU process":  {departure{record: &ovgatev1.QEMURecord{ReceivedOffer: offer}}, "a", "", true},
-		"another host":              {departure{record: &ovgatev1.QEMURecord{ReceivedOffer: offer}}, "b", "", false},
-		"holder of the run":         {departure{record: &ovgatev1.QEMURecord{Domain: domain}}, "b", "run", true},
-		"holder of another run":     {departure{record: &ovgatev1.QEMURecord{Domain: domain}}, "b", "other", false},
-		"second holder":             {departure{record: &ovgatev1.QEMURecord{Domain: domain}, grantee: "c"}, "b", "run", false},
-		"domain with a destination": {departure{record: &ovgatev1.QEMURecord{Domain: domain, Destination: &ovgatev1.HostIdentity{Name: "c"}}}, "b", "run", false},
+		"source of a QEMU process": {departure{record: &ovgatev1.QEMURecord{ReceivedOffer: offer}}, "a", "", true},
+		"another host":             {departure{record: &ovgatev1.QEMURecord{ReceivedOffer: offer}}, "b", "", false},
+		"holder of the run":        {departure{record: &ovgatev1.QEMURecord{Domain: domain}}, "b", "run", true},
+		"holder of another run":    {departure{record: &ovgatev1.QEMURecord{Domain: domain}}, "b", "other", false},
+		"second holder":            {departure{record: &ovgatev1.QEMURecord{Domain: domain}, grantee: "c"}, "b", "run", false},
 	} {
 		if isEntitled := test.left.isEntitled(test.requester, []byte(test.runID)); isEntitled != test.isEntitled {
 			t.Errorf("%s: isEntitled is %t, expected %t", name, isEntitled, test.isEntitled)
+		}
+	}
+}
+
+var errNoLocation = errors.New("no node has a location")
+
+// destinationAgent ends each request for a grant that gets beyond the question to the destination.
+type destinationAgent struct {
+	Agent
+	mayHaveGuest, hasAnswer bool
+}
+
+func (agent destinationAgent) AskDestination(context.Context, model.Host, model.VMID, model.Epoch) (mayHaveGuest, hasAnswer bool) {
+	return agent.mayHaveGuest, agent.hasAnswer
+}
+
+func (destinationAgent) FindLocation(context.Context, model.VMID) (model.Location, error) {
+	return model.Location{}, errNoLocation
+}
+
+func TestKnownDestinationPrecedesOtherRequesters(t *testing.T) {
+	for name, test := range map[string]struct {
+		requester  string
+		agent      destinationAgent
+		isEntitled bool
+	}{
+		"the destination itself":      {"c", destinationAgent{}, true},
+		"destination with the guest":  {"b", destinationAgent{mayHaveGuest: true, hasAnswer: true}, false},
+		"silent destination":          {"b", destinationAgent{}, false},
+		"destination without a guest": {"b", destinationAgent{hasAnswer: true}, true},
+	} {
+		set, id, runID := NewSet(t.Context(), Config{Agent: test.agent}), model.VMID{1}, []byte("run")
+		set.AddDeparture(&ovgatev1.QEMURecord{Vm: &ovgatev1.VMIdentity{Id: id.String()}, Domain: &ovgatev1.DomainRecord{RunId: runID}, Destination: &ovgatev1.HostIdentity{Name: "c"}})
+		if _, err := set.SignRequestedGrant(test.requester, id, runID); errors.Is(err, errNoLocation) != test.isEntitled {
+			t.Errorf("%s: the error is %v, expected an entitled requester: %t", name, err, test.isEntitled)
 		}
 	}
 }

@@ -206,6 +206,7 @@ func (f *Follower) activateLocked(trigger string) error {
 	}); err != nil {
 		return err
 	}
+	f.set.RemoveDeparture(f.ID)
 	f.mayHaveRun = true
 	f.connections = conntrack.Table{}
 	f.lastConnectionList = nil

@@ -140,7 +140,10 @@ func (set *Set) addFollower(record *ovgatev1.QEMURecord) (*Follower, error) {
 	f.address = address
 	set.mutex.Lock()
 	set.byID[id] = f
-	delete(set.departures, id)
+	// The guest of a prepared domain may never arrive.
+	if left := set.departures[id]; left != nil && (left.record.Domain == nil || record.Domain == nil || record.ReceivedOffer == nil) {
+		delete(set.departures, id)
+	}
 	set.mutex.Unlock()
 	f.mutex.Lock()
 	f.startGoroutinesLocked()
