@@ -19,10 +19,14 @@
 - Shrinking the buffer at each read failed 1 of 15 runs under load: setting a size locks the buffer until the next system call. A sleep of 2 ms between the two made it 2 of 3.
 - By reasoning, a larger locked buffer only moves the drop, since the kernel advertises all of it. Keeping the scale needs unbounded memory for 1, and an idle window that can never be taken back for 2.
 
-**Cost.** A published upload gets at most 64 KiB per round trip: by calculation 26 Mbit/s at 20 ms. Over loopback it fell from 10.1 to 10.3 Gbit/s to 6.9 to 7.0. Downloads and TLS clients are unchanged. Each read has one more system call. Before Linux 5.14, or with a spent account, kind 3 remains possible.
+**Cost.** A published upload gets at most 64 KiB per round trip: by calculation 26 Mbit/s at 20 ms. Over loopback it fell from 10.1 to 10.3 Gbit/s to 6.9 to 7.0. Downloads and TLS clients are unchanged. Each read has one more system call. Before Linux 5.14, kind 3 remains possible.
 
-**Open with a spent account.** With `--memory-mib 256` and 400 such clients, two pauses of 7 s gave 42, 9 and 0 stalls of over 2 s in three runs. The default budget gave none. Raising a locked buffer to just above an estimate of its compacted queue gave none either, but on a bare socket it only moved the drop to its limit, so it was not kept. `access/small_writes_with_spent_budget.py` in `test/knownbugs` shows it.
+**With a spent account.** With `--memory-mib 256` and 400 such clients, two pauses of 7 s gave 42, 9 and 0 stalls of over 2 s in three runs. The default budget gave none. Raising a locked buffer to just above an estimate of its compacted queue gave none either, but on a bare socket it only moved the drop to its limit, so it was not kept.
 
-**Test.** `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix.
+The drop moved because the kernel advertises what compaction frees. The leg now also clamps the window to two segments, and unlocks the buffer once the client has used up the larger window, so the last segments can exceed it. Each of the two steps takes up to a sixth of the buffer without a reservation: 24 KiB in all at the initial size, or 96 KiB of a session's 160 KiB. A client that takes more is locked again. The script's drops fell from 102 to 105 in a run to 0 to 2, and its stalls from 1 to 7 to none. The cause of the remaining drops was not found. The clamp needs `tcpi_rcv_wnd` of Linux 6.2.
+
+Some kernels set `rcv_ssthresh` to the present window at each `TCP_WINDOW_CLAMP`, so a closed window would stay closed. The leg now restores the clamp only with an empty buffer. That comes from reading the kernel's patches, and was not run.
+
+**Test.** `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix. `TestPauseWithASpentBudgetDropsFewAdvertisedBytes` had 67 to 112 in four runs without the clamp, and 0 or 1 in sixteen with it.
 
 **Measured cost.** `make bench` with one run of each row, three times for each version in turn, on 32 idle cores: `published_bulk_upload` fell from 11.9 (11.8 to 13.7) Gbit/s per core on 4926c63 to 8.7 (8.4 to 9.3). The ranges of `round_trips`, `bulk_upload`, `bulk_download` and `published_round_trips` overlap. The version measured also had the other fixes of this release.

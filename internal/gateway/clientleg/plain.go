@@ -145,9 +145,8 @@ func (leg *plainLeg) SendCredit(increment, windowSize int) {
 	if share := int32(min(windowSize/2, maxKernelShare)); share != leg.buffer.share {
 		leg.readCredit -= share - leg.buffer.share
 		leg.buffer.share = share
+		leg.buffer.isClamped = true // Older kernels lower the clamp to the initial buffer's window.
 		leg.reviewBuffer(share == initialKernelShare)
-		// Older kernels lower the clamp to the initial buffer's window.
-		_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, maxReceiveWindow)
 	}
 }
 

@@ -21,6 +21,9 @@ const (
 	maxKernelShare = 4 * initialKernelShare
 	// receiveBufferBase is added to the socket's share of the window, in place of a TLS leg's state.
 	receiveBufferBase = 40 << 10
+	// A compacted queue exceeds its bytes by less than 1/compactionDivisor. A leg whose account is spent takes twice
+	// that without a reservation.
+	compactionDivisor = 6
 	// maxReceiveWindow needs no window scale. Linux rounds a scaled window up, so small segments never close it.
 	maxReceiveWindow = math.MaxUint16
 )
@@ -42,7 +45,7 @@ func resizeReceiveBuffer(descriptor, size int, isLocked bool) {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, size/2)
 	}
 	if !isLocked {
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+		unlockReceiveBuffer(descriptor)
 	}
 }
 
@@ -52,8 +55,11 @@ type receiveBuffer struct {
 	share int32
 	// overhead is the reserved size beyond receiveBufferBase and share.
 	overhead int32
-	// isLocked is set from a refused reservation until the buffer is empty.
-	isLocked bool
+	// isCompacting is set from a refused reservation until the buffer is empty. isLocked is set during
+	// that time while a large window may be open.
+	isCompacting, isLocked bool
+	// isClamped is set while the window clamp may be below maxReceiveWindow.
+	isClamped bool
 }
 
 // reviewBuffer enlarges the buffer to the leg's share, reserves what the kernel has added, and takes back
@@ -68,16 +74,61 @@ func (leg *plainLeg) reviewBuffer(mayShrink bool) {
 	}
 	buffer := &leg.buffer
 	usedSize, size, baseSize := int(memory[unix.SK_MEMINFO_RMEM_ALLOC]), int(memory[unix.SK_MEMINFO_RCVBUF]), receiveBufferBase+int(buffer.share)
-	overhead := max(0, size-baseSize)
+	if usedSize == 0 && buffer.isClamped {
+		leg.setWindowClamp(maxReceiveWindow)
+	}
+	if usedSize == 0 && buffer.isCompacting {
+		buffer.isCompacting, mayShrink = false, true
+	}
+	margin := 0
+	if buffer.isCompacting {
+		margin = 2 * (baseSize / compactionDivisor)
+	}
+	overhead := max(0, size-baseSize-margin)
 	if mayShrink && usedSize == 0 {
 		overhead = 0
+	} else if buffer.isCompacting {
+		overhead = max(overhead, int(buffer.overhead))
 	}
 	if change := overhead - int(buffer.overhead); change != 0 {
 		buffer.overhead += int32(leg.memory.ReserveInputMemory(change))
 	}
-	isLocked := int(buffer.overhead) < overhead || buffer.isLocked && usedSize > 0
-	if reservedSize := baseSize + int(buffer.overhead); size/2 != reservedSize/2 || isLocked != buffer.isLocked {
-		resizeReceiveBuffer(leg.Descriptor(), reservedSize, isLocked)
+	switch reservedSize := baseSize + int(buffer.overhead); {
+	case int(buffer.overhead) < overhead:
+		buffer.isCompacting, buffer.isLocked = true, true
+		resizeReceiveBuffer(leg.Descriptor(), reservedSize+baseSize/compactionDivisor, true)
+		leg.limitWindow()
+	case buffer.isCompacting:
+		// The segments that fill a compacted buffer need more than its free space.
+		if buffer.isLocked && leg.limitWindow() {
+			buffer.isLocked = false
+			unlockReceiveBuffer(leg.Descriptor())
+		}
+	case size/2 != reservedSize/2 || buffer.isLocked:
+		buffer.isLocked = false
+		resizeReceiveBuffer(leg.Descriptor(), reservedSize, false)
 	}
-	buffer.isLocked = isLocked
+}
+
+// limitWindow keeps the kernel from advertising more than two segments of the space that compaction frees.
+// It reports whether the client has used up any larger window.
+func (leg *plainLeg) limitWindow() bool {
+	info, err := unix.GetsockoptTCPInfo(leg.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
+	// Some kernels never reopen a window that was clamped while closed. Before Linux 6.2, Rcv_wnd is always zero.
+	if err != nil || info.Rcv_wnd == 0 {
+		return false
+	}
+	// A window below one segment would not end the client's window probes.
+	size := min(2*info.Advmss, maxReceiveWindow)
+	leg.setWindowClamp(int(size))
+	return info.Rcv_wnd <= size
+}
+
+func (leg *plainLeg) setWindowClamp(size int) {
+	leg.buffer.isClamped = size < maxReceiveWindow
+	_ = unix.SetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, size)
+}
+
+func unlockReceiveBuffer(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
 }
