@@ -17,6 +17,9 @@ const (
 	// that follows the expected time of a verdict.
 	pollInterval  = time.Second
 	verdictMargin = 2 * time.Second
+	// maxVerdictWait is the wait for an expected verdict after which another witness is asked. One that
+	// was frozen counts the gateway's silence from its own resume.
+	maxVerdictWait = 1500 * time.Millisecond
 	// After outageDelay without any answer, the client's own network is down, and outageInterval separates the rounds.
 	outageDelay    = 3 * time.Second
 	outageInterval = 2 * queryInterval
@@ -117,8 +120,10 @@ func (schedule *querySchedule) planRound(now, answeredAt time.Duration, witnessC
 		return round{}
 	case schedule.isGatewayHeard:
 		schedule.roundSize = maxRoundSize
-	case now < schedule.verdictAt:
+	case now < schedule.verdictAt && now-answeredAt < maxVerdictWait-timerSlack:
 		return round{}
+	case now < schedule.verdictAt:
+		schedule.roundSize = 1
 	case schedule.roundAt < schedule.verdictAt:
 		schedule.roundSize = 1
 		next.repeatsWitness = true

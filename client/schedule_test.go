@@ -14,6 +14,8 @@ type scheduleScenario struct {
 	// losingCount witnesses, which the client asks first, still hear the gateway and never get the verdict.
 	losingCount              int
 	silenceTime, verdictTime time.Duration
+	// firstWitnessDelay shortens the silence in the first answer, as a freeze of its witness does.
+	firstWitnessDelay time.Duration
 	// clientDelay is added to the wait before each round, as in a process that is short of CPU time.
 	clientDelay time.Duration
 }
@@ -42,6 +44,8 @@ func (scenario scheduleScenario) runUntilVerdict() (now time.Duration, counts [t
 				schedule.recordAnswer(now, scenario.firstTransport, 0)
 			case now >= scenario.verdictTime:
 				return now, counts
+			case askedCount == 1:
+				schedule.recordAnswer(now, scenario.firstTransport, now-scenario.firstWitnessDelay)
 			default:
 				schedule.recordAnswer(now, scenario.firstTransport, now)
 			}
@@ -58,13 +62,14 @@ func TestQuerySchedule(t *testing.T) {
 		expectedTime   time.Duration
 		expectedCounts [transportCount]int
 	}{
-		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{2, 0, 0}},
+		"early silence":          {scheduleScenario{silenceTime: 500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{3, 0, 0}},
 		"late silence":           {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime}, 3300 * millisecond, [...]int{2, 0, 0}},
-		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{26, 0, 0}},
+		"late verdict":           {scheduleScenario{silenceTime: time.Second, verdictTime: 4250 * millisecond}, 4300 * millisecond, [...]int{27, 0, 0}},
+		"resumed witness":        {scheduleScenario{silenceTime: 2500 * millisecond, verdictTime: usualTime, firstWitnessDelay: 2 * time.Second}, 4000 * millisecond, [...]int{2, 0, 0}},
 		"late client":            {scheduleScenario{silenceTime: time.Second, verdictTime: usualTime, clientDelay: 4 * time.Second}, 5250 * millisecond, [...]int{2, 0, 0}},
 		"losing side":            {scheduleScenario{silenceTime: 4 * time.Second, verdictTime: usualTime, losingCount: 7}, 4250 * millisecond, [...]int{10, 0, 0}},
-		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 2, 0}},
-		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{4, 2, 0}},
+		"proxy":                  {scheduleScenario{isProxied: true, firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{0, 3, 0}},
+		"no UDP":                 {scheduleScenario{firstTransport: transportStream, silenceTime: time.Second, verdictTime: usualTime}, 3300 * millisecond, [...]int{5, 3, 0}},
 		"no UDP and older nodes": {scheduleScenario{firstTransport: transportBroker, silenceTime: 4 * time.Second, verdictTime: usualTime}, 4500 * millisecond, [...]int{7, 4, 1}},
 		"proxy that drops plain TCP": {
 			scheduleScenario{isProxied: true, firstTransport: transportBroker, hasPendingStream: true, silenceTime: 4 * time.Second, verdictTime: usualTime},
