@@ -19,92 +19,90 @@ const (
 	lookupVariable = "OVGATE_SSH_LOOKUP"
 	// quotableHosts matches the names that no shell interprets between single quotes.
 	quotableHosts = `"*,!*'*,!*\*,!*!*"`
-	// unconfiguredHost gets only the settings that apply to every host.
-	unconfiguredHost = "ovgate.invalid"
 )
 
-// listAliasCriteria returns the arguments of the Match lines that select the aliases of the file at sshConfigPath.
-func listAliasCriteria(sshConfigPath string) ([]string, error) {
-	// This HostName precedes the block, in the file or on the command line.
-	const knownAlias = "host *" + sshHostSuffix + " !originalhost *" + sshHostSuffix
+// listCriteria returns the arguments of the Match lines that select the aliases and the VMs' own names,
+// for the file at sshConfigPath.
+func listCriteria(sshConfigPath string) (aliases, names string, err error) {
 	executable, err := findOwnPath()
 	if err != nil {
-		return nil, err
+		return "", "", err
 	}
 	if sshConfigPath, err = filepath.Abs(sshConfigPath); err != nil {
-		return nil, err
+		return "", "", err
 	}
 	// The argument of exec cannot hold a double quote. That excludes every command on Windows.
 	check, err := formatShellCommand([]string{executable, "config-ssh", "--alias-file", base64.RawStdEncoding.EncodeToString([]byte(sshConfigPath))})
 	if strings.Contains(check, `"`) {
-		return []string{"final " + knownAlias}, err
+		return "final host *" + sshHostSuffix + " !originalhost *" + sshHostSuffix, "originalhost *" + sshHostSuffix, err
 	}
-	return []string{knownAlias, fmt.Sprintf(`originalhost %[1]s host %[1]s exec "%s --check-alias='%s' --alias-host-name='%s'"`, quotableHosts, check, originalHostToken, hostNameToken)}, err
+	check += fmt.Sprintf(" --check-alias='%s' --alias-host-name='%s'", originalHostToken, hostNameToken)
+	const quotable = "originalhost " + quotableHosts + " host " + quotableHosts
+	return quotable + ` exec "` + check + `"`, "originalhost *" + sshHostSuffix + " " + quotable + ` !exec "` + check + ` --alias-has-proxy"`, err
 }
 
-// checkAlias fails unless host is an alias without a proxy of its own. encodedPath names the block's file,
-// and hostName is the one that ssh has at the block.
-func (app *application) checkAlias(host, hostName, encodedPath string) error {
+// checkAlias fails unless host is an alias, with a proxy of its own exactly if expectsProxy is set. Such a
+// proxy may select another tenant or cluster, so the block leaves that alias alone. encodedPath names
+// the block's file, and hostName is the one that ssh has at the block.
+func (app *application) checkAlias(host, hostName, encodedPath string, expectsProxy bool) error {
 	path, err := base64.RawStdEncoding.DecodeString(encodedPath)
 	if err != nil {
 		return newUsageError("--alias-file is %q, expected base64", encodedPath)
 	}
 	if os.Getenv(lookupVariable) != "" {
-		// This tells the caller that its ssh has read the block's file.
+		// This tells the caller that its ssh has read the block's file. No line of the block applies.
 		fmt.Fprintln(app.Err, encodedPath)
+		if expectsProxy {
+			return nil
+		}
 		return exitStatus(1)
 	}
+	environment, options := []string{lookupVariable + "=1"}, selectSSHOptions(readCallerArguments())
 	if !strings.EqualFold(host, hostName) {
-		return exitStatus(1) // The command line has set HostName, which the second ssh would not see.
-	}
-	environment := []string{lookupVariable + "=1"}
-	var options []string
-	// A pipe cannot be read again.
-	if file := findSSHConfigFile(readCallerArguments()); isRegularFile(file) {
-		options = []string{"-F", file}
+		options = append([]string{"-o", "HostName=" + strings.ReplaceAll(hostName, "%", "%%")}, options...)
 	}
 	settings, messages := querySSHSettings(environment, append(options, "--", host)...)
 	if !strings.Contains(messages, encodedPath+"\n") {
-		options = []string{"-F", string(path)}
-		settings, _ = querySSHSettings(environment, append(options, "--", host)...)
+		settings, _ = querySSHSettings(environment, append(options, "-F", string(path), "--", host)...)
 	}
-	if !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) {
-		return exitStatus(1)
-	}
-	if strings.HasSuffix(host, sshHostSuffix) {
-		return nil // Its proxy is that of the block.
-	}
-	// An alias's own ProxyCommand may select another tenant or cluster.
-	defaults, _ := querySSHSettings(environment, append(options, unconfiguredHost)...)
-	if command := settings["proxycommand"]; command != "" && command != defaults["proxycommand"] {
+	hasProxy := settings["proxycommand"] != "" || settings["proxyjump"] != ""
+	if !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) || hasProxy != expectsProxy {
 		return exitStatus(1)
 	}
 	return nil
 }
 
-// findSSHConfigFile returns the last -F among the arguments of ssh, for which Match exec has no token.
-func findSSHConfigFile(arguments []string) (file string) {
-	const optionsWithValue = "BDEFIJLOPQRSWbceilmopw"
-	hasDestination := false
-	for index := 0; index < len(arguments) && arguments[index] != "--"; index++ {
+// selectSSHOptions returns the options among the arguments of ssh that can select a HostName or a proxy.
+// Match exec has no tokens for them.
+func selectSSHOptions(arguments []string) (options []string) {
+	const optionsWithValue, selectedOptions = "BDEFIJLOPQRSWbceilmopw", "JPlop"
+	hasDestination, hasEnded := false, false
+	for index := 0; index < len(arguments); index++ {
 		word := arguments[index]
-		if !strings.HasPrefix(word, "-") {
+		switch offset := strings.IndexAny(word, optionsWithValue); {
+		case word == "--":
+			hasEnded = true
+		case hasEnded || !strings.HasPrefix(word, "-"):
 			if hasDestination {
-				break // The remote command starts here.
+				return options // The remote command starts here.
 			}
 			hasDestination = true
-		} else if offset := strings.IndexAny(word, optionsWithValue); offset > 0 {
-			value := word[offset+1:]
+			if separator := strings.LastIndex(word, "@"); separator > 0 {
+				options = append(options, "-l", strings.TrimPrefix(word[:separator], "ssh://"))
+			}
+		case offset > 0:
+			name, value := word[offset:offset+1], word[offset+1:]
 			if value == "" && index+1 < len(arguments) {
 				index++
 				value = arguments[index]
 			}
-			if word[offset] == 'F' {
-				file = value
+			// A pipe cannot be read again.
+			if strings.Contains(selectedOptions, name) || name == "F" && isRegularFile(value) {
+				options = append(options, "-"+name, value)
 			}
 		}
 	}
-	return file
+	return options
 }
 
 func isRegularFile(path string) bool {
@@ -121,7 +119,11 @@ func isAlias(host, hostName string) bool {
 // refuses the arguments there are no settings, and it does so again in the real run.
 func querySSHSettings(environment []string, arguments ...string) (settings map[string]string, messages string) {
 	var stderr strings.Builder
-	ssh := exec.Command("ssh", append([]string{"-G"}, arguments...)...)
+	program, err := exec.LookPath("ssh")
+	if err != nil {
+		program = "/usr/bin/ssh" // The first ssh may have been started by its path.
+	}
+	ssh := exec.Command(program, append([]string{"-G"}, arguments...)...)
 	ssh.Env, ssh.Stderr = append(os.Environ(), environment...), &stderr
 	output, _ := ssh.Output()
 	settings = map[string]string{}

@@ -10,13 +10,13 @@ import (
 	"github.com/ovgate/ovgate/internal/testenv"
 )
 
-const userSSHConfig = `Host database
+const userSSHConfig = `Host database proxied
     HostName db.ovgate
 Host old.ovgate
     HostName new.ovgate
 Host fixed.ovgate
     HostName 10.1.0.2
-Host staging
+Host staging db.staging.ovgate
     HostName db.ovgate
     ProxyCommand ovgate connect --tenant staging db 22
 Host bastion
@@ -24,8 +24,11 @@ Host bastion
 Host *.corp.example
     User deploy
     ForwardAgent yes
-Host *
+Match originalhost release user deploy
+    HostName db.ovgate
+Host * !database !old.ovgate !other !release
     ProxyCommand corporate-proxy
+Host *
     ControlMaster auto
     ControlPath /tmp/shared-%h
 `
@@ -43,7 +46,7 @@ func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
 		return settings
 	}
 	original := map[string]map[string]string{}
-	for _, host := range []string{"bastion", "web.corp.example", "staging", "-oHostName=192.0.2.1 database", "-oHostName=a'$(>injected)' database", "a'$(>injected)'", "$(>injected)"} {
+	for _, host := range []string{"bastion", "web.corp.example", "staging", "db.staging.ovgate", "-oHostName=db.ovgate staging", "proxied", "-oHostName=192.0.2.1 database", "-oHostName=a'$(>injected)' database", "a'$(>injected)'", "$(>injected)"} {
 		original[host] = getSettings(strings.Fields(host)...)
 	}
 	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", path, "--config", "config.yaml"); status != 0 {
@@ -64,6 +67,20 @@ func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
 		if proxy, socket := settings["proxycommand"], settings["controlpath"]; !strings.HasSuffix(proxy, " --ssh-host -- '"+token+"' %p") || socket != "" {
 			t.Errorf("ssh %s has ProxyCommand %q and ControlPath %q, expected a session to %s and no control socket", arguments, proxy, socket, token)
 		}
+	}
+}
+
+func TestSecondPassLeavesAnAliasWithAProxyAlone(t *testing.T) {
+	testenv.RequireProgram(t, "ssh")
+	path := filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(path, []byte("Host staging\nHostName db.ovgate\nProxyCommand staging-proxy\nMatch final all\nControlPath /own\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", path, "--config", path+".yaml"); status != 0 {
+		t.Fatal(stderr)
+	}
+	if settings, _ := querySSHSettings(nil, "-F", path, "staging"); settings["controlpath"] != "/own" {
+		t.Errorf("the alias has ControlPath %q, expected its own", settings["controlpath"])
 	}
 }
 
