@@ -129,15 +129,17 @@ func TestSlowReaderLearnsOfResetBeforeBufferedData(t *testing.T) {
 }
 
 func TestLateReaderGetsTheBytesBeforeAGuestsReset(t *testing.T) {
-	conn, leg := openSession(t)
-	leg.send(encodeFrame(frame.TypeData, []byte("last message")))
-	leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET})
-	receive(t, conn.Done())
-	time.Sleep(resetGracePeriod + time.Millisecond)
-	data, err := io.ReadAll(conn)
-	expectCode(t, err, CodeConnectionReset)
-	if string(data) != "last message" {
-		t.Fatalf("read %q, expected the last message", data)
+	for reason, expected := range map[string]string{"the guest reset the connection": "last message", "deleted by an administrator": ""} {
+		conn, leg := openSession(t)
+		leg.send(encodeFrame(frame.TypeData, []byte("last message")))
+		leg.sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_RESET, Message: reason})
+		receive(t, conn.Done())
+		time.Sleep(resetGracePeriod + time.Millisecond)
+		data, err := io.ReadAll(conn)
+		expectCode(t, err, CodeConnectionReset)
+		if string(data) != expected {
+			t.Errorf("read %q after %q, expected %q", data, reason, expected)
+		}
 	}
 }
 

@@ -3,9 +3,11 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/wire"
 )
 
@@ -49,6 +51,8 @@ const (
 	CauseHostUnreachable Cause = "host_unreachable"
 	// CauseSYNUnanswered refines CodeConnectionRefused: the guest neither accepted nor refused.
 	CauseSYNUnanswered Cause = "syn_unanswered"
+	// CauseGuestReset refines CodeConnectionReset: the bytes before it may end with a server's last message.
+	CauseGuestReset Cause = "guest_reset"
 	// CauseProxyRefused refines CodeIngressUnavailable: the proxy refuses every broker or every
 	// offered gateway, or its URL is not supported. Dial does not retry it.
 	CauseProxyRefused Cause = "proxy_refused"
@@ -99,5 +103,10 @@ func decodeFailure(failure *ovgatev1.Failure) *Error {
 	if _, isKnown := ovgatev1.ErrorCode_name[int32(failure.GetCode())]; !isKnown || failure.GetCode() == 0 {
 		code = CodeConnectionReset
 	}
-	return &Error{Code: code, Cause: causes[failure.GetCause()], Message: failure.GetMessage(), RetryAfter: time.Duration(failure.GetRetryAfterMs()) * time.Millisecond}
+	cause := causes[failure.GetCause()]
+	// Only the message identifies a guest's reset in every release.
+	if code == CodeConnectionReset && strings.HasSuffix(failure.GetMessage(), frame.GuestResetMessage) {
+		cause = CauseGuestReset
+	}
+	return &Error{Code: code, Cause: cause, Message: failure.GetMessage(), RetryAfter: time.Duration(failure.GetRetryAfterMs()) * time.Millisecond}
 }

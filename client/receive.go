@@ -18,7 +18,7 @@ import (
 const (
 	// resetGracePeriod is the time after a failure for which Read still returns the bytes that came
 	// before it, so that a slow reader learns of a lost gateway without working through a whole window.
-	// It does not apply to CodeConnectionReset, whose bytes may end with a server's last message.
+	// It does not apply to CauseGuestReset.
 	resetGracePeriod = 250 * time.Millisecond
 	// deadlineGranularity limits how often a busy session moves its socket's read deadline.
 	deadlineGranularity = 50 * time.Millisecond
@@ -281,7 +281,7 @@ func (conn *Conn) waitForData() error {
 
 // hasGracePeriodEnded requires the mutex, and a failed session.
 func (conn *Conn) hasGracePeriodEnded() bool {
-	return conn.failure.Code != CodeConnectionReset && readClock()-conn.endedAt > resetGracePeriod
+	return conn.failure.Cause != CauseGuestReset && readClock()-conn.endedAt > resetGracePeriod
 }
 
 // HasReceivedFin reports whether the guest's whole stream has arrived. Read then returns all of it

@@ -67,7 +67,7 @@ func readTCPState(socket net.Conn) (state tcpState, ok bool) {
 			// behind a zero window and after the removal of the source address. Every ACK clears Probes.
 			state = tcpState{
 				readAt: now, acknowledgedAt: now - time.Duration(info.Last_ack_recv)*time.Millisecond,
-				timeoutCount: int(max(info.Retransmits, info.Probes)),
+				timeoutCount: int(info.Retransmits) + int(info.Probes),
 			}
 		}
 	})

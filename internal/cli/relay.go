@@ -138,7 +138,8 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 // it progresses after a guest's reset, and otherwise only briefly. uploading is nil if the upload has ended.
 func finishDownload(conn *client.Conn, local localEnd, uploading, downloading <-chan error) {
 	isComplete := conn.HasReceivedFin()
-	isDeliverable := isComplete || client.GetCode(conn.Err()) == client.CodeConnectionReset
+	failure, hasFailed := errors.AsType[*client.Error](conn.Err())
+	isDeliverable := isComplete || hasFailed && failure.Cause == client.CauseGuestReset
 	if isDeliverable && local.enlargeOutput != nil {
 		local.enlargeOutput()
 	}

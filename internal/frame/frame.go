@@ -47,6 +47,8 @@ const (
 	InitialCredit = 64 << 10
 	// HeartbeatInterval is the longest time for which a gateway sends nothing in a session without a subscription.
 	HeartbeatInterval = 2 * time.Second
+	// GuestResetMessage ends the message of a Reset frame that relays the guest's RST.
+	GuestResetMessage = "the guest reset the connection"
 	// SuspectedInterval makes clients ask the witnesses, for longer than a verdict takes.
 	SuspectedInterval = 8 * time.Second
 )

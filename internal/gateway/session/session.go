@@ -402,7 +402,7 @@ func (s *Session) release() {
 	s.owner.Release(s.reason)
 }
 
-const guestResetMessage = "the guest reset the connection"
+const guestResetMessage = frame.GuestResetMessage
 
 // NewReset returns a failure with the code connection_reset.
 func NewReset(message string) *ovgatev1.Failure {
