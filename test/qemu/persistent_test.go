@@ -2,15 +2,20 @@ package qemu
 
 import (
 	"bufio"
+	"fmt"
+	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
 )
 
-// TestLastBytesOnAPersistentDevice lets QEMU exit before the agent has read what its guest has sent.
-func TestLastBytesOnAPersistentDevice(t *testing.T) {
-	t.Parallel()
+// startPersistentGuest attaches a guest whose device vnet1 outlasts it.
+func startPersistentGuest(t *testing.T) *machine {
 	s := startSite(t)
 	h := s.hosts[0]
 	s.runScript(t, h.namespace, `ip tuntap add vnet1 mode tap`)
@@ -18,6 +23,14 @@ func TestLastBytesOnAPersistentDevice(t *testing.T) {
 	waitForSuccess(t, func() *exec.Cmd { return s.newNeighborSSHCommand("true") })
 	s.importVM(t, h)
 	requireSuccess(t, h.newAgentCommand(guest.listAttachArguments(s.vmID)...))
+	return guest
+}
+
+// TestLastBytesOnAPersistentDevice lets QEMU exit before the agent has read what its guest has sent.
+func TestLastBytesOnAPersistentDevice(t *testing.T) {
+	t.Parallel()
+	guest := startPersistentGuest(t)
+	h, s := guest.host, guest.host.site
 	command := s.newSSHCommand("echo first; until [ -e /continue ]; do sleep 0.1; done; echo last; sleep 1000")
 	output, err := command.StdoutPipe()
 	requireNoError(t, err)
@@ -39,4 +52,30 @@ func TestLastBytesOnAPersistentDevice(t *testing.T) {
 	killProcess(t, guest.pid)
 	requireNoError(t, syscall.Kill(h.agentPID, syscall.SIGCONT))
 	requireLine("last")
+}
+
+// TestDeviceIsNotReusedDuringAWrite freezes the agent between its check of the device and its write.
+func TestDeviceIsNotReusedDuringAWrite(t *testing.T) {
+	t.Parallel()
+	guest := startPersistentGuest(t)
+	h, s := guest.host, guest.host.site
+	s.startEchoSession(t, s.newSSHCommand("cat"))
+	tracerPID := s.startDaemon(t, h.namespace, h.name+"-strace", testenv.RequireProgram(t, "strace"), "-f", "-p", fmt.Sprint(h.agentPID),
+		"-P", "/dev/net/tun", "-e", "signal=none", "-e", "trace=writev", "-e", "inject=writev:delay_enter=600s")
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if trace, _ := os.ReadFile(h.getPath("-strace.log")); !strings.Contains(string(trace), "writev(") {
+			return fmt.Errorf("the trace has no write: %s", trace)
+		}
+		return nil
+	})
+	killProcess(t, guest.pid)
+	newNextGuest := func() *exec.Cmd {
+		command := s.newCommand(h.namespace, "qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display", "none", "-monitor", "stdio",
+			"-netdev", "tap,id=net0,script=no,downscript=no,ifname="+guest.tap)
+		command.Stdin = strings.NewReader("quit\n")
+		return command
+	}
+	requireRefusal(t, newNextGuest(), "busy")
+	killProcess(t, tracerPID)
+	waitForSuccess(t, newNextGuest)
 }

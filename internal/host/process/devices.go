@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,7 @@ type TAPDescriptor struct {
 	DeviceName string
 
 	process            *Process
+	number             int
 	filePath, infoPath string
 }
 
@@ -42,7 +44,8 @@ func (process *Process) scanDescriptors() (descriptors []TAPDescriptor, err erro
 		return nil, err
 	}
 	for _, entry := range entries {
-		descriptor := TAPDescriptor{process: process, filePath: directory + "fd/" + entry.Name(), infoPath: directory + "fdinfo/" + entry.Name()}
+		number, _ := strconv.Atoi(entry.Name()) // The directory has only numbers.
+		descriptor := TAPDescriptor{process: process, number: number, filePath: directory + "fd/" + entry.Name(), infoPath: directory + "fdinfo/" + entry.Name()}
 		isTUN, err := descriptor.isTUNFile()
 		if isTUN {
 			descriptor.DeviceName, err = descriptor.readDeviceName()
@@ -83,4 +86,14 @@ func (descriptor TAPDescriptor) IsOpen() bool {
 func (descriptor TAPDescriptor) HasOtherDevice() bool {
 	name, err := descriptor.readDeviceName()
 	return err == nil && name != descriptor.DeviceName
+}
+
+// Duplicate returns a descriptor of the caller for the file that the process has under the descriptor's number. It needs the right to trace the process.
+func (descriptor TAPDescriptor) Duplicate() (duplicate int, err error) {
+	raw, err := descriptor.process.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(pidfd uintptr) { duplicate, err = unix.PidfdGetfd(int(pidfd), descriptor.number, 0) })
+	return duplicate, errors.Join(controlErr, err)
 }

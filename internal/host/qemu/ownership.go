@@ -71,6 +71,20 @@ func (f *Follower) holdsDevices() bool {
 	return isHeld
 }
 
+// pinDevices returns new descriptors of the connected devices that are persistent. No other process can open those until the caller closes them.
+func (f *Follower) pinDevices() (descriptors []int) {
+	for _, device := range *f.persistentDevices.Load() {
+		if !slices.Contains(f.devices.Load().devices, device) {
+			continue
+		}
+		// After an error, holdsDevices is false too, unless a security policy has refused the call.
+		if descriptor, err := device.descriptor.Duplicate(); err == nil {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors
+}
+
 // recordPersistentDevices makes persistentDevices those of earlier, and the persistent ones of held.
 func (f *Follower) recordPersistentDevices(earlier []heldDevice, held *deviceList) {
 	devices := slices.Clone(earlier)

@@ -42,18 +42,22 @@ type Config struct {
 	ReachesGuest func() bool
 	// IsExclusive, unless it is nil, reports that no other guest can have sent a queued frame. Reads then ignore ReachesGuest.
 	IsExclusive func() bool
+	// PinGuestDevices, unless it is nil, returns descriptors that keep another guest from taking the devices. A write
+	// holds them from before it asks ReachesGuest until its end, since the agent may be frozen in between.
+	PinGuestDevices func() []int
 }
 
 // Device is an open TAP device.
 type Device struct {
-	file         *os.File
-	raw          syscall.RawConn
-	identity     Identity
-	neighbor     neighbor
-	router       netip.Addr
-	isRedirected bool
-	reachesGuest func() bool
-	isExclusive  func() bool
+	file            *os.File
+	raw             syscall.RawConn
+	identity        Identity
+	neighbor        neighbor
+	router          netip.Addr
+	isRedirected    bool
+	reachesGuest    func() bool
+	isExclusive     func() bool
+	pinGuestDevices func() []int
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -68,7 +72,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest, isExclusive: config.IsExclusive}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest, isExclusive: config.IsExclusive, pinGuestDevices: config.PinGuestDevices}
 	guestMAC, err := configureDescriptor(descriptor)
 	if err != nil {
 		unix.Close(descriptor)

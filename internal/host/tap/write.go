@@ -26,6 +26,9 @@ type writer struct {
 // Write gives one or more packets, which have passed packet.Parse, to the guest and returns how many the device
 // refused. Consecutive segments of a connection become one frame. Calls must not be concurrent.
 func (device *Device) Write(packets [][]byte) (failedCount int) {
+	if device.pinGuestDevices != nil {
+		defer closeDescriptors(device.pinGuestDevices())
+	}
 	if device.isDetached() {
 		return len(packets)
 	}
@@ -36,6 +39,12 @@ func (device *Device) Write(packets [][]byte) (failedCount int) {
 		return len(packets)
 	}
 	return device.writer.failedCount
+}
+
+func closeDescriptors(descriptors []int) {
+	for _, descriptor := range descriptors {
+		unix.Close(descriptor)
+	}
 }
 
 func (device *Device) writeFrames(descriptor uintptr) {
