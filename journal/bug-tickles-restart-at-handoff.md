@@ -6,6 +6,6 @@
 
 **Fix.** A dead connection's record carries that state in a spare flag. Agents of earlier versions pass the flag on and ignore it.
 
-**Still open.** A guest keeps an idle connection after a lost state file, and one whose tickles are all lost.
+**Still open.** A guest keeps an idle connection after a lost state file, and one whose tickles are all lost. If the gateway dies before the agent without its file has heard from it, no node has the connection's ports any more, and a guest answers a tickle only for the exact pair.
 
 **Test.** `TestTicklesAlternateAcrossHandoffs`. The case was not repeated with real processes.
