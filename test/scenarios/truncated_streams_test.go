@@ -178,3 +178,26 @@ func TestPublishedReaderWithAClosedWindowGetsTheBytesBeforeAGuestsReset(t *testi
 	requireSocketReset(t, user)
 	waitUntilNoSessions(t, c)
 }
+
+func TestGuestGetsTheBytesBeforeAPublishedClientsReset(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	dial := publishGuest(t, c, g.name)
+	// The larger size exceeds what the gateway reads ahead of the guest's acknowledgments.
+	for _, size := range []int64{10, 40_000} {
+		user, server := dial(), g.accept(t)
+		upload := &transfer{sender: user, receiver: server}
+		// The guest's socket drops everything until the client has closed.
+		dropInput(t, server)
+		require(t, upload.send(size))
+		abortAfterAcknowledgment(t, user)
+		controlSocket(t, server, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		})
+		require(t, upload.receive(size))
+		requireSocketReset(t, server)
+	}
+	waitUntilNoSessions(t, c)
+}

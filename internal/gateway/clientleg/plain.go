@@ -103,8 +103,12 @@ func (leg *plainLeg) IsStreamEmpty() bool {
 	if _, err := unix.Poll(events, 0); err != nil || events[0].Revents&unix.POLLRDHUP == 0 {
 		return false
 	}
-	unreadCount, err := unix.IoctlGetUint32(leg.Descriptor(), unix.SIOCINQ)
-	return err == nil && unreadCount == 0
+	return leg.getUnreadSize() == 0
+}
+
+func (leg *plainLeg) getUnreadSize() int {
+	size, _ := unix.IoctlGetUint32(leg.Descriptor(), unix.SIOCINQ) // The call fails only if the socket is closed.
+	return int(size)
 }
 
 // CloseAfterFin relies on Linux, which keeps the received bytes of a socket that was reset.
@@ -112,13 +116,24 @@ func (leg *plainLeg) CloseAfterFin() bool {
 	if !rawsocket.HasReceivedFin(leg.Descriptor()) {
 		return false
 	}
-	leg.isClientLost, leg.isReadable, leg.mustReadUntilEmpty = true, true, true
-	if leg.hasReadEOF {
-		leg.Close()
-	} else {
-		leg.handler.ScheduleInput(false)
-	}
+	leg.continueAfterLoss(!leg.hasReadEOF)
 	return true
+}
+
+func (leg *plainLeg) CloseAfterInput() int {
+	size := leg.getUnreadSize()
+	leg.writeErrno = cmp.Or(leg.writeErrno, uint16(unix.ECONNRESET)) // So readInput reports no FIN.
+	leg.continueAfterLoss(size > 0)
+	return size
+}
+
+func (leg *plainLeg) continueAfterLoss(hasInput bool) {
+	leg.isClientLost, leg.isReadable, leg.mustReadUntilEmpty = true, true, true
+	if hasInput {
+		leg.handler.ScheduleInput(false)
+	} else {
+		leg.Close()
+	}
 }
 
 func (leg *plainLeg) deliverInput(data []byte) {

@@ -260,6 +260,11 @@ func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
 
 func (*tlsLeg) IsStreamEmpty() bool { return false }
 
+func (leg *tlsLeg) CloseAfterInput() int {
+	leg.Close()
+	return 0
+}
+
 // CloseAfterFin is always false, because a frame ends the stream.
 func (*tlsLeg) CloseAfterFin() bool { return false }
 

@@ -31,6 +31,8 @@ type Client interface {
 	// CloseAfterFin reports whether a TCP FIN has ended the stream of a lost client. If so, the leg
 	// still passes on the rest of that stream as credit arrives, reports no further loss, and then closes.
 	CloseAfterFin() bool
+	// CloseAfterInput is CloseAfterFin for a stream without a FIN. It returns the number of bytes that the leg still passes on.
+	CloseAfterInput() (unreadSize int)
 	// Close discards what is still queued. It may be called again, and other methods then have no effect.
 	Close()
 }

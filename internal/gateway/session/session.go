@@ -6,6 +6,7 @@
 //	Open           the end of both streams                  client unreachable   client_timeout
 //	Delivering     the guest to acknowledge the last bytes  client unreachable   client_timeout
 //	Orphaned       the same, without a client               see checkProgress    client_timeout
+//	ClientReset    the same, before the client's RST        2 s of no progress   RST to the guest
 //	Flushing       the client to finish, without a guest    client unreachable   client_timeout
 //	GuestReset     the client to take the last bytes        see getResetTimeout  connection_reset
 //	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
@@ -36,6 +37,7 @@ const (
 	Open
 	Delivering
 	Orphaned
+	ClientReset
 	Flushing
 	GuestReset
 	GuestClosing
@@ -63,7 +65,9 @@ type Session struct {
 	guestFailure *ovgatev1.Failure
 	// takenCount is the latest result of countTakenBytes in GuestReset and Failed.
 	takenCount uint32
-	state      State
+	// undeliveredSize is the number of the client's bytes that the guest has yet to acknowledge in ClientReset.
+	undeliveredSize int32
+	state           State
 	// isDelivered is set once the guest has acknowledged the client's whole stream.
 	isDelivered bool
 	// mustLinger is set from the report of success until the client closes its connection.
@@ -166,7 +170,7 @@ func (s *Session) OnGuestConnected(now time.Duration) {
 // OnGuestData relays, holds or discards the guest's next bytes. It does not retain data.
 func (s *Session) OnGuestData(data []byte, now time.Duration) {
 	switch s.state {
-	case Open, Delivering, Orphaned:
+	case Open, Delivering, Orphaned, ClientReset:
 		if err := s.relayToClient(data, now); err != nil {
 			s.Fail(NewReset("guest leg: "+err.Error()), now)
 		}
@@ -187,6 +191,9 @@ func (s *Session) OnGuestAcknowledged(count int, isFinAcknowledged bool, now tim
 		return
 	}
 	s.returnCredit(count, now)
+	if s.state == ClientReset {
+		s.deliverBeforeReset(int(s.undeliveredSize)-count, now)
+	}
 	if isFinAcknowledged {
 		s.isDelivered = true
 		s.checkCompletion(now)
@@ -282,7 +289,12 @@ func (s *Session) OnClientClose(now time.Duration) {
 func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	isUndelivered := s.state < Orphaned && !s.isDelivered
 	isInputKept := isUndelivered && s.client.CloseAfterFin()
-	if !isInputKept {
+	isPublishedReset, unreadSize := loss == LossReset && s.state == Open && s.isPublished() && !s.ToGuest.HasEnded, 0
+	switch {
+	case isInputKept:
+	case isPublishedReset:
+		unreadSize = s.client.CloseAfterInput()
+	default:
 		s.client.Close()
 	}
 	s.mustLinger = false
@@ -290,7 +302,7 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	// Any other RST on a leg with frames is the client's Abort.
 	isOrderly := s.ToGuest.HasEnded && (loss == LossEOF || (loss == LossReset && s.hasSentFin))
 	switch {
-	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned:
+	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned || s.state == ClientReset:
 	case s.state == Failed:
 		s.release()
 	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
@@ -307,7 +319,21 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 		s.release()
 	case isInputKept || (isOrderly && s.isRelaying()):
 		s.continueWithoutClient(now)
+	case isPublishedReset:
+		s.isDiscarding = true
+		s.deliverBeforeReset(s.ToGuest.Queued()+unreadSize, now)
+		s.Flush(now)
 	default:
+		s.abandon(reasonClientReset)
+	}
+}
+
+// deliverBeforeReset resets the guest once it has acknowledged size further bytes. A close with unread
+// input sends a RST right after the client's last message.
+func (s *Session) deliverBeforeReset(size int, now time.Duration) {
+	if s.undeliveredSize = int32(size); size > 0 {
+		s.enterState(ClientReset, now)
+	} else {
 		s.abandon(reasonClientReset)
 	}
 }
@@ -331,7 +357,7 @@ func (s *Session) Flush(now time.Duration) {
 }
 
 // isRelaying reports whether the guest's connection is established and the client has no result yet.
-func (s *Session) isRelaying() bool { return s.state >= Open && s.state <= Orphaned }
+func (s *Session) isRelaying() bool { return s.state >= Open && s.state <= ClientReset }
 
 // checkCompletion gives the client its result if the present state has nothing more to wait for.
 func (s *Session) checkCompletion(now time.Duration) {

@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	stateNames = []string{"Connecting", "Open", "Delivering", "Orphaned", "Flushing", "GuestReset", "GuestClosing", "ClientClosing", "Failed", "Closed"}
+	stateNames = []string{"Connecting", "Open", "Delivering", "Orphaned", "ClientReset", "Flushing", "GuestReset", "GuestClosing", "ClientClosing", "Failed", "Closed"}
 	vmGone     = &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_VM_GONE}
 )
 
@@ -85,6 +85,11 @@ func (s *script) End(failure *ovgatev1.Failure) bool {
 func (s *script) CloseAfterFin() bool {
 	s.isClientClosed = s.isPlain && (s.hasUnreadFin || s.ToGuest.HasEnded)
 	return s.isClientClosed
+}
+
+func (s *script) CloseAfterInput() int {
+	s.Close()
+	return 0
 }
 
 func (s *script) Close() { s.isClientClosed = true }
@@ -262,6 +267,9 @@ func TestEachEventInEachState(t *testing.T) {
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
 			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
 		}},
+		ClientReset: {"plain published connected data rst", "data fin close release violation", map[string]string{
+			"ack-data ack-all 24h": reset, "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
+		}},
 		Flushing: {"connected blocked guest-data guest-fin fin ack-all guest-closed", "", map[string]string{
 			"credit": "data fin success ClientClosing", "close": "success ClientClosing", "data fin release violation": "connection_reset Failed",
 			"eof rst abort": "release:client_reset Closed", "timed-out": "release:client_timeout Closed",
@@ -417,7 +425,11 @@ func TestScripts(t *testing.T) {
 		"progress restarts the wait after a guest's RST": {
 			"plain connected guest-data queued-more guest-rst 9s queued 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
 		},
-		"a half-closed client's RST is a reset": {"connected fin rst => guest-fin guest-rst release:client_reset Closed"},
+		"a published client's RST waits 2 s for a running guest": {
+			"plain published connected data rst paused 1m running 1700ms => guest-data ClientReset", "300ms => guest-rst release:client_reset Closed",
+		},
+		"an idle published client's RST does not wait": {"plain published connected rst => guest-rst release:client_reset Closed"},
+		"a half-closed client's RST is a reset":        {"connected fin rst => guest-fin guest-rst release:client_reset Closed"},
 		"a guest's RST waits 10 s for a client that does not read": {
 			"connected blocked guest-data guest-rst 9900ms => GuestReset", "100ms => connection_reset Failed",
 		},

@@ -15,6 +15,8 @@ const (
 	BackendTimeout = 2 * time.Second
 	// guestResetTimeout is the time that a client has to take more of the bytes that preceded the guest's RST.
 	guestResetTimeout = 10 * time.Second
+	// clientResetTimeout is the same for a guest, and covers a few retransmissions.
+	clientResetTimeout = 2 * time.Second
 	// guestFinTimeout is the time that a guest has to end its stream after the client has closed.
 	guestFinTimeout = time.Minute
 	// failureLinger is the time that a client has to read a failure.
@@ -33,6 +35,8 @@ func (s *Session) enterState(state State, now time.Duration) {
 	case GuestReset:
 		timeout, s.takenCount = s.getResetTimeout(), s.countTakenBytes()
 		s.schedulePoll(now)
+	case ClientReset:
+		timeout = clientResetTimeout
 	case GuestClosing:
 		timeout = guestFinTimeout
 	case Failed:
@@ -74,9 +78,12 @@ func (s *Session) OnTimer(now time.Duration) {
 		s.maintainMemory(now)
 	}
 	s.checkCompletion(now)
-	if (s.state == Orphaned || s.state == GuestClosing) && s.owner.GetGuestStatus() != GuestRunning {
+	if (s.state == Orphaned || s.state == ClientReset || s.state == GuestClosing) && s.owner.GetGuestStatus() != GuestRunning {
 		// A wait for the guest starts again when the guest can answer.
 		s.enterState(s.state, now)
+		if s.state == ClientReset {
+			s.owner.ScheduleTimer(now + pauseCheckInterval)
+		}
 	}
 	if s.state == GuestReset && int32(s.countTakenBytes()-s.takenCount) > 0 {
 		s.enterState(GuestReset, now)
@@ -182,6 +189,8 @@ func (s *Session) handleTimeout(now time.Duration) {
 		s.checkClient(now)
 	case Orphaned:
 		s.checkProgress(now)
+	case ClientReset:
+		s.abandon(reasonClientReset)
 	case GuestReset:
 		s.Fail(s.guestFailure, now)
 	case GuestClosing:

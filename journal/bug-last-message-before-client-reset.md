@@ -1,0 +1,13 @@
+# A published client's last message was lost before its RST
+
+**Found by** the independent test of the clients.
+
+**How it showed.** A client ignored the server's greeting, wrote a line and closed, which sends a RST. The guest got 34 to 74 of 100 lines, and a direct server all.
+
+**Cause.** The RST aborted the guest leg at once, with the bytes that it had not sent yet and those in the client's socket. The gateway's kernel had acknowledged them.
+
+**Fix.** The new state `ClientReset` sends the RST after the guest has acknowledged those bytes. It gives up after 2 s without progress of a running guest: a direct connection does not deliver beyond a closed window either. A RST on a TLS leg is the library's `Abort`, and still resets at once.
+
+**Cost.** A guest that does not read learns of the reset 2 s later, and one that reads learns of it after the gateway's backlog. The session of a paused VM lasts until the resume.
+
+**Tests.** `scenarios.TestGuestGetsTheBytesBeforeAPublishedClientsReset` and `session.TestScripts`.
