@@ -180,6 +180,14 @@ func (leg *plainLeg) SendHeartbeat(interval time.Duration) time.Duration {
 	return leg.group.getTime() + interval
 }
 
+// UpdateRTOCap also probes a closed window, since the client sends no frame after an outage that lost its window update.
+func (leg *plainLeg) UpdateRTOCap() (hasOutput bool) {
+	if hasOutput = leg.socket.UpdateRTOCap(); hasOutput {
+		rawsocket.ProbeClosedWindow(leg.Descriptor())
+	}
+	return hasOutput
+}
+
 func (leg *plainLeg) writePlaintext(plaintext, tail []byte) {
 	leg.writeOrQueue(plaintext)
 	leg.writeOrQueue(tail)

@@ -139,7 +139,7 @@ func (s *socket) flushStaged() {
 // finishOutput ends the output, with a TCP FIN after what has been sent if sendsFin.
 func (s *socket) finishOutput(leg encoder, sendsFin bool) {
 	if s.stageOutput(leg) {
-		s.isFinishing, s.isFinDue = true, sendsFin
+		s.isFinishing, s.isFinDue, s.mayHaveOutput = true, sendsFin, true
 		s.group.Flush()
 		s.shutDownIfFlushed()
 	}
