@@ -88,7 +88,10 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		}
 		downloaded <- nil
 		// The guest may read only as fast as it can write. The loop below reports the session's error.
-		_, _ = conn.WriteTo(io.Discard)
+		sink := &discardWriter{getUploadedSize: input.byteCount.Load, timeout: conn.GetGatewayClientTimeout()}
+		if _, err := conn.WriteTo(sink); errors.Is(err, errUploadStalled) {
+			conn.Abort()
+		}
 	}()
 
 	// Each channel becomes nil once its event has been handled.
