@@ -3,6 +3,7 @@ package loop
 import (
 	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/tcp"
 )
 
 func (s *relay) OnClientData(data []byte) {
@@ -10,13 +11,22 @@ func (s *relay) OnClientData(data []byte) {
 	s.machine.OnClientData(data, s.loop.now)
 }
 
-func (s *relay) OnClientFin()                   { s.machine.OnClientFin(s.loop.now) }
-func (s *relay) OnClientCredit(increment int)   { s.machine.OnClientCredit(increment, s.loop.now) }
-func (s *relay) OnClientRelease(size int)       { s.machine.OnClientRelease(size, s.loop.now) }
-func (s *relay) OnClientClose()                 { s.machine.OnClientClose(s.loop.now) }
-func (s *relay) OnClientError(err error)        { s.machine.OnClientError(err, s.loop.now) }
-func (s *relay) OnClientLoss(loss session.Loss) { s.machine.OnClientLoss(loss, s.loop.now) }
-func (s *relay) OnClientProgress()              { s.machine.Flush(s.loop.now) }
+func (s *relay) OnClientFin()                 { s.machine.OnClientFin(s.loop.now) }
+func (s *relay) OnClientCredit(increment int) { s.machine.OnClientCredit(increment, s.loop.now) }
+func (s *relay) OnClientRelease(size int)     { s.machine.OnClientRelease(size, s.loop.now) }
+func (s *relay) OnClientClose()               { s.machine.OnClientClose(s.loop.now) }
+func (s *relay) OnClientError(err error)      { s.machine.OnClientError(err, s.loop.now) }
+func (s *relay) OnClientProgress()            { s.machine.Flush(s.loop.now) }
+
+func (s *relay) OnClientLoss(loss session.Loss) {
+	// A close with unread input sends a RST right after its last message, which has not had its turn yet.
+	upload := &s.machine.ToGuest
+	isAbort := s.request.Plain == nil && s.machine.State() == session.Open && !upload.HasEnded
+	if size := upload.Queued(); isAbort && size > 0 && size <= maxSmallSize && s.guest != nil {
+		s.guest.Transmit(tcp.Allowance{DataSize: size})
+	}
+	s.machine.OnClientLoss(loss, s.loop.now)
+}
 
 func (s *relay) OnClientGuestProbe() {
 	var answer byte
