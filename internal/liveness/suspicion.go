@@ -68,13 +68,15 @@ type Answer struct {
 	Silence     time.Duration
 }
 
-// AnswerQuery returns the reply to a silence query, if one is due. A witness that has never learned
-// of the subject has not heard it since the witness started.
+// AnswerQuery returns the reply to a silence query, if one is due. A witness that has never heard
+// the subject counts the silence from its own start, whether or not it has the subject's registration.
 func (monitor *Monitor) AnswerQuery(subject model.IncarnationID, askedAt, now time.Duration) (answer Answer, isDue bool) {
 	answer = Answer{Subject: subject, AskedAt: askedAt, Silence: monitor.clock.Read(now)}
 	found := monitor.peers[subject]
 	if found != nil {
-		answer.Silence -= found.silentSince
+		if found.hasSpoken {
+			answer.Silence -= found.silentSince
+		}
 		answer.IsNewNode = found.changes[monitor.self.getMemberKey()]
 	}
 	answer.IsConfirmation = answer.Silence >= SilenceThreshold
