@@ -1,9 +1,11 @@
 package host
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -32,6 +34,33 @@ func TestPrepareOfAClosedConnectionHasNoEffect(t *testing.T) {
 	waitUntil(t, "the call has ended", func() bool { return getMetric(t, destination, "events_total", "prepare") > 0 })
 	if status := destination.buildStatus(); !status.RebootSafe {
 		t.Errorf("the status is %+v, expected no VM", status)
+	}
+}
+
+// newAbandonedContext returns the context of a call on the API socket whose connection is closed.
+func newAbandonedContext(t *testing.T) context.Context {
+	connection, err := net.ListenUnixgram("unixgram", &net.UnixAddr{})
+	requireSuccess(t, err)
+	requireSuccess(t, connection.Close())
+	ctx := context.WithValue(t.Context(), requestContextKey{}, &http.Request{})
+	return context.WithValue(ctx, connectionContextKey{}, &receivingConnection{UnixConn: connection})
+}
+
+func TestAbandonedCallDoesNotReplaceTheDevice(t *testing.T) {
+	oldPort, _ := startLinuxGuest(t)
+	newPort, listener := startLinuxGuest(t)
+	path := newTestPath(t, newPort)
+	_, err := path.agent.Attach(newAbandonedContext(t), path.vm, 1, oldPort)
+	requireError(t, err, errAbandoned)
+	path.requireConnection(t, listener)
+
+	handoff, _ := pauseVM(t, path.agent, path.cluster.startHost("b"), path.vm)
+	_, err = path.agent.Abort(t.Context(), handoff, newPort)
+	requireSuccess(t, err)
+	_, err = path.agent.Abort(newAbandonedContext(t), handoff, oldPort)
+	requireError(t, err, errAbandoned)
+	if path.agent.plane.FindPortUser(oldPort) != nil {
+		t.Error("the VM uses the device of the abandoned call")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/testenv"
 )
@@ -76,4 +77,20 @@ func TestDeviceServesOneVM(t *testing.T) {
 	path.vm = newTestVM()
 	attachVM(t, path.agent, path.vm, 1, port)
 	path.requireConnection(t, listener)
+}
+
+func TestResumeUsesTheDeviceOfADeletedVM(t *testing.T) {
+	port, _ := startLinuxGuest(t)
+	path := newTestPath(t, port)
+	path.gateway.waitForLocation(path.vm, 1, model.StateRunning, path.agent)
+	source, vm := path.cluster.startHost("b"), newTestVM()
+	attachVM(t, source, vm, 1, newRecordingGuest())
+	handoff, _ := pauseVM(t, source, path.agent, vm)
+	_, err := path.agent.Resume(t.Context(), handoff, port)
+	requireError(t, err, ErrConflict)
+	path.gateway.deleteVM(path.vm.ID)
+	// The test gateway answers no probe.
+	path.agent.applyAck(path.gateway.incarnation, placement.Answer{Location: path.gateway.getLocation(path.vm.ID)})
+	_, err = path.agent.Resume(t.Context(), handoff, port)
+	requireSuccess(t, err)
 }
