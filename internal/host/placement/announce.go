@@ -35,7 +35,7 @@ func (table *Table) TakeUpdates() []Update {
 }
 
 // issueLocation announces a new location. A host that has just granted the VM adds the end of the chain:
-// that grant, and the placement or grant that it rests on. A resume thus carries no grant, and costs a
+// that grant, and the placement or grant that it rests on. A resume thus carries no new grant, and costs a
 // gateway only comparisons. Any gateway that needs more gets the whole chain with the first repeat.
 func (table *Table) issueLocation(now time.Time, record *record, role Role, epoch model.Epoch, host model.Host) {
 	table.setLocation(now, record, role, epoch, host)
@@ -99,6 +99,13 @@ func (table *Table) answerGateway(record *record, gateway model.IncarnationID, c
 // sendUpdates sends update with the record's claim: once with each of grants, or else once without a grant.
 func (table *Table) sendUpdates(record *record, update Update, grants []model.Grant) {
 	update.Claim = table.newClaim(record, nil)
+	// Without its grant, the previous owner's resume counts as an abort, after which the source could not abort.
+	isArrival := func(grant model.Grant) bool {
+		return !grant.IsPlacement() && grant.To == table.self.Name && grant.Epoch == record.location.Epoch
+	}
+	if index := slices.IndexFunc(record.chain, isArrival); index >= 0 && slices.Contains(record.awaited, update.Gateway) && slices.IndexFunc(grants, isArrival) != 0 {
+		grants = append([]model.Grant{record.chain[index]}, grants...)
+	}
 	if len(grants) == 0 {
 		table.outbox = append(table.outbox, update)
 	}

@@ -72,3 +72,25 @@ func TestSourceOfAPostCopyMigrationGrantsTheVM(t *testing.T) {
 	})
 	requireResult(t, err, nil)
 }
+
+// The gateway misses the pause, so the resume has the epoch at which the previous owner could abort.
+func TestAbortOfAReturnMigration(t *testing.T) {
+	for _, losesAnnouncement := range []bool{false, true} {
+		source, destination, gateway := newRunningTable(t, 5), newDestinationTable(t), newTestGateway(0, 5, newTestHost(0))
+		gateway.Location.Source = destination.self.Name
+		requireResult(t, source.Pause(startTime, testVM, destination.self, 0), nil)
+		source.TakeUpdates()
+		handoff := source.GetTransfer(testVM, 6)
+		handoff.Grants = append([]model.Grant{{VM: testVM, Epoch: 5, To: source.self.Name}}, handoff.Grants...)
+		requireResult(t, destination.Resume(startTime, handoff), nil)
+		if losesAnnouncement {
+			destination.TakeUpdates()
+			destination.RepeatAnnouncements(startTime.Add(minRepeatInterval))
+		}
+		gateway.exchangeUpdates(destination)
+		gateway.requireOwner(t, destination)
+		requireResult(t, source.Abort(startTime, handoff), nil)
+		gateway.exchangeUpdates(source)
+		gateway.requireOwner(t, source)
+	}
+}
