@@ -132,9 +132,7 @@ func (table *Table) learnNewerLocation(now time.Time, record *record, known mode
 			table.issueLocation(now, record, record.role, record.location.Epoch, record.location.Host)
 		}
 	case record.role != RoleRunning && isHere && known.State == model.StateRunning && known.Generation > record.generation:
-		// The operator overrules the migration, and the hypervisor may attach the VM at any epoch.
-		record.setGeneration(known.Generation)
-		table.clearLocation(now, record)
+		table.learnPlacementAfterPause(now, record, known)
 	case record.isMigrating():
 		if record.role == RolePaused {
 			record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
@@ -154,6 +152,26 @@ func (table *Table) learnNewerLocation(now time.Time, record *record, known mode
 	default:
 		record.conflict = known
 	}
+}
+
+// learnPlacementAfterPause processes an operator's placement on this host of a VM that it has handed over.
+func (table *Table) learnPlacementAfterPause(now time.Time, record *record, placed model.Location) {
+	paused, isOutcomeOpen := record.location, record.isOutcomeOpen
+	// A placement has the epoch after the directory's.
+	precedesPause := placed.Epoch == paused.Epoch && record.otherHostEpoch < paused.Epoch && record.preparedEpoch == 0
+	record.setGeneration(placed.Generation)
+	if precedesPause {
+		// The handoff has the former generation. Its destination adopts this one from the pause.
+		grant := model.Grant{VM: record.id, Generation: placed.Generation, Epoch: max(placed.Epoch+1, record.reservedEpoch), From: table.self.Name, To: paused.Host.Name}
+		if signed, err := table.sign(grant); err == nil {
+			record.chain = record.chain.Add(signed)
+			table.issueLocation(now, record, record.role, placed.Epoch+1, paused.Host)
+			record.isOutcomeOpen = isOutcomeOpen
+			return
+		}
+	}
+	// The operator overrules the migration, and the hypervisor may attach the VM at any epoch.
+	table.clearLocation(now, record)
 }
 
 // isPastEpoch reports whether the record's location supersedes known, if their generations are left aside.

@@ -94,3 +94,24 @@ func TestAbortOfAReturnMigration(t *testing.T) {
 		gateway.requireOwner(t, source)
 	}
 }
+
+// The operator has placed the VM on the source, which learns that only from the answer to its pause.
+func TestMigrationAfterAMissedPlacement(t *testing.T) {
+	for _, isDetached := range []bool{false, true} {
+		source, destination, gateway := newRunningTable(t, 5), newDestinationTable(t), newTestGateway(9, 6, newTestHost(0))
+		source.HandleAck(startTime, 1, Answer{Location: source.GetEntry(testVM).Location, Grants: []model.Grant{{VM: testVM, Epoch: 5, To: source.self.Name}}})
+		requireResult(t, source.Pause(startTime, testVM, destination.self, 0), nil)
+		requireResult(t, destination.Resume(startTime, source.GetTransfer(testVM, 6)), nil)
+		if isDetached {
+			source.Detach(startTime, testVM, 6)
+		}
+		gateway.exchangeUpdates(source)
+		gateway.exchangeUpdates(destination)
+		gateway.requireOwner(t, destination)
+		if !isDetached {
+			requireResult(t, source.Abort(startTime, Transfer{VM: testVM, Epoch: 6}), nil)
+			gateway.exchangeUpdates(source)
+			gateway.requireOwner(t, source)
+		}
+	}
+}

@@ -335,6 +335,11 @@ func (table *Table) GetTransfer(id model.VMID, epoch model.Epoch) Transfer {
 	return Transfer{VM: id, Generation: record.generation, Epoch: epoch, Grants: record.chain}
 }
 
+// GetHandoff is GetTransfer at the epoch of the last Pause, which the hypervisor passes to Detach.
+func (table *Table) GetHandoff(id model.VMID) Transfer {
+	return table.GetTransfer(id, table.getRecord(id).eventEpoch)
+}
+
 // Resume records that the VM runs here, at the epoch of its handoff.
 func (table *Table) Resume(now time.Time, handoff Transfer) error {
 	record := table.getRecord(handoff.VM)
@@ -357,8 +362,8 @@ func (table *Table) Abort(now time.Time, handoff Transfer) error {
 	switch {
 	case record.role == RoleRunning && record.eventEpoch == handoff.Epoch+1:
 		return nil
-	case record.isMigrating() && record.location.Epoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
-		table.runHandoff(now, record, handoff, handoff.Epoch+1)
+	case record.isMigrating() && record.eventEpoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
+		table.runHandoff(now, record, handoff, max(handoff.Epoch, record.location.Epoch)+1)
 		return nil
 	}
 	return record.newConflict("abort the migration of", handoff.Epoch)
@@ -400,7 +405,7 @@ func (table *Table) Cancel(now time.Time, id model.VMID, expectedEpoch model.Epo
 
 // Detach records that the handoff with the given epoch is complete. It ignores any other epoch.
 func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
-	if record := table.getRecord(id); record.isMigrating() && record.location.Epoch == epoch {
+	if record := table.getRecord(id); record.isMigrating() && record.eventEpoch == epoch {
 		record.role, record.expiresAt = RoleForwarding, now.Add(retentionPeriod)
 		record.isOutcomeOpen = false
 	}

@@ -1,0 +1,15 @@
+# A migration right after a placement stranded the VM
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** `ovgate vm place` named the host that ran the VM, and that host missed the message. A migration then succeeded, but the VM was `unplaced` on the destination.
+
+**Cause.** The handoff had the former generation. The source learned of the placement from the answer to its pause, and took it for an operator who overrules the migration.
+
+**Fix.** A placement at the pause's own epoch was made without knowledge of that pause. The source then signs its grant again in the new generation, and states the pause at the next epoch. The destination adopts both from the answers. `Detach` and `Abort` still take the handoff's epoch.
+
+**What remains.** The VM needs another `vm place` if the source's agent restarts before it has had an answer.
+
+**Cost.** To overrule a migration of which the directory has not heard, an operator may have to place the VM twice. `Abort` needs no second placement.
+
+**Test.** `TestMigrationAfterAMissedPlacement` in `internal/host/placement`.
