@@ -26,7 +26,15 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/digitalocean/go-libvirt v0.0.0-20261013170128-efbbdf578ac8
+require (
+	github.com/digitalocean/go-libvirt v0.0.0-20261013170128-efbbdf578ac8
+	github.com/google/nftables v0.3.0
+)
+
+require (
+	github.com/mdlayher/netlink v1.8.0 // indirect
+	github.com/mdlayher/socket v0.5.1 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
