@@ -6,4 +6,4 @@
 
 **Cause.** `ownsOffer` recognizes a start by libvirt's reason for the state. "paused (user)" is also that of a suspended guest that has migrated away and back while no agent replaced its offer, and whose sessions must continue.
 
-**Open.** No fix has been attempted.
+**Open.** No fix has been attempted. `hosts/paused_start_keeps_id.py` in `test/knownbugs` shows it.
