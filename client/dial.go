@@ -69,6 +69,8 @@ type dialState struct {
 	peek func(buffer []byte) int
 	// isSingleAttempt is set by DialOnce, whose time is bounded.
 	isSingleAttempt bool
+	// hasRenewedOffers is set once an attempt has ended instead of returning to its failed or silent offers.
+	hasRenewedOffers bool
 }
 
 func (state *dialState) getRemainingTime() time.Duration {
@@ -196,6 +198,7 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 	// unanswered is the failure of the first offer whose SYN got no answer. The cause may be that gateway's
 	// path or ingress address, so the other offers get the rest of the attempt's time.
 	var unanswered *Error
+	untriedCount := len(tickets.Offers)
 	for offers, hasFailure := tickets.Offers, false; len(offers) > 0; hasFailure = true {
 		setupCtx, cancel := context.WithTimeout(ctx, state.getRemainingTime())
 		offerTimeout := state.offerTimeoutFactor * max(brokerLatency, client.gatewayLatency.getHedgeDelay())
@@ -223,6 +226,11 @@ func (client *Client) attemptThroughBroker(ctx context.Context, target Target, s
 			failure = previous // An offer that the attempt's end interrupted says less.
 		}
 		if ctx.Err() != nil || state.getRemainingTime() <= 0 {
+			break
+		}
+		// The tickets may be void and the remaining gateways dead. New offers cost less than a second wait.
+		if untriedCount -= index + 1; untriedCount <= 0 && unanswered == nil && !state.isSingleAttempt && !state.hasRenewedOffers {
+			state.hasRenewedOffers = true
 			break
 		}
 		// The offers before index have failed or were silent, so they go last.

@@ -88,6 +88,32 @@ func TestRefusedTicketMovesToAnUntriedOffer(t *testing.T) {
 	}
 }
 
+// The first offer is silent until its third connection, and the second one refuses its ticket.
+func TestNewTicketsPrecedeOneReturnToASilentOffer(t *testing.T) {
+	cluster := newFakeCluster(t)
+	slowOffer := cluster.startGateway(admission.Config{})
+	cluster.broker.tickets.Offers = []*ovgatev1.Offer{slowOffer, cluster.offer}
+	var dialCount atomic.Int32
+	client := cluster.newClient(Options{ConnectTimeout: time.Hour, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if network == "tcp" && address == slowOffer.Endpoint {
+			count := dialCount.Add(1)
+			if requestCount := cluster.broker.ticketCount.Load(); requestCount != min(count, 2) {
+				t.Errorf("connection %d to the silent gateway follows %d ticket requests, expected %d", count, requestCount, min(count, 2))
+			}
+			if count < 3 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+		}
+		return net.Dial(network, address)
+	}})
+	results := cluster.startDial(t.Context(), client)
+	for range 2 {
+		cluster.acceptTicket().sendMessage(frame.TypeReset, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE})
+	}
+	cluster.finishDial(results)
+}
+
 func TestUnansweredSYNMovesToTheNextOffer(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.broker.tickets.Offers = []*ovgatev1.Offer{cluster.offer, cluster.offer}
