@@ -24,8 +24,13 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.preloadEnd != 0 {
 		c.send.handlePreloadDelivery(now) // The guest's ACK can overtake the announcement of the resume.
 	}
-	if c.otherSynAcks != nil && c.selectOtherSynAck(&in, now) && in.flags == header.TCPFlagAck && len(in.payload) == 0 {
-		return // A request socket sends such an ACK too, so it confirms nothing.
+	if c.otherSynAcks != nil {
+		c.selectOtherSynAck(&in, now)
+	}
+	if c.send.isUnconfirmed && c.mayBeFromRequestSocket(&in) {
+		c.otherSynAcks = nil
+		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
+		return
 	}
 	c.observeSegment(&in, now)
 	switch {

@@ -3,6 +3,7 @@ package tcp
 import (
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
@@ -35,6 +36,16 @@ func (c *Conn) confirmConnection(now time.Duration) {
 		c.send.isUnconfirmed, c.otherSynAcks = false, nil
 		c.receive.repeatsLeft, c.receive.timerAt = 0, 0
 	}
+}
+
+// mayBeFromRequestSocket reports whether in is the ACK with which a listener answers an unacceptable
+// segment, such as a SYN that its repetition has overtaken. It confirms nothing, and its timestamp must
+// not be echoed: Linux completes a handshake only with that of a SYN-ACK. The answer to a keepalive
+// probe is exempt, since it is all that an idle guest sends, and a request socket lasts about a minute.
+func (c *Conn) mayBeFromRequestSocket(in *incoming) bool {
+	s := &c.send
+	answersKeepalive := s.probeCount > 0 && s.queue.Len() == 0 && len(s.flights) == 0
+	return in.flags == header.TCPFlagAck && len(in.payload) == 0 && in.sequence == c.receive.next && in.acknowledgment == s.unacknowledged && !answersKeepalive
 }
 
 // KeepAlive makes the next Flush probe a guest that has been silent for keepaliveDelay, and calls

@@ -41,13 +41,13 @@ func (c *Conn) acknowledgeOtherSynAcks(now time.Duration) {
 	c.timestamps.recent = recent
 }
 
-// selectOtherSynAck reports whether in continues another SYN-ACK, which then replaces the first one.
-func (c *Conn) selectOtherSynAck(in *incoming, now time.Duration) bool {
+// selectOtherSynAck replaces the first SYN-ACK if in continues another one.
+func (c *Conn) selectOtherSynAck(in *incoming, now time.Duration) {
 	send, receive := &c.send, &c.receive
 	index := slices.IndexFunc(c.otherSynAcks, func(other incoming) bool { return in.sequence.InWindow(other.sequence+1, InitialWindow+1) })
 	isAck := in.flags&(header.TCPFlagSyn|header.TCPFlagAck) == header.TCPFlagAck && in.acknowledgment.InRange(send.unacknowledged, send.next+1)
 	if index < 0 || !isAck || in.sequence.InRange(receive.next, receive.edge+1) {
-		return false
+		return
 	}
 	window, credit := receive.next.Size(receive.edge), receive.credit
 	c.applySynAck(&c.otherSynAcks[index], now)
@@ -55,5 +55,4 @@ func (c *Conn) selectOtherSynAck(in *incoming, now time.Duration) bool {
 	send.windowSequence = receive.next - 1
 	send.markAllLost(true)
 	c.otherSynAcks = nil
-	return true
 }

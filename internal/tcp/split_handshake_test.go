@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -58,19 +57,9 @@ func TestHandshakeWithTwoInitialSequenceNumbers(t *testing.T) {
 				t.Parallel()
 				d := startDriver(t, newLinuxPeerFactory(), guestEndpoint.Port())
 				synAcks := d.splitHandshake()
-				d.serve(func(conn net.Conn) error {
-					_, err := conn.Write([]byte(greeting))
-					return errors.Join(err, echo(conn))
-				})
 				d.incoming <- synAcks[firstIndex]
 				d.incoming <- synAcks[1-firstIndex]
-				deadline, request := d.now+20*time.Second, string(make([]byte, 5*testMTU))
-				d.runUntil(func() bool { return len(d.received) == len(greeting) || d.now > deadline })
-				d.conn.Write([]byte(request))
-				d.runUntil(func() bool { return len(d.received) >= len(greeting+request) || d.isClosed || d.now > deadline })
-				if string(d.received) != greeting+request {
-					t.Errorf("received %d bytes and the error %v, expected the %d of greeting and echo", len(d.received), d.closeErr, len(greeting+request))
-				}
+				d.requireGreetingAndEcho(greeting)
 			})
 		}
 	}
