@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"cmp"
+	"slices"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
@@ -65,13 +66,27 @@ func decodeAbort(value entry) abortRecord {
 	}
 }
 
+// appendAborts starts with the oldest records, in groups of abortGroupSize for each gateway.
 func (table *Table) appendAborts(buffer []byte) []byte {
+	const abortGroupSize = 64
+	var groups [maxEncodedAbortCount / abortGroupSize][]byte
 	for key, record := range table.aborted {
-		if table.abortCounts[key.Gateway]-record.serialNumber < maxEncodedAbortCount {
-			buffer = appendAbort(buffer, key, record)
+		if age := table.abortCounts[key.Gateway] - record.serialNumber; age < maxEncodedAbortCount {
+			groups[age/abortGroupSize] = appendAbort(groups[age/abortGroupSize], key, record)
 		}
 	}
+	for _, group := range slices.Backward(groups[:]) {
+		buffer = append(buffer, group...)
+	}
 	return buffer
+}
+
+// TrimEncoding shortens a result of Encode toward maxSize bytes by its oldest abort records. It keeps every connection.
+func TrimEncoding(data []byte, maxSize int) []byte {
+	for len(data) > maxSize && data[flagsOffset]&flagAborted != 0 {
+		data = data[RecordSize:]
+	}
+	return data
 }
 
 func (table *Table) addMissingAborts(saved *Table) {

@@ -98,3 +98,39 @@ func TestStaleHalfClosedEntryPassesANewSYN(t *testing.T) {
 		t.Error("IsOldSYN is true for an unknown sequence number, expected false")
 	}
 }
+
+func TestTrimmedEncodingKeepsConnectionsAndTheNewestAborts(t *testing.T) {
+	const abortCount, keptCount = 2000, 200
+	var source Table
+	live := Key{GuestPort: 22}
+	source.TrackInbound(live, 1, header.TCPFlagAck)
+	for port := range uint16(abortCount) {
+		key := Key{GatewayPort: port, GuestPort: 80}
+		source.TrackInbound(key, 1, header.TCPFlagSyn)
+		source.TrackAbort(key, header.TCPFlagRst|header.TCPFlagAck, 500, 110)
+		source.TrackOutbound(key, header.TCPFlagRst|header.TCPFlagAck)
+	}
+	for _, maxCount := range []int{0, keptCount} {
+		var destination Table
+		data := TrimEncoding(source.Encode(), maxCount*RecordSize)
+		if err := destination.Decode(data); err != nil || len(data) != max(1, maxCount)*RecordSize || destination.GetIncarnation(live) != 1 {
+			t.Fatalf("maxCount %d: %d bytes, %d connections, error %v", maxCount, len(data), destination.Len(), err)
+		}
+		for age := range uint16(maxCount / 2) {
+			if !destination.RejectAfterAbort(Key{GatewayPort: abortCount - 1 - age, GuestPort: 80}, header.TCPFlagAck, 109, 500) {
+				t.Fatalf("the record with %d successors is missing", age)
+			}
+		}
+	}
+}
+
+func TestProgressEndsWithTheConnectionForEarlierVersions(t *testing.T) {
+	var source, destination Table
+	key := Key{GuestPort: 80}
+	source.TrackInbound(key, 7, header.TCPFlagSyn)
+	source.TrackSYN(key, 100)
+	data := source.TrackProgress(key, header.TCPFlagAck, 101, 500)
+	if err := destination.Decode(data[len(data)-RecordSize:]); err != nil || destination.GetIncarnation(key) != 7 {
+		t.Errorf("the last record has incarnation %d and the error %v, expected 7", destination.GetIncarnation(key), err)
+	}
+}

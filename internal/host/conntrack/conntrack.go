@@ -281,6 +281,8 @@ func (table *Table) RemoveClosed(finishedBefore time.Duration) {
 // port (2), incarnation (8), flags (1), idle count (1). The enclosing format carries the version.
 const RecordSize = 18
 
+const flagsOffset = 16
+
 func appendRecord(buffer []byte, key Key, value entry) []byte {
 	buffer = append(buffer, key.Gateway[:]...)
 	buffer = binary.BigEndian.AppendUint16(buffer, key.GatewayPort)
@@ -313,12 +315,12 @@ func (table *Table) Decode(data []byte) error {
 	}
 	for ; len(data) > 0; data = data[RecordSize:] {
 		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
-		value := entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[16] &^ flagUnansweredACK, idleCount: data[17]}
+		value := entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[flagsOffset] &^ flagUnansweredACK, idleCount: data[17]}
 		if value.flags&flagAborted != 0 {
 			table.addAbort(key, decodeAbort(value))
 			continue
 		}
-		value.hasUnansweredACK = value.isDead() && data[16]&flagUnansweredACK != 0
+		value.hasUnansweredACK = value.isDead() && data[flagsOffset]&flagUnansweredACK != 0
 		table.setEntry(key, value)
 	}
 	return nil

@@ -68,5 +68,10 @@ func (table *Table) TrackProgress(key Key, flags header.TCPFlags, sequence, ack 
 		return nil
 	}
 	table.addAbort(key, record)
-	return appendAbort(nil, key, record)
+	encoded = appendAbort(nil, key, record)
+	if value.incarnation == 0 {
+		return encoded
+	}
+	// An agent without flagAborted keeps only the last encoding of a key.
+	return AppendConnection(encoded, key, value.incarnation)
 }

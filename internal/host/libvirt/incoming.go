@@ -26,6 +26,8 @@ const (
 	// connectionPartSize keeps a DomainConnections within one datagram.
 	connectionPartSize = 40 * conntrack.RecordSize
 	messageQueueSize   = 256
+	// maxBurstSize is half of the destination's queue. Beyond it, a list has only connections, which are its end.
+	maxBurstSize = messageQueueSize / 2 * connectionPartSize
 )
 
 type peerMessage struct {
@@ -199,7 +201,7 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 // SendConnections sends destination the encoded connections of the VM id, once.
 func (manager *Manager) SendConnections(destination *mesh.Peer, id model.VMID, connections []byte) {
 	isFirst := true
-	for part := range slices.Chunk(connections, connectionPartSize) {
+	for part := range slices.Chunk(conntrack.TrimEncoding(connections, maxBurstSize), connectionPartSize) {
 		answer := &ovgatev1.DomainConnections{VmId: id[:], Connections: part, First: isFirst}
 		manager.Mesh.Send(destination, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_DomainConnections{DomainConnections: answer}})
 		isFirst = false
