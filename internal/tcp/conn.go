@@ -68,6 +68,8 @@ type Conn struct {
 	socketProbeAt time.Duration
 	// preloadEnd is the argument of Preload, until Resume.
 	preloadEnd time.Duration
+	// cookieDistance is RCV.NXT minus SND.UNA at the end of the handshake.
+	cookieDistance seqnum.Value
 
 	endpoints
 	timestamps timestamps

@@ -80,6 +80,7 @@ func (c *Conn) applySynAck(in *incoming, now time.Duration) {
 	send.offeredMSS = max(minMSS, options.MSS)
 	c.SetMTU(mtu)
 	c.receive.open(in.sequence+1, options.WS >= 0, now)
+	c.cookieDistance = c.receive.next - in.acknowledgment
 	c.receive.meanSegmentSize = uint16(send.mss)
 	send.windowScale = uint8(max(0, options.WS))
 	c.openGuestWrite(in, options)

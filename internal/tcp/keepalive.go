@@ -82,7 +82,17 @@ func (e *Endpoint) KeepAlive() {
 // GetProbeNumbers returns the sequence and acknowledgment numbers of an ACK that the guest must answer,
 // and that its firewall accepts. They remain valid after Abort.
 func (c *Conn) GetProbeNumbers() (sequence, acknowledgment uint32) {
-	return uint32(c.send.getProbeSequence()), uint32(c.receive.next)
+	return uint32(c.avoidCookie(c.send.getProbeSequence())), uint32(c.receive.next)
+}
+
+// avoidCookie lowers the sequence number of a probe that may find no socket. Linux 6.1 checks only the
+// difference of a segment's two numbers against a SYN cookie, and would open another one.
+func (c *Conn) avoidCookie(sequence seqnum.Value) seqnum.Value {
+	match := c.receive.next - c.cookieDistance
+	if sequence.InRange(match-cookieSequenceRange, match+cookieSequenceRange) {
+		return match - cookieSequenceRange
+	}
+	return sequence
 }
 
 // GetHandshakeEnd reports whether the connection awaits its SYN-ACK, and returns the sequence number after the SYN.

@@ -3,6 +3,8 @@ package tcp
 import (
 	"testing"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 func (s *script) expectKeepalive(delay time.Duration, expected string) {
@@ -40,7 +42,7 @@ func TestKeepaliveAfterTheGuestsFinEndsNoOrderlyConnection(t *testing.T) {
 	s.expect("fin, A 0+0 ack 1")
 	for range 100 {
 		s.expectKeepalive(19*time.Second, "")
-		s.expectKeepalive(time.Second, "A -1+0 ack 1")
+		s.expectKeepalive(time.Second, "A -7+0 ack 1")
 	}
 	s.inject(rst, 1, 0, nil, nil)
 	s.expectKeepalive(time.Hour, "")
@@ -108,5 +110,35 @@ func TestLateFinAfterTheGuestsFinFollowsAnAck(t *testing.T) {
 		s.Write([]byte("x"))
 		s.CloseWrite()
 		s.expect(expected)
+	}
+}
+
+func TestProbesForAClosedSocketMatchNoCookie(t *testing.T) {
+	const replySize = 10
+	for requestSize := range 30 {
+		s := connect(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
+		s.Write(make([]byte, requestSize))
+		s.Flush(s.now)
+		s.inject(ack|fin, 0, requestSize, make([]byte, replySize), nil)
+		s.Flush(s.now)
+		checkNumbers := func(name string, sequence, acknowledgment uint32) {
+			sentCount, receivedCount := int32(sequence-localInitial-1), replySize+1+int32(acknowledgment-uint32(s.receive.next))
+			if max(sentCount-receivedCount, receivedCount-sentCount) < cookieSequenceRange || int(sentCount) >= requestSize {
+				t.Errorf("requestSize %d: the %s has the offsets %d and %d", requestSize, name, sentCount, receivedCount)
+			}
+		}
+		for name, requestProbe := range map[string]func(time.Duration) bool{"keepalive": s.KeepAlive, "socket probe": s.ProbeSocket} {
+			s.now += time.Minute
+			s.isGuestLinux, s.packets = true, nil
+			requestProbe(s.now)
+			s.Flush(s.now)
+			var probe incoming
+			if len(s.packets) != 1 || !s.parseSegment(s.packets[0], &probe) {
+				t.Fatalf("requestSize %d: no valid %s", requestSize, name)
+			}
+			checkNumbers(name, uint32(probe.sequence), uint32(probe.acknowledgment))
+		}
+		sequence, acknowledgment := s.GetProbeNumbers()
+		checkNumbers("tickle", sequence, acknowledgment)
 	}
 }

@@ -21,7 +21,7 @@ type sender struct {
 	queue                bytequeue.Queue
 	unacknowledged, next seqnum.Value
 	// acknowledgedTail holds the stream's bytes before unacknowledged, with 0 for the SYN, the FIN and earlier numbers.
-	acknowledgedTail [1 + requestProbeSize]byte
+	acknowledgedTail [max(1+requestProbeSize, 2*cookieSequenceRange)]byte
 	// window is SND.WND, and windowSequence SND.WL1. SND.WL2 always equals unacknowledged.
 	window, maxWindow uint32
 	windowSequence    seqnum.Value
@@ -290,6 +290,9 @@ func (c *Conn) sendProbe(now time.Duration) {
 	s := &c.send
 	if len(s.flights) == 0 {
 		probe := segment{sequence: s.getProbeSequence(), flags: header.TCPFlagAck}
+		if c.receive.hasFin {
+			probe.sequence = c.avoidCookie(probe.sequence)
+		}
 		if s.probeCount > 0 && c.canProbeSocket() {
 			probe.payloadSize, probe.isProbe = 1, true
 		}

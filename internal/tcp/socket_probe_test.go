@@ -23,13 +23,13 @@ func TestProbeTellsAnOpenSocketFromAClosedOne(t *testing.T) {
 		s.inject(ack|fin, 0, 0, nil, nil)
 		s.expect("fin, A 0+0 ack 1")
 		// A firewall may have forgotten the connection, so silence is no timeout yet.
-		expectProbe(time.Second, false, "A -1+1 ack 1")
+		expectProbe(time.Second, false, "A -7+1 ack 1")
 		expectProbe(time.Millisecond, false, "")
-		expectProbe(time.Second, false, "A -1+1 ack 1")
+		expectProbe(time.Second, false, "A -7+1 ack 1")
 		s.inject(ack, 1, 0, nil, encodeSACK(math.MaxUint32, 0))
 		s.inject(ack, 1, 0, nil, nil) // This answers no probe.
-		expectProbe(time.Second, true, "A -1+1 ack 1")
-		expectProbe(time.Second, true, "timeout, A -1+1 ack 1")
+		expectProbe(time.Second, true, "A -7+1 ack 1")
+		expectProbe(time.Second, true, "timeout, A -7+1 ack 1")
 		s.inject(lastAnswer, 1, 0, nil, nil)
 		expectProbe(0, false, "")
 		s.Pause(s.now)

@@ -25,7 +25,7 @@ func (c *Conn) recordOtherSynAck(in *incoming) {
 	if len(others) == maxOtherSynAckCount {
 		others = slices.Delete(others, 0, 1)
 	}
-	others = append(others, incoming{sequence: in.sequence, timestamp: in.timestamp, options: bytes.Clone(in.options)})
+	others = append(others, incoming{sequence: in.sequence, acknowledgment: in.acknowledgment, timestamp: in.timestamp, options: bytes.Clone(in.options)})
 	c.otherSynAcks = others
 }
 
