@@ -25,14 +25,15 @@ var allEntryPoints = map[string]func(*testing.T, *harness.Cluster, string) clien
 }
 
 // publishGuest returns a function that connects to a published port with vm as its only backend.
-func publishGuest(t *testing.T, c *harness.Cluster, vm string) (dial func() *net.TCPConn) {
+func publishGuest(t *testing.T, c *harness.Cluster, vm string, flags ...string) (dial func() *net.TCPConn) {
 	c.RunOvgate("service", "create", vm, "--overlay", "default", "--port", strconv.Itoa(guestPort), "--backend", vm)
 	var service struct {
 		Publication struct {
 			Port int `json:"public_port"`
 		}
 	}
-	require(t, json.Unmarshal([]byte(c.RunOvgate("service", "publish", vm, "--health-interval", "0", "--output", "json")), &service))
+	arguments := append([]string{"service", "publish", vm, "--health-interval", "0", "--output", "json"}, flags...)
+	require(t, json.Unmarshal([]byte(c.RunOvgate(arguments...)), &service))
 	gateway := harness.DecodeRows[struct {
 		Address string `json:"public_address"`
 	}](t, c.RunOvgate("gateway", "list", "--output", "json"))[0]
@@ -177,7 +178,7 @@ func TestPublishedPortKeepsUrgentBytesInTheStream(t *testing.T) {
 	}
 }
 
-func dropInput(t *testing.T, user *net.TCPConn) {
+func dropInput(t *testing.T, user syscall.Conn) {
 	controlSocket(t, user, func(descriptor int) error {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)

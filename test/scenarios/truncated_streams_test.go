@@ -201,3 +201,27 @@ func TestGuestGetsTheBytesBeforeAPublishedClientsReset(t *testing.T) {
 	}
 	waitUntilNoSessions(t, c)
 }
+
+func TestGuestGetsTheBytesOfAPublishedClientThatResetsWhileConnecting(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const size, proxyHeaderSize = 10, 28
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	dial := publishGuest(t, c, g.name, "--proxy-protocol")
+	dropInput(t, g.listener)
+	user := dial()
+	upload := &transfer{sender: user}
+	require(t, upload.send(size))
+	abortAfterAcknowledgment(t, user)
+	controlSocket(t, g.listener, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	})
+	server := g.accept(t)
+	_, err := io.ReadFull(server, make([]byte, proxyHeaderSize))
+	require(t, err)
+	upload.receiver = server
+	require(t, upload.receive(size))
+	requireSocketReset(t, server)
+	waitUntilNoSessions(t, c)
+}

@@ -124,6 +124,9 @@ func (leg *plainLeg) CloseAfterInput() int {
 	size := leg.getUnreadSize()
 	leg.writeErrno = cmp.Or(leg.writeErrno, uint16(unix.ECONNRESET)) // So readInput reports no FIN.
 	leg.continueAfterLoss(size > 0)
+	if size > 0 {
+		size += len(leg.preamble)
+	}
 	return size
 }
 

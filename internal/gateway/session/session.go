@@ -161,7 +161,9 @@ func (s *Session) OnGuestConnected(now time.Duration) {
 		s.setOverdue(false)
 		s.restoreGuestWindow()
 		s.enterState(Open, now)
-		if s.isDiscarding {
+		if s.undeliveredSize > 0 {
+			s.enterState(ClientReset, now)
+		} else if s.isDiscarding {
 			s.enterState(Orphaned, now)
 		}
 	}
@@ -289,7 +291,7 @@ func (s *Session) OnClientClose(now time.Duration) {
 func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	isUndelivered := s.state < Orphaned && !s.isDelivered
 	isInputKept := isUndelivered && s.client.CloseAfterFin()
-	isPublishedReset, unreadSize := loss == LossReset && s.state == Open && s.isPublished() && !s.ToGuest.HasEnded, 0
+	isPublishedReset, unreadSize := loss == LossReset && s.state <= Open && s.isPublished() && !s.ToGuest.HasEnded, 0
 	switch {
 	case isInputKept:
 	case isPublishedReset:
@@ -331,10 +333,10 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 // deliverBeforeReset resets the guest once it has acknowledged size further bytes. A close with unread
 // input sends a RST right after the client's last message.
 func (s *Session) deliverBeforeReset(size int, now time.Duration) {
-	if s.undeliveredSize = int32(size); size > 0 {
-		s.enterState(ClientReset, now)
-	} else {
+	if s.undeliveredSize = int32(size); size <= 0 {
 		s.abandon(reasonClientReset)
+	} else if s.state != Connecting {
+		s.enterState(ClientReset, now)
 	}
 }
 
