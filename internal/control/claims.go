@@ -77,8 +77,10 @@ func (n *node) answerClaim(response *ovgatev1.ReportLocationsResponse, claim mod
 		n.auditRefusal(claim, location, refusal)
 	case location.State == model.StateRunning && location.Host.Name == claim.Sender:
 		// The placement shortens the host's chain, and proves its ownership to a node that has lost its state.
+		var domainHash uint64
+		n.mirror.Read(func(state *directory.State) { domainHash = state.GetDomainHash(location.VM) })
 		placement, err := n.credentials.SignGrant(model.Grant{
-			VM: location.VM, Generation: location.Generation, Epoch: location.Epoch, To: claim.Sender, IssuedUnixMS: time.Now().UnixMilli(),
+			VM: location.VM, Generation: location.Generation, Epoch: location.Epoch, To: claim.Sender, IssuedUnixMS: time.Now().UnixMilli(), DomainHash: domainHash,
 		})
 		if err != nil {
 			return err

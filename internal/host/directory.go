@@ -85,9 +85,7 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 		if attached := agent.plane.GetAttachment(report.Location.VM); attached != nil {
 			reports[index].VNI, reports[index].Address = attached.VM().VNI, attached.VM().Address
 		}
-		if saved, isFound := agent.state.GetPlacement(report.Location.VM); isFound && !model.Chain(report.Grants).Covers(saved) {
-			reports[index].Grants = append(slices.Clone(report.Grants), saved)
-		}
+		reports[index].Grants = agent.addSavedPlacement(report.Location.VM, report.Grants)
 	}
 	stops := slices.DeleteFunc(slices.Clone(reports), func(report model.Claim) bool { return !report.IsStop })
 	reports = slices.DeleteFunc(reports, func(report model.Claim) bool { return report.IsStop })
@@ -112,6 +110,14 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 		next = slices.MinFunc(slices.Collect(maps.Values(reporter.retryAt)), time.Time.Compare)
 	}
 	return next, nil
+}
+
+// addSavedPlacement returns grants with the placement of the VM id from the state file, which a restarted agent's table lacks.
+func (agent *Agent) addSavedPlacement(id model.VMID, grants []model.Grant) []model.Grant {
+	if saved, isFound := agent.state.GetPlacement(id); isFound && !model.Chain(grants).Covers(saved) {
+		return append(slices.Clone(grants), saved)
+	}
+	return grants
 }
 
 // countBatch returns how many of reports go into the next request.

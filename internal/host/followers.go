@@ -174,6 +174,19 @@ func (agent followerAgent) StopVM(ctx context.Context, id model.VMID) error {
 	return agent.endVM(ctx, "stop", id, func(now time.Time) error { return agent.table.Stop(now, id, known) })
 }
 
+func (agent followerAgent) GetClaim(id model.VMID) model.Claim {
+	agent.mutex.Lock()
+	claim := agent.table.GetClaim(id)
+	agent.mutex.Unlock()
+	if saved, isFound := agent.state.GetPlacement(id); isFound && claim.Location.State == 0 {
+		// After a restart, the table has no location for a guest that has not run since.
+		claim.Location = saved.GetLocation()
+		claim.Location.Host = agent.self
+	}
+	claim.Grants = agent.addSavedPlacement(id, claim.Grants)
+	return claim
+}
+
 // qemuService implements QEMUService.
 type qemuService struct{ agent *Agent }
 

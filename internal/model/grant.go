@@ -19,7 +19,9 @@ type Grant struct {
 	From, To        string
 	// IssuedUnixMS is a time at which VM was the current ID in the directory, or 0. Only a placement has one.
 	IssuedUnixMS int64
-	Proof        Proof
+	// DomainHash identifies the libvirt domain that has the ID VM, or is 0. Only a placement has one.
+	DomainHash uint64
+	Proof      Proof
 }
 
 // Proof is the signed form of a Grant, which this package only carries.
@@ -53,9 +55,10 @@ func (grant Grant) voids(other Grant) bool {
 	return grant.Epoch >= other.Epoch && (grant.IsPlacement() || grant.From == other.From)
 }
 
-// renewsSignature reports whether grant is a later placement with another certificate. That of other may be revoked or about to expire.
+// renewsSignature reports whether grant is a later placement that adds a DomainHash or has another certificate.
+// That of other may be revoked or about to expire.
 func (grant Grant) renewsSignature(other Grant) bool {
-	return grant.IsPlacement() && grant.IssuedUnixMS > other.IssuedUnixMS && grant.Proof.Certificate != other.Proof.Certificate
+	return grant.IsPlacement() && grant.IssuedUnixMS > other.IssuedUnixMS && (grant.Proof.Certificate != other.Proof.Certificate || (other.DomainHash == 0 && grant.DomainHash != 0))
 }
 
 // Chain holds grants of one VM and one generation, ordered by epoch. It is immutable.

@@ -28,7 +28,7 @@ func EncodeGrants(grants ...model.Grant) []*ovgatev1.Signed {
 func NewGrantDocument(grant model.Grant) *ovgatev1.Grant {
 	return &ovgatev1.Grant{
 		VmId: grant.VM[:], Generation: uint64(grant.Generation), LacksGeneration: grant.LacksGeneration, Epoch: uint64(grant.Epoch), From: grant.From, To: grant.To,
-		IssuedUnixMs: grant.IssuedUnixMS,
+		IssuedUnixMs: grant.IssuedUnixMS, DomainHash: grant.DomainHash,
 	}
 }
 
@@ -53,6 +53,7 @@ func DecodeGrant(signed *ovgatev1.Signed) (model.Grant, error) {
 		From:            document.From,
 		To:              document.To,
 		IssuedUnixMS:    document.IssuedUnixMs,
+		DomainHash:      document.DomainHash,
 		Proof:           model.Proof{Payload: string(signed.Payload), Signature: string(signed.Signature), Certificate: unique.Make(string(signed.Certificate))},
 	}, nil
 }

@@ -11,6 +11,12 @@ import (
 
 // startLibvirtScenario returns a scenario whose domain runs, with an offer and a shell.
 func startLibvirtScenario(t *testing.T) *libvirtScenario {
+	s := startLibvirtHosts(t)
+	s.startImportedDomain(t)
+	return s
+}
+
+func startLibvirtHosts(t *testing.T) *libvirtScenario {
 	s := &libvirtScenario{site: startCore(t)}
 	s.current, s.other = startHypervisor(t, s.hosts[0]), startHypervisor(t, s.hosts[1])
 	for _, v := range []*hypervisor{s.current, s.other} {
@@ -18,13 +24,16 @@ func startLibvirtScenario(t *testing.T) *libvirtScenario {
 		v.startAgent(t)
 	}
 	s.createOverlay(t)
+	return s
+}
+
+func (s *libvirtScenario) startImportedDomain(t *testing.T) {
 	s.current.defineDomain(t)
 	s.current.runVirsh(t, "start", domainName)
 	s.importVM(t, s.current.host)
 	s.waitForOffer(t)
 	s.openShell(t)
 	s.vmID = s.getVM(t).ID
-	return s
 }
 
 // runInside runs script in the hypervisor's PID and mount namespaces.

@@ -409,7 +409,9 @@ type Grant struct {
 	// The signature with key, of the host's payload followed by the value of to.
 	KeySignature []byte `protobuf:"bytes,8,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
 	// In a placement: a time at which vm_id was the current ID of its VM.
-	IssuedUnixMs  int64 `protobuf:"varint,9,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
+	IssuedUnixMs int64 `protobuf:"varint,9,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
+	// In the placement of a libvirt domain: a hash of its UUID, VNI and address.
+	DomainHash    uint64 `protobuf:"fixed64,10,opt,name=domain_hash,json=domainHash,proto3" json:"domain_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Grant) GetKeySignature() []byte {
 func (x *Grant) GetIssuedUnixMs() int64 {
 	if x != nil {
 		return x.IssuedUnixMs
+	}
+	return 0
+}
+
+func (x *Grant) GetDomainHash() uint64 {
+	if x != nil {
+		return x.DomainHash
 	}
 	return 0
 }
@@ -998,7 +1007,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\vunconfirmed\x18\b \x01(\bR\vunconfirmed\x12)\n" +
 	"\x06grants\x18\t \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x10\n" +
 	"\x03vni\x18\x14 \x01(\rR\x03vni\x12\x18\n" +
-	"\aaddress\x18\x15 \x01(\tR\aaddress\"\xfe\x01\n" +
+	"\aaddress\x18\x15 \x01(\tR\aaddress\"\x9f\x02\n" +
 	"\x05Grant\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1e\n" +
 	"\n" +
@@ -1010,7 +1019,10 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x10lacks_generation\x18\x06 \x01(\bR\x0flacksGeneration\x12\x10\n" +
 	"\x03key\x18\a \x01(\fR\x03key\x12#\n" +
 	"\rkey_signature\x18\b \x01(\fR\fkeySignature\x12$\n" +
-	"\x0eissued_unix_ms\x18\t \x01(\x03R\fissuedUnixMs\"b\n" +
+	"\x0eissued_unix_ms\x18\t \x01(\x03R\fissuedUnixMs\x12\x1f\n" +
+	"\vdomain_hash\x18\n" +
+	" \x01(\x06R\n" +
+	"domainHash\"b\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +

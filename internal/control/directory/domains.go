@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,6 +46,11 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 	}
 	isSameRun := bytes.Equal(vm.RunId, report.RunId)
 	id, isInUse := selectRunVMID(vm, report)
+	claim, hasPlacement := decodeDomainClaim(host, vm, report)
+	needsPlacement := !isInUse && hasPlacement
+	if needsPlacement {
+		id, isInUse = claim.Location.VM, true
+	}
 	switch {
 	case vm.StoppedOn != "" && (isSameRun || (report.Inherited && len(report.VmId) == 0)):
 		return nil, nil
@@ -55,6 +62,8 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		return nil, NewError(connect.CodeFailedPrecondition, "its VM belongs to host %s; if it does run here, run 'ovgate vm place %s --host %s'", owner, GetVMID(vm.Location), host)
 	case transaction.Hosts[host] == nil:
 		return nil, NewError(connect.CodeFailedPrecondition, "host %q has not registered yet", host)
+	case owner == "" && needsPlacement && !transaction.provesOwnership(claim):
+		return nil, NewError(connect.CodeFailedPrecondition, "it has no grant for the VM ID %s; if it does run here, run 'ovgate vm place %s --host %s'", id, GetVMID(vm.Location), host)
 	case transaction.Tombstones[id] != nil, transaction.VMs[id] != nil && transaction.VMs[id] != vm:
 		return nil, nil
 	}
@@ -121,8 +130,35 @@ func (transaction *Transaction) ownsLaterRun(host string, id model.VMID, vm *ovg
 	claim.Grants = slices.DeleteFunc(claim.Grants, func(grant model.Grant) bool {
 		return grant.IsPlacement() && grant.IssuedUnixMS <= vm.RunAcceptedUnixMs
 	})
-	ownership, err := model.Ownership{}.ApplyClaim(claim, transaction.getHostRegistration)
-	return err == nil && ownership.Location.GetOwner() == host
+	return transaction.provesOwnership(claim)
+}
+
+// provesOwnership reports whether the grants of claim lead from a placement to its sender.
+func (state *State) provesOwnership(claim model.Claim) bool {
+	ownership, err := model.Ownership{}.ApplyClaim(claim, state.getHostRegistration)
+	return err == nil && ownership.Location.GetOwner() == claim.Sender
+}
+
+// GetDomainHash returns model.Grant.DomainHash for a placement of the VM id.
+func (state *State) GetDomainHash(id model.VMID) uint64 {
+	if vm := state.VMs[id]; vm.GetRunId() != nil {
+		return hashDomain(vm)
+	}
+	return 0
+}
+
+// hashDomain returns the same value for a repeated import of vm.
+func hashDomain(vm *ovgatev1.StoredVM) uint64 {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s %s", vm.Vni, vm.Address, normalizeProviderID(vm.ProviderId)))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// decodeDomainClaim returns the claim of report, and whether one of its placements states that the ID in use belongs to the domain of vm.
+func decodeDomainClaim(host string, vm *ovgatev1.StoredVM, report *ovgatev1.ReportDomainRequest) (claim model.Claim, hasPlacement bool) {
+	claim, err := wire.DecodeClaim(host, report.Claim)
+	return claim, err == nil && bytes.Equal(claim.Location.VM[:], report.VmId) && slices.ContainsFunc(claim.Grants, func(grant model.Grant) bool {
+		return grant.IsPlacement() && grant.DomainHash == hashDomain(vm)
+	})
 }
 
 // stopVM ends the ID of vm, and keeps its record without a location.

@@ -186,3 +186,32 @@ func TestDomainMatchesEverySpellingOfItsUUID(t *testing.T) {
 		requireCode(t, "another spelling", err, connect.CodeAlreadyExists)
 	}
 }
+
+func TestRepeatedImportAdoptsOnlyTheIDOfItsOwnDomain(t *testing.T) {
+	imported := &ovgatev1.VM{Name: "db", Overlay: "net", Address: "10.0.0.9", ProviderId: testUUID}
+	for name, test := range map[string]struct {
+		providerID, address, importedHost, placedHost string
+		isAdopted                                     bool
+		code                                          connect.Code
+	}{
+		"same import":              {testUUID, "10.0.0.9", "a", "a", true, success},
+		"no host":                  {testUUID, "10.0.0.9", "", "a", true, success},
+		"another domain's ID":      {"another", "10.0.0.9", "a", "a", false, success},
+		"another address":          {testUUID, "10.0.0.8", "a", "a", false, success},
+		"another host":             {testUUID, "10.0.0.9", "b", "a", false, connect.CodeFailedPrecondition},
+		"another host's placement": {testUUID, "10.0.0.9", "", "b", false, connect.CodeFailedPrecondition},
+	} {
+		transaction, _ := newVMTransaction(t)
+		imported.Host = test.importedHost
+		vm, _, err := transaction.CreateVM(imported)
+		requireCode(t, "creation", err, success)
+		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{Vni: vm.Vni, Address: test.address, ProviderId: test.providerID})
+		report := newMigratedReport(1, id, "a", time.Time{})
+		report.Claim.Grants[0].Payload, _ = proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: test.placedHost, DomainHash: domainHash}))
+		vm, err = transaction.ReportDomain("a", report)
+		requireCode(t, name, err, test.code)
+		if isAdopted := bytes.Equal(vm.GetLocation().GetVmId(), id[:]); isAdopted != test.isAdopted {
+			t.Errorf("%s: the report returned %v, expected the ID %s: %t", name, vm, id, test.isAdopted)
+		}
+	}
+}

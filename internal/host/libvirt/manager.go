@@ -55,6 +55,8 @@ type Agent interface {
 	WaitForAcceptance(ctx context.Context, id model.VMID)
 	// GetGuestMAC returns the address to which the agent sends the VM's packets, or nil unless the VM is connected.
 	GetGuestMAC(id model.VMID) net.HardwareAddr
+	// GetClaim returns this host's location of the VM with its grants. The location is zero if the host has none.
+	GetClaim(id model.VMID) model.Claim
 	// StopVM ends a VM ID whose process has exited. placement.ErrConflict and placement.ErrNotFound are refusals.
 	StopVM(ctx context.Context, id model.VMID) error
 }

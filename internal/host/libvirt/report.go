@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
@@ -105,12 +104,9 @@ func (manager *Manager) RepeatReports() {
 func (manager *Manager) addClaim(request *ovgatev1.ReportDomainRequest) *ovgatev1.ReportDomainRequest {
 	request = proto.CloneOf(request)
 	if id, err := model.DecodeVMID(request.VmId); err == nil {
-		_ = manager.Agent.UpdateTable(func(table *placement.Table, _ time.Time) error {
-			if claim := table.GetClaim(id); claim.Location.State != 0 {
-				request.Claim = wire.EncodeClaim(claim)
-			}
-			return nil
-		})
+		if claim := manager.Agent.GetClaim(id); claim.Location.State != 0 {
+			request.Claim = wire.EncodeClaim(claim)
+		}
 	}
 	return request
 }
