@@ -1,9 +1,15 @@
-# A restore loses a libvirt domain's stop or import
+# A restore lost a libvirt domain's stop
 
-**Found by** the independent test of the operator's tools. Both are open.
+**Found by** the independent test of the operator's tools.
 
-**A lost stop.** The VM stays `running`, and a start on a later host is refused. A confirmed stop is not reported again, and a shut-off domain's report counts only for a VM that has never run. No fix was attempted.
+**Symptom.** A domain that had stopped since the backup stayed `running`. If it had also migrated, a start on its last host was refused.
 
-**A repeated import** without `id` gives the VM a new ID, which ends its sessions. The ID of a first run is random, so the store cannot derive it.
+**Cause.** Only the store knew of a confirmed stop, and an operator cannot repeat one.
 
-**Rejected, without building it.** The store could adopt the ID of the unregistered VM with that VNI and address. But any host can report such a VM, so it could take the ID and the sessions of another VM that the backup lacks.
+**Fix.** The answer to a stop has a signed receipt. The agent saves the last one of each domain, and sends them after each snapshot of the feed. The directory stops the VM if it has that run as the current one or, after a restore, an earlier run. The time of a run's acceptance now increases for each VM, whatever the clocks.
+
+**Rejected.** Believing a shut-off domain's report: a former host may keep the definition, a failed return migration gives it any reason, and a transient domain leaves none. Asking the gateways: their tombstones last an hour.
+
+**Cost.** A new procedure, and for each registered domain that has stopped on a host, a file and a call after each snapshot. A receipt is lost with the agent's disk, with its crash just after the answer, and with the signer's certificate.
+
+**Tests.** `TestLibvirtRestores/lost_stop` in `test/qemu`; `stop_receipts_test.go` in `internal/control/directory`.

@@ -58,17 +58,41 @@ func (service nodeService) ReportStop(ctx context.Context, request *ovgatev1.Rep
 	claim.Grants = service.selectVerifiedGrants(claim)
 	var result model.Ownership
 	var refusal error
+	var receipt *ovgatev1.StopReceipt
 	// Unlike a location, a stop moves the VM's name and address to another key.
 	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (records []audit.Record, _ error) {
 		if result, refusal = transaction.ApplyClaim(claim); refusal == nil {
 			records = append(records, describeRun("vm_stopped", claim.Sender, claim.Location.VM))
 		}
+		receipt = transaction.FindStopReceipt(claim.Sender, claim.Location.VM)
 		return records, nil
 	}); err != nil {
 		return nil, err
 	}
 	response := &ovgatev1.ReportStopResponse{Answer: &ovgatev1.ReportLocationsResponse{}}
+	if receipt != nil {
+		if response.Receipt, err = service.credentials.Sign(receipt); err != nil {
+			return nil, err
+		}
+	}
 	return response, service.answerClaim(response.Answer, claim, result, refusal)
+}
+
+func (service nodeService) RepeatStop(ctx context.Context, request *ovgatev1.RepeatStopRequest) (*ovgatev1.RepeatStopResponse, error) {
+	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_HOST); err != nil {
+		return nil, err
+	}
+	receipt := &ovgatev1.StopReceipt{}
+	if _, err := service.credentials.Verify(request.Receipt, receipt, ovgatev1.Role_ROLE_CONTROL); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return &ovgatev1.RepeatStopResponse{}, service.writeAudited(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
+		vm, err := transaction.RepeatStop(receipt)
+		if vm == nil {
+			return nil, err
+		}
+		return []audit.Record{describeRun("vm_stopped", receipt.StoppedOn, directory.GetVMID(vm.Location))}, nil
+	})
 }
 
 func describeRun(event, host string, id model.VMID) audit.Record {

@@ -16,6 +16,7 @@ func TestLibvirtRestores(t *testing.T) {
 	s.startImportedDomain(t)
 	runSteps(t, []step{
 		{"repeated import", s.testRepeatedImport},
+		{"lost stop", s.testLostStop},
 	})
 }
 
@@ -38,4 +39,25 @@ func (s *libvirtScenario) waitForVMID(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func (s *libvirtScenario) testLostStop(t *testing.T) {
+	s.runOvgate(t, "backup", "running.backup")
+	s.waitForOffer(t)
+	s.migrateDomain(t, "--live", "--persistent", "--undefinesource")
+	s.waitForOffer(t)
+	s.current.runVirsh(t, "destroy", domainName)
+	s.current.waitForListing(t, "stopped")
+	// This also waits until the agent has the directory's answer.
+	s.waitUntilRebootSafe(t, s.current)
+	s.restoreStore(t, "running.backup")
+	s.current.waitForListing(t, "stopped")
+
+	killProcess(t, s.current.agentPID)
+	s.restoreStore(t, "running.backup")
+	s.other.waitForListing(t, "running")
+	s.current.runVirsh(t, "start", domainName)
+	s.current.startAgent(t)
+	s.current.waitForListing(t, "running")
+	s.waitForOffer(t)
 }

@@ -1026,8 +1026,10 @@ func (x *ReportStopRequest) GetDeletion() *Location {
 }
 
 type ReportStopResponse struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Answer        *ReportLocationsResponse `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	state  protoimpl.MessageState   `protogen:"open.v1"`
+	Answer *ReportLocationsResponse `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// A StopReceipt, while the VM is stopped on the calling host.
+	Receipt       *Signed `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1071,173 @@ func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
 	return nil
 }
 
+func (x *ReportStopResponse) GetReceipt() *Signed {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// StopReceipt is a control node's statement that the directory has stored the end of a run.
+type StopReceipt struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ProviderId string                 `protobuf:"bytes,1,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
+	// The ID that the run had.
+	VmId []byte `protobuf:"bytes,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// As in StoredVM.
+	RunId             []byte `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunAcceptedUnixMs int64  `protobuf:"varint,4,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
+	StoppedOn         string `protobuf:"bytes,5,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StopReceipt) Reset() {
+	*x = StopReceipt{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopReceipt) ProtoMessage() {}
+
+func (x *StopReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopReceipt.ProtoReflect.Descriptor instead.
+func (*StopReceipt) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StopReceipt) GetProviderId() string {
+	if x != nil {
+		return x.ProviderId
+	}
+	return ""
+}
+
+func (x *StopReceipt) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *StopReceipt) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *StopReceipt) GetRunAcceptedUnixMs() int64 {
+	if x != nil {
+		return x.RunAcceptedUnixMs
+	}
+	return 0
+}
+
+func (x *StopReceipt) GetStoppedOn() string {
+	if x != nil {
+		return x.StoppedOn
+	}
+	return ""
+}
+
+type RepeatStopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ReportStopResponse.receipt.
+	Receipt       *Signed `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatStopRequest) Reset() {
+	*x = RepeatStopRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatStopRequest) ProtoMessage() {}
+
+func (x *RepeatStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatStopRequest.ProtoReflect.Descriptor instead.
+func (*RepeatStopRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RepeatStopRequest) GetReceipt() *Signed {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type RepeatStopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatStopResponse) Reset() {
+	*x = RepeatStopResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatStopResponse) ProtoMessage() {}
+
+func (x *RepeatStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatStopResponse.ProtoReflect.Descriptor instead.
+func (*RepeatStopResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
 type LookupLocationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VmIds         [][]byte               `protobuf:"bytes,1,rep,name=vm_ids,json=vmIds,proto3" json:"vm_ids,omitempty"`
@@ -1078,7 +1247,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1259,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1272,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1123,7 +1292,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1304,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1317,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1167,7 +1336,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1348,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1361,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1210,7 +1379,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1391,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1404,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 type ReportRevocationsRequest struct {
@@ -1247,7 +1416,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1428,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1441,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1290,7 +1459,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1471,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1484,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 type CountHostRoutesRequest struct {
@@ -1327,7 +1496,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1508,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1521,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1371,7 +1540,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1552,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1565,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1484,9 +1653,21 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x14ReportDomainResponse\x12%\n" +
 	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
 	"\x11ReportStopRequest\x12/\n" +
-	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"P\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"}\n" +
 	"\x12ReportStopResponse\x12:\n" +
-	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answer\"/\n" +
+	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answer\x12+\n" +
+	"\areceipt\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\xaa\x01\n" +
+	"\vStopReceipt\x12\x1f\n" +
+	"\vprovider_id\x18\x01 \x01(\tR\n" +
+	"providerId\x12\x13\n" +
+	"\x05vm_id\x18\x02 \x01(\fR\x04vmId\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\fR\x05runId\x12/\n" +
+	"\x14run_accepted_unix_ms\x18\x04 \x01(\x03R\x11runAcceptedUnixMs\x12\x1d\n" +
+	"\n" +
+	"stopped_on\x18\x05 \x01(\tR\tstoppedOn\"@\n" +
+	"\x11RepeatStopRequest\x12+\n" +
+	"\areceipt\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\x14\n" +
+	"\x12RepeatStopResponse\"/\n" +
 	"\x16LookupLocationsRequest\x12\x15\n" +
 	"\x06vm_ids\x18\x01 \x03(\fR\x05vmIds\"L\n" +
 	"\x17LookupLocationsResponse\x121\n" +
@@ -1500,7 +1681,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x16CountHostRoutesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
 	"\x17CountHostRoutesResponse\x12\x19\n" +
-	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x90\x06\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount2\xdb\x06\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
@@ -1508,7 +1689,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12O\n" +
 	"\fReportDomain\x12\x1e.ovgate.v1.ReportDomainRequest\x1a\x1f.ovgate.v1.ReportDomainResponse\x12I\n" +
 	"\n" +
-	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
+	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12I\n" +
+	"\n" +
+	"RepeatStop\x12\x1c.ovgate.v1.RepeatStopRequest\x1a\x1d.ovgate.v1.RepeatStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
 	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\x8f\x02\n" +
@@ -1529,7 +1712,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1547,70 +1730,77 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportDomainResponse)(nil),      // 13: ovgate.v1.ReportDomainResponse
 	(*ReportStopRequest)(nil),         // 14: ovgate.v1.ReportStopRequest
 	(*ReportStopResponse)(nil),        // 15: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),    // 16: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 17: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 18: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 19: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 20: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 21: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 22: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 23: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 24: ovgate.v1.Registration
-	(*Signed)(nil),                    // 25: ovgate.v1.Signed
-	(*Location)(nil),                  // 26: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 27: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 28: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 29: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 30: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 31: ovgate.v1.DeleteSessionResponse
+	(*StopReceipt)(nil),               // 16: ovgate.v1.StopReceipt
+	(*RepeatStopRequest)(nil),         // 17: ovgate.v1.RepeatStopRequest
+	(*RepeatStopResponse)(nil),        // 18: ovgate.v1.RepeatStopResponse
+	(*LookupLocationsRequest)(nil),    // 19: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 20: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 21: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 22: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 23: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 24: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 25: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 26: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 27: ovgate.v1.Registration
+	(*Signed)(nil),                    // 28: ovgate.v1.Signed
+	(*Location)(nil),                  // 29: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 30: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 31: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 32: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 33: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 34: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	24, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	25, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	25, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	27, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	28, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	28, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
 	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	26, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	26, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	25, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	26, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	27, // 11: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	26, // 12: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	29, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	29, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	28, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	29, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	30, // 11: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	29, // 12: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
 	11, // 13: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	26, // 14: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	25, // 15: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	25, // 16: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 17: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 18: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 19: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	10, // 20: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	12, // 21: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	14, // 22: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	16, // 23: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	18, // 24: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	20, // 25: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	28, // 26: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	29, // 27: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	22, // 28: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 29: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 30: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 31: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	11, // 32: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	13, // 33: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	15, // 34: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	17, // 35: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	19, // 36: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	21, // 37: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	30, // 38: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	31, // 39: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	23, // 40: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	28, // 14: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
+	28, // 15: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
+	29, // 16: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	28, // 17: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	28, // 18: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 19: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 20: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 21: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	10, // 22: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	12, // 23: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	14, // 24: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	17, // 25: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
+	19, // 26: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	21, // 27: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	23, // 28: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	31, // 29: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	32, // 30: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	25, // 31: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 32: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 33: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 34: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	11, // 35: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	13, // 36: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	15, // 37: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	18, // 38: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
+	20, // 39: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 40: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 41: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	33, // 42: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	34, // 43: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	26, // 44: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1627,7 +1817,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

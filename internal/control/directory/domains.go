@@ -71,7 +71,8 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		vm = transaction.replaceVMID(vm, id)
 	}
 	vm = proto.CloneOf(vm)
-	vm.RunId, vm.RunAcceptedUnixMs = report.RunId, time.Now().UnixMilli()
+	// The time orders the runs of a VM, also if the clocks of the control nodes differ.
+	vm.RunId, vm.RunAcceptedUnixMs = report.RunId, max(time.Now().UnixMilli(), vm.RunAcceptedUnixMs+1)
 	if vm.Location.State != ovgatev1.State_STATE_UNSPECIFIED {
 		transaction.setVM(vm)
 		return vm, nil
@@ -101,9 +102,9 @@ func deriveVMID(report *ovgatev1.ReportDomainRequest) model.VMID {
 	return model.VMID(hash[:])
 }
 
-// deriveStoppedID returns the ID that vm has after its stop, and in its first run if it has not run yet.
-func deriveStoppedID(vm *ovgatev1.StoredVM) model.VMID {
-	hash := sha256.Sum256(vm.Location.VmId)
+// deriveStoppedID returns the ID that the VM id has after its stop, and in its first run if it has not run yet.
+func deriveStoppedID(id model.VMID) model.VMID {
+	hash := sha256.Sum256(id[:])
 	return model.VMID(hash[:])
 }
 
@@ -112,7 +113,7 @@ func deriveStoppedID(vm *ovgatev1.StoredVM) model.VMID {
 func selectRunVMID(vm *ovgatev1.StoredVM, report *ovgatev1.ReportDomainRequest) (id model.VMID, isInUse bool) {
 	candidates := []model.VMID{deriveVMID(report)}
 	if vm.RunId == nil {
-		candidates = []model.VMID{GetVMID(vm.Location), deriveStoppedID(vm), deriveVMID(report)}
+		candidates = []model.VMID{GetVMID(vm.Location), deriveStoppedID(GetVMID(vm.Location)), deriveVMID(report)}
 	}
 	if usedID, err := model.DecodeVMID(report.VmId); err == nil && slices.Contains(candidates, usedID) {
 		return usedID, true
@@ -163,7 +164,7 @@ func decodeDomainClaim(host string, vm *ovgatev1.StoredVM, report *ovgatev1.Repo
 
 // stopVM ends the ID of vm, and keeps its record without a location.
 func (transaction *Transaction) stopVM(vm *ovgatev1.StoredVM, lastOwner string) {
-	id := deriveStoppedID(vm)
+	id := deriveStoppedID(GetVMID(vm.Location))
 	// An import may have chosen that ID.
 	if _, isUsed := transaction.GetLocation(id); isUsed {
 		id = model.NewVMID()

@@ -1,0 +1,38 @@
+package directory
+
+import (
+	"bytes"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// FindStopReceipt returns the receipt for the run that had id, or nil unless its VM is stopped on the named host.
+func (state *State) FindStopReceipt(host string, id model.VMID) *ovgatev1.StopReceipt {
+	vm := state.VMs[deriveStoppedID(id)]
+	if vm.GetRunId() == nil || vm.StoppedOn != host {
+		return nil
+	}
+	return &ovgatev1.StopReceipt{ProviderId: vm.ProviderId, VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host}
+}
+
+// RepeatStop stops the VM of a verified receipt if the store has that run as the current one, or a
+// restored store has an earlier one. It returns the previous record then, and otherwise nil. It makes at most two writes.
+func (transaction *Transaction) RepeatStop(receipt *ovgatev1.StopReceipt) (*ovgatev1.StoredVM, error) {
+	vm := transaction.findProviderVM(receipt.ProviderId)
+	if vm == nil {
+		return nil, NewError(connect.CodeFailedPrecondition, "no VM has the provider_id %.80q", receipt.ProviderId)
+	}
+	hasSameRun := bytes.Equal(vm.RunId, receipt.RunId) && bytes.Equal(vm.Location.VmId, receipt.VmId)
+	hasEarlierRun := transaction.IsRestored() && vm.RunAcceptedUnixMs < receipt.RunAcceptedUnixMs
+	if !hasSameRun && !hasEarlierRun {
+		return nil, nil
+	}
+	stopped := proto.CloneOf(vm)
+	stopped.RunId, stopped.RunAcceptedUnixMs = receipt.RunId, max(vm.RunAcceptedUnixMs, receipt.RunAcceptedUnixMs)
+	transaction.stopVM(stopped, receipt.StoppedOn)
+	return vm, nil
+}

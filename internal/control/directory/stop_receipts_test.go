@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+// runAndStop places the VM on the named host, and returns the receipt of a run there.
+func (test domainTest) runAndStop(host string, runNumber byte) *ovgatev1.StopReceipt {
+	test.Helper()
+	_, err := test.transaction.PlaceVM(test.transaction.findProviderVM(testUUID), host, time.Now())
+	requireCode(test.T, "placement", err, success)
+	id := GetVMID(test.reportDomain(host, newRunReport(runNumber)).Location)
+	requireCode(test.T, "stop", test.reportStop(host, id), success)
+	return test.transaction.FindStopReceipt(host, id)
+}
+
+func (test domainTest) repeatStop(receipt *ovgatev1.StopReceipt, expectsStop bool) {
+	test.Helper()
+	if vm, err := test.transaction.RepeatStop(receipt); err != nil || (vm != nil) != expectsStop {
+		test.Fatalf("the receipt %v returned %v, %v, expected a stop: %t", receipt, vm, err, expectsStop)
+	}
+}
+
+func TestReceiptsRestoreTheLastStopInAnyOrder(t *testing.T) {
+	for _, isReversed := range []bool{false, true} {
+		test := newDomainTest(t)
+		test.reportDomain("a", newRunReport(1))
+		test.transaction = test.transaction.Begin()
+		first, second := test.runAndStop("a", 1), test.runAndStop("b", 2)
+		test.transaction.Rollback()
+		requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+		if !isReversed {
+			test.repeatStop(first, true)
+			test.requireVM(ovgatev1.State_STATE_STOPPED, "a")
+		}
+		test.repeatStop(second, true)
+		requireNoEffect := func() {
+			t.Helper()
+			test.repeatStop(first, false)
+			test.repeatStop(second, false)
+		}
+		requireNoEffect()
+		stopped := test.requireVM(ovgatev1.State_STATE_STOPPED, "b")
+		_, err := test.transaction.PlaceVM(test.transaction.VMs[stopped], "a", time.Now())
+		requireCode(t, "placement", err, success)
+		requireNoEffect()
+		test.reportDomain("a", newRunReport(3))
+		requireNoEffect()
+	}
+}
+
+func TestReceiptFromAFastClockStopsNoLaterRun(t *testing.T) {
+	test := newDomainTest(t)
+	requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+	receipt := &ovgatev1.StopReceipt{ProviderId: testUUID, RunId: newRunReport(1).RunId, RunAcceptedUnixMs: time.Now().Add(time.Hour).UnixMilli(), StoppedOn: "a"}
+	test.repeatStop(receipt, true)
+	test.reportDomain("a", newRunReport(2))
+	test.repeatStop(receipt, false)
+}
