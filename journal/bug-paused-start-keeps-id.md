@@ -6,4 +6,6 @@
 
 **Cause.** `ownsOffer` recognizes a start by libvirt's reason for the state. "paused (user)" is also that of a suspended guest that has migrated away and back while no agent replaced its offer, and whose sessions must continue.
 
-**Open.** No fix has been attempted. `hosts/paused_start_keeps_id.py` in `test/knownbugs` shows it.
+**Fix.** The event of a start says whether it is a boot. The agent ignores another process's offer in the process that this event names. `TestPausedStartAfterCrash` in `test/qemu` tests it.
+
+**What remains.** A start whose event the agent misses, or that it reads before the event. libvirt then shows no difference to that migration: the statistics of a completed job end with the daemon, and a monitor command taints the domain. Removing the offer from the persistent definition would help, but the agent changes no definition. `hosts/paused_start_keeps_id.py` in `test/knownbugs` shows it.

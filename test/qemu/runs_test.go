@@ -128,3 +128,24 @@ func (s *libvirtScenario) testGuestRestoredPaused(t *testing.T) {
 	s.current.runVirsh(t, "resume", domainName)
 	s.requireNewRun(t)
 }
+
+// TestPausedStartAfterCrash starts a domain whose definition has the offer of a run that no node knows to have ended.
+func TestPausedStartAfterCrash(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtHosts(t)
+	v := s.current
+	v.defineDomain(t)
+	v.runVirsh(t, "start", domainName, "--paused")
+	s.importVM(t, v.host)
+	s.waitForOffer(t)
+	path := v.writeXML(t, v.runVirsh(t, "dumpxml", domainName))
+	killProcess(t, v.agentPID)
+	// As after a crash of the host, libvirt has no cause for the end of the run.
+	v.runVirsh(t, "destroy", domainName)
+	v.runVirsh(t, "undefine", domainName)
+	connectionCount := v.countInLog(".log", "libvirt is connected")
+	v.startAgent(t)
+	v.waitForLog(t, ".log", "libvirt is connected", connectionCount+1)
+	v.runVirsh(t, "create", "--paused", path)
+	s.waitForState(t, "paused")
+}

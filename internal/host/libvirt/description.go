@@ -128,6 +128,8 @@ func (current status) isSettled() bool {
 // description is what libvirt and the kernel say about a domain. Without a process, it has only the status.
 type description struct {
 	status
+	// id is libvirt's number for the process. It is unique while the daemon runs.
+	id           int
 	name         string
 	pid          int
 	processStart string
@@ -215,7 +217,7 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 	if err != nil {
 		return description{}, err
 	}
-	described := description{name: before.Name, offer: before.decodeOffer(), definedInterfaces: before.Interfaces}
+	described := description{id: before.ID, name: before.Name, offer: before.decodeOffer(), definedInterfaces: before.Interfaces}
 	described.interfaces, described.interfaceErr = before.findInterfaces()
 	if described.pid, described.processStart, err = manager.findProcess(before.Name); err != nil {
 		return description{}, err
