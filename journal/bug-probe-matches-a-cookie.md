@@ -8,6 +8,10 @@
 
 **Fix.** Probes after a guest's FIN and the tickles after an abort stay eight sequence numbers away from that difference.
 
-**Still open.** The client's later bytes match in the same way, and their sequence number is fixed. An older acknowledgment number would move the guest's RST out of sequence. A probe before each such write would find the missing socket, at the cost of a round trip; it has not been tried.
+**The client's later bytes** matched in the same way, also in earlier versions: the server read them as a new connection, and the session got no reset. From a second after the guest's FIN, one segment now spans all matching sequence numbers, and repeats up to 15 acknowledged bytes if necessary. A socket trims those, and a listener sends a RST.
 
-**Test.** `tcp.TestProbesForAClosedSocketMatchNoCookie`.
+**Rejected.** An older acknowledgment number would move that RST out of sequence. A probe before each such write costs a round trip.
+
+**Still open.** A bare FIN or the ACK of a resume can open a socket, and after that ACK it can read later bytes. Old bytes before the FIN were tried, but gVisor then ignores the FIN.
+
+**Tests.** `tcp.TestProbesForAClosedSocketMatchNoCookie`, `tcp.TestLateDataMatchesNoCookie` and `tcp.TestHalfClosedGuestReadsLateDataOnce`.

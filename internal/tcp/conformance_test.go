@@ -255,3 +255,26 @@ func TestGuestResetIsNotAnEndOfStream(t *testing.T) {
 		}
 	})
 }
+
+func TestHalfClosedGuestReadsLateDataOnce(t *testing.T) {
+	t.Parallel()
+	for _, late := range []string{"", "late"} {
+		forEachPeer(t, guestEndpoint.Port(), func(t *testing.T, d *driver) {
+			var received []byte
+			wait := d.serve(func(conn net.Conn) (err error) {
+				if err = conn.(interface{ CloseWrite() error }).CloseWrite(); err == nil {
+					received, err = io.ReadAll(conn)
+				}
+				return err
+			})
+			d.runUntil(func() bool { return d.hasFin })
+			d.now += time.Minute
+			d.conn.Write([]byte(late))
+			d.conn.CloseWrite()
+			d.runUntil(func() bool { return d.isClosed })
+			if err := errors.Join(wait(), d.closeErr); err != nil || string(received) != late {
+				t.Errorf("the guest read %q with the error %v, expected %q", received, err, late)
+			}
+		})
+	}
+}

@@ -85,16 +85,6 @@ func (c *Conn) GetProbeNumbers() (sequence, acknowledgment uint32) {
 	return uint32(c.avoidCookie(c.send.getProbeSequence())), uint32(c.receive.next)
 }
 
-// avoidCookie lowers the sequence number of a probe that may find no socket. Linux 6.1 checks only the
-// difference of a segment's two numbers against a SYN cookie, and would open another one.
-func (c *Conn) avoidCookie(sequence seqnum.Value) seqnum.Value {
-	match := c.receive.next - c.cookieDistance
-	if sequence.InRange(match-cookieSequenceRange, match+cookieSequenceRange) {
-		return match - cookieSequenceRange
-	}
-	return sequence
-}
-
 // GetHandshakeEnd reports whether the connection awaits its SYN-ACK, and returns the sequence number after the SYN.
 func (c *Conn) GetHandshakeEnd() (sequence uint32, isAwaited bool) {
 	return uint32(c.send.next), c.state == stateSynSent

@@ -102,7 +102,7 @@ func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
 }
 
 func TestLateFinAfterTheGuestsFinFollowsAnAck(t *testing.T) {
-	for delay, expected := range map[time.Duration]string{time.Second: "FA 0+1 ack 1", time.Minute: "A 0+0 ack 1, FA 0+1 ack 1"} {
+	for delay, expected := range map[time.Duration]string{time.Second: "FA -7+8 ack 1", time.Minute: "A -7+0 ack 1, FA -7+8 ack 1"} {
 		s := connect(t)
 		s.inject(ack|fin, 0, 0, nil, nil)
 		s.expect("fin, A 0+0 ack 1")

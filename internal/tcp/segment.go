@@ -64,7 +64,7 @@ func (t *timestamps) read(now time.Duration) uint32 { return t.offset + uint32(n
 type segment struct {
 	sequence seqnum.Value
 	flags    header.TCPFlags
-	// payloadSize bytes come from the send queue, or from sender.acknowledgedTail if isProbe.
+	// payloadSize bytes come from sender.acknowledgedTail and the send queue.
 	// A guest that was reverted to a snapshot takes a probe for new data.
 	payloadSize int
 	isProbe     bool
@@ -112,11 +112,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 	}
 	copy(data[headerSize-len(outgoing.options):], outgoing.options)
 	sum := checksum.Sum(data[:headerSize], c.sumPseudoHeader(len(data)))
-	if outgoing.isProbe {
-		tail := c.send.acknowledgedTail[:]
-		copy(data[headerSize:], tail[len(tail)-int(outgoing.sequence.Size(c.send.unacknowledged)):])
-		sum = checksum.Sum(data[headerSize:], sum)
-	} else if outgoing.payloadSize > 0 {
+	if outgoing.payloadSize > 0 {
 		sum = c.send.copyPayload(data[headerSize:], outgoing.sequence, sum)
 	}
 	binary.BigEndian.PutUint16(data[16:], ^sum)
@@ -144,9 +140,15 @@ func (c *Conn) emitFullSegments(sequence seqnum.Value, count int, now time.Durat
 	}
 }
 
-// copyPayload fills payload with the queued bytes from sequence on, and adds them to sum.
+// copyPayload fills payload with the stream's bytes from sequence on, and adds them to sum.
 func (s *sender) copyPayload(payload []byte, sequence seqnum.Value, sum uint16) uint16 {
-	offset := int(s.unacknowledged.Size(sequence))
+	offset := int(int32(sequence - s.unacknowledged))
+	if offset < 0 {
+		if count := copy(payload, s.acknowledgedTail[len(s.acknowledgedTail)+offset:]); count < len(payload) {
+			s.queue.CopyTo(payload[count:], 0)
+		}
+		return checksum.Sum(payload, sum)
+	}
 	if contiguous := s.queue.Peek(offset); len(contiguous) >= len(payload) {
 		return checksum.CopyAndSum(payload, contiguous[:len(payload)], sum)
 	}

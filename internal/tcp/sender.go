@@ -323,11 +323,20 @@ func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint
 	if c.send.hasSentFin && end == c.send.next {
 		// Netfilter forgets a connection 60 s after the guest's FIN, and tracks it again from any ACK but one with a FIN.
 		if c.receive.hasFin && now-c.receive.lastData >= halfClosedKeepaliveDelay {
-			c.emitSegment(segment{sequence: start, flags: header.TCPFlagAck}, now)
+			c.emitSegment(segment{sequence: c.avoidCookie(start), flags: header.TCPFlagAck}, now)
 		}
 		lastFlags |= header.TCPFlagFin
 		end--
 	}
+	// gVisor ignores a FIN whose segment has only old bytes.
+	if c.receive.hasFin && now-c.receive.lastData >= minFinTimeout && start != end {
+		return c.emitDataAroundCookie(start, end, lastFlags, now)
+	}
+	return c.emitData(start, end, lastFlags, now)
+}
+
+// emitData sends the bytes from start to end, and returns the number of packets.
+func (c *Conn) emitData(start, end seqnum.Value, lastFlags header.TCPFlags, now time.Duration) (count uint32) {
 	if mss := seqnum.Size(c.send.mss); start.Size(end) > mss {
 		count = uint32((start.Size(end) - 1) / mss)
 		c.emitFullSegments(start, int(count), now)
