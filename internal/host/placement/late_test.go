@@ -115,3 +115,27 @@ func TestMigrationAfterAMissedPlacement(t *testing.T) {
 		}
 	}
 }
+
+// The hypervisor loses a response after the source has restated its pause for a missed placement.
+func TestRecoveryAfterAMissedPlacement(t *testing.T) {
+	for name, recoverVM := range map[string]func(source *Table) error{
+		"attach": func(source *Table) error { return source.Attach(startTime, testVM, 7) },
+		"abort":  func(source *Table) error { return source.Abort(startTime, Transfer{VM: testVM, Epoch: 6}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, destination, gateway := newRunningTable(t, 5), newDestinationTable(t), newTestGateway(9, 6, newTestHost(0))
+			source.HandleAck(startTime, 1, Answer{Location: source.GetEntry(testVM).Location, Grants: []model.Grant{{VM: testVM, Epoch: 5, To: source.self.Name}}})
+			requireResult(t, source.Pause(startTime, testVM, destination.self, 5), nil)
+			gateway.exchangeUpdates(source)
+			requireResult(t, source.Pause(startTime, testVM, destination.self, 5), nil)
+			requireResult(t, source.Attach(startTime, testVM, 5), ErrConflict)
+			for range 2 {
+				requireResult(t, recoverVM(source), nil)
+				gateway.exchangeUpdates(source)
+				gateway.requireOwner(t, source)
+			}
+			requireResult(t, source.Pause(startTime, testVM, destination.self, 5), ErrConflict)
+			requireResult(t, source.Pause(startTime, testVM, destination.self, 7), nil)
+		})
+	}
+}

@@ -211,6 +211,11 @@ func (record *record) isOutdated(transfer Transfer) bool {
 func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) error {
 	isNew := epoch == 0
 	record, epoch := table.getRecord(id), max(epoch, 1)
+	eventEpoch := epoch
+	if record.isMigrating() && epoch == record.eventEpoch+1 {
+		// learnPlacementAfterPause may have restated the pause above the epoch of its handoff.
+		epoch = max(epoch, record.location.Epoch+1)
+	}
 	switch {
 	case record.role == RoleRunning && epoch <= record.location.Epoch:
 		record.eventEpoch = max(record.eventEpoch, epoch)
@@ -224,7 +229,7 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	if record.role == RoleForwarding {
 		record.reservedEpoch = 0 // The offer of the earlier stay would hide a refusal.
 	}
-	record.eventEpoch = epoch
+	record.eventEpoch = eventEpoch
 	table.setLocation(now, record, RoleRunning, epoch, table.self)
 	if !isNew {
 		table.startAnnouncing(now, record, table.gateways, nil)
@@ -292,7 +297,7 @@ func (table *Table) Pause(now time.Time, id model.VMID, destination model.Host, 
 	switch {
 	case record.role == RoleNone:
 		return fmt.Errorf("pause VM %s: %w", id, ErrNotFound)
-	case isRepeated && (expectedEpoch == 0 || expectedEpoch == record.offeredEpoch || expectedEpoch == record.location.Epoch-1):
+	case isRepeated && (expectedEpoch == 0 || expectedEpoch == record.offeredEpoch || expectedEpoch == record.eventEpoch-1):
 		return nil
 	case record.role != RoleRunning:
 		return record.newConflict("pause", cmp.Or(expectedEpoch, record.location.Epoch))
@@ -364,6 +369,7 @@ func (table *Table) Abort(now time.Time, handoff Transfer) error {
 		return nil
 	case record.isMigrating() && record.eventEpoch == handoff.Epoch, record.role == RoleNone && record.preparedEpoch == 0:
 		table.runHandoff(now, record, handoff, max(handoff.Epoch, record.location.Epoch)+1)
+		record.eventEpoch = handoff.Epoch + 1
 		return nil
 	}
 	return record.newConflict("abort the migration of", handoff.Epoch)
