@@ -41,6 +41,24 @@ func (s *scenario) testDeletionOnTheSource(t *testing.T) {
 	s.requireOwner(t, destination.host)
 }
 
+// TestDeletionBeforeTheStopEvent withholds QMP's messages, so that the source's agent still has the guest as running.
+func TestDeletionBeforeTheStopEvent(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	source, destination := s.guest, s.guest.prepareMigration(t, faultNone, "-S")
+	source.setFault(faultSilent)
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForStatus(t, "query-status", "paused")
+	if requireRefusal(t, source.host.newAgentCommand("delete", s.vmID), "belongs to host"); t.Failed() {
+		return
+	}
+	destination.execute(t, "cont", "")
+	killProcess(t, source.pid)
+	s.requireOwner(t, destination.host)
+	s.session.waitForEcho(t, time.Now())
+}
+
 func TestDeletionAfterAnUnusedOffer(t *testing.T) {
 	t.Parallel()
 	for name, hasAgent := range map[string]bool{"destination answers": true, "destination is down": false} {

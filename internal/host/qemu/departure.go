@@ -76,7 +76,8 @@ func (set *Set) FindOutstandingOffer(id model.VMID) *ovgatev1.QEMURecord {
 	set.mutex.Unlock()
 	var record *ovgatev1.QEMURecord
 	switch {
-	case f != nil && (f.HasEnded() || f.GetState() != StateRunning):
+	case f != nil:
+		// The guest may have left also in StateRunning, because QMP's events may still be queued.
 		record = f.GetRecord()
 	case f == nil && left != nil && !set.Agent.GetEntry(id).IsPresent():
 		record = left.record
