@@ -41,9 +41,7 @@ func TestNewBridgeFloodsNoSessionFrame(t *testing.T) {
 	t.Parallel()
 	s := startCore(t)
 	h := s.hosts[0]
-	pid := s.startDaemon(t, h.namespace, h.name, append(append(listRestrictionArguments(t), h.listAgentArguments()...), "--libvirt", "--libvirt-socket", h.getPath("-absent"))...)
-	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
-	killProcess(t, pid)
+	h.startAndKillLibvirtAgent(t)
 	s.runScript(t, h.namespace, `ip link add br1 up type bridge
 		for port in neighbor vxlan0; do ip link set $port master br1; done
 		nft "table netdev flood { chain to_peer { type filter hook egress device vxlan0 priority 0;
@@ -60,4 +58,23 @@ func TestNewBridgeFloodsNoSessionFrame(t *testing.T) {
 	if !strings.Contains(rules, "01:01 counter packets 0 ") {
 		t.Errorf("the bridge has flooded a frame for the agent:\n%s", rules)
 	}
+}
+
+func TestRestartRestoresTheBridgeRule(t *testing.T) {
+	t.Parallel()
+	s := startCore(t)
+	h := s.hosts[0]
+	for _, script := range []string{"nft flush ruleset", "true", "nft flush table bridge ovgate", "nft 'flush table bridge ovgate; delete chain bridge ovgate forward'"} {
+		s.runScript(t, h.namespace, script)
+		h.startAndKillLibvirtAgent(t)
+		if rules := s.runScript(t, h.namespace, `nft list table bridge ovgate`); strings.Count(rules, "ether daddr 02:6f:76:67:01:01 drop") != 1 {
+			t.Errorf("expected one rule after %q and a restart:\n%s", script, rules)
+		}
+	}
+}
+
+func (h *host) startAndKillLibvirtAgent(t *testing.T) {
+	pid := h.site.startDaemon(t, h.namespace, h.name, append(append(listRestrictionArguments(t), h.listAgentArguments()...), "--libvirt", "--libvirt-socket", h.getPath("-absent"))...)
+	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+	killProcess(t, pid)
 }

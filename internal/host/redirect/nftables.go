@@ -18,22 +18,23 @@ import (
 func addBridgeRule() error {
 	var conn nftables.Conn
 	table := &nftables.Table{Family: nftables.TableFamilyBridge, Name: "ovgate"}
+	chain := &nftables.Chain{Table: table, Name: "forward", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward, Priority: nftables.ChainPriorityFilter}
 	// A refused transaction would wait for an RCU grace period, and without nf_tables for replies that never come.
-	if _, err := conn.ListTableOfFamily(table.Name, table.Family); err == nil {
-		return nil
-	} else if !errors.Is(err, unix.ENOENT) {
+	if _, err := conn.ListTableOfFamily(table.Name, table.Family); err != nil && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("read the nftables table %q of the bridge family: %w", table.Name, err)
 	}
-	conn.CreateTable(table)
-	chain := conn.AddChain(&nftables.Chain{
-		Table: table, Name: "forward", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward, Priority: nftables.ChainPriorityFilter,
-	})
+	if rules, err := conn.GetRules(table, chain); err == nil && len(rules) > 0 {
+		return nil
+	}
+	conn.AddTable(table)
+	conn.AddChain(chain)
+	conn.FlushChain(chain) // A concurrent call may have added the rule.
 	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseLLHeader, Len: uint32(len(tap.RedirectMAC))},
 		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: tap.RedirectMAC[:]},
 		&expr.Verdict{Kind: expr.VerdictDrop},
 	}})
-	if err := conn.Flush(); err != nil && !errors.Is(err, unix.EEXIST) {
+	if err := conn.Flush(); err != nil {
 		return fmt.Errorf("add the nftables table %q of the bridge family: %w", table.Name, err)
 	}
 	return nil
