@@ -12,4 +12,4 @@
 
 **Cost.** Two mesh messages. If the destination's agent is down or older, the deletion of a paused VM takes 1 s more, and after an offer it needs `withdraw`.
 
-**Test.** `TestUnusualRuns/deletion_on_the_source` in `test/qemu`.
+**Test.** `TestUnusualRuns/deletion_on_the_source` in `test/qemu`. `hosts/deletion_after_lost_files.py` in `test/knownbugs` shows what remains.

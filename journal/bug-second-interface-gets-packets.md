@@ -10,4 +10,4 @@
 
 **What remains.** The last reply wins before the guest's first IP packet on a host, and after those four requests. Another interface that answers first is used until the preferred one does.
 
-**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/tap`.
+**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/tap`. `hosts/second_interface_after_silence.py` in `test/knownbugs` shows what remains.
