@@ -66,6 +66,12 @@ func TestOutdatedConfirmationMakesNoVerdict(t *testing.T) {
 		"the suspect stays silent":         {func(side *partitionSide) { side.runFor(roundTrip) }, false, true},
 		"the host hears the suspect again": {func(side *partitionSide) { side.runFor(roundTrip) }, true, false},
 		"the observer is frozen":           {func(side *partitionSide) { side.now += roundTrip }, false, false},
+		"an objection has overtaken it": {func(side *partitionSide) {
+			side.runFor(time.Second)
+			objection := Answer{Subject: side.nodes["g0"].ID, AskedAt: side.now, IsObjection: true}
+			side.monitors[side.nodes["c0"].ID].RecordAnswer(side.nodes["h0"].ID, objection, side.now)
+			side.runFor(roundTrip - time.Second)
+		}, false, false},
 		"the query is from an earlier suspicion": {func(side *partitionSide) {
 			side.runFor(time.Second, "c0")
 			side.runFor(roundTrip - time.Second)

@@ -107,7 +107,7 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 	if answer.IsNewNode {
 		suspect.recordMembershipChange(&witness.Node, true)
 	}
-	start := getLifetimeStart(answer.AskedAt, now, monitor.clock.Read(now)-suspect.silentSince)
+	start := state.getLifetimeStart(answer.AskedAt, now, monitor.clock.Read(now)-suspect.silentSince)
 	state.confirmations[from] = max(state.confirmations[from], start)
 	if witness.Role == ovgatev1.Role_ROLE_HOST {
 		isFirst := now >= state.hostConfirmationExpiry
@@ -124,7 +124,11 @@ func (monitor *Monitor) RecordAnswer(from model.IncarnationID, answer Answer, no
 // getLifetimeStart returns the monotonic time from which ConfirmationLifetime counts. That is askedAt, unless the
 // answer is late: it then lasts for another round trip, up to SilenceThreshold. One whose query may precede the
 // suspect's silence, which is in running time, gets no extension.
-func getLifetimeStart(askedAt, now, silence time.Duration) time.Duration {
+func (state *suspicion) getLifetimeStart(askedAt, now, silence time.Duration) time.Duration {
+	if askedAt < state.objectionExpiry {
+		// A host has still heard the suspect, so the observer's silence does not show that the answer is current.
+		silence = min(silence, SilenceThreshold)
+	}
 	if roundTrip := now - askedAt; roundTrip < silence {
 		return max(askedAt, now+min(roundTrip, SilenceThreshold)-ConfirmationLifetime)
 	}
