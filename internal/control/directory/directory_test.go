@@ -290,3 +290,20 @@ func TestLeaseLifecycle(t *testing.T) {
 		t.Fatal("the verdict or the tombstone remains after its retention")
 	}
 }
+
+// The README's known issues have this bug, so the second import is expected to succeed.
+func TestKnownBugImportRevivesADeletedID(t *testing.T) {
+	transaction, janitor, now := newTenantTransaction(t, "10.0.0.0/24"), NewJanitor(time.Minute, time.Hour), time.Unix(0, 0)
+	id := model.NewVMID()
+	request := &ovgatev1.VM{Id: id.String(), Name: "web", Overlay: "net"}
+	_, _, err := transaction.CreateVM(request)
+	requireCode(t, "create VM", err, success)
+	transaction.DeleteVM("", id)
+	runJanitor(janitor, transaction, now)
+	runJanitor(janitor, transaction, now.Add(time.Hour-1))
+	_, _, err = transaction.CreateVM(request)
+	requireCode(t, "import within an hour", err, connect.CodeFailedPrecondition)
+	runJanitor(janitor, transaction, now.Add(time.Hour))
+	_, _, err = transaction.CreateVM(request)
+	requireCode(t, "import after an hour (if its bug is fixed, update the known issues)", err, success)
+}

@@ -250,3 +250,14 @@ func TestResumedVMWorksOffItsBacklogOnAPacedPath(t *testing.T) {
 		t.Errorf("the pacing interval is %s after catchUpPeriod, expected 700ms", interval)
 	}
 }
+
+// The README's known issues have this bug, so the backlog is expected to remain.
+func TestKnownBugPacingDelaysAFastTransfer(t *testing.T) {
+	s := newScript(t)
+	s.congestion.excessDelay = 175 * time.Millisecond
+	s.scheduler.linkQueue = linkQueue{pacingEnd: s.now + time.Minute, sharedUntil: s.now + time.Minute}
+	conn := s.addConns(s.addVM("a"), 1, testConn{unsentSize: 1600 << 10})[0]
+	if s.advanceTime(20 * time.Second); conn.unsentSize == 0 || conn.unsentSize > 1200<<10 {
+		t.Errorf("%d bytes of 1600 KiB wait after 20 s, expected about half; if the bug is fixed, update the known issues", conn.unsentSize)
+	}
+}

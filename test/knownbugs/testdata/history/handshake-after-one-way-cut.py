@@ -17,7 +17,7 @@ def test_handshake(cluster):
     cluster.run_sim("vm", "create", "web", "--host", "host-0", "--kind", kind)
     if kind == "linux":
         cluster.start_program("ovgate-sim", "vm", "exec", "web", "--", sys.executable, "-c", SERVER, stderr=subprocess.DEVNULL)
-    endpoint = (cluster.get_gateway("gateway-0")["public_address"], cluster.publish_service("web", 79))
+    endpoint = cluster.publish_service("web", "gateway-0")
     cluster.run_ovgate("service", "publish", "web", "--tenant", "demo", "--health-interval", 0)
     cluster.run_sim("fault", "partition", "host-0", "gateways", f"--one-way={not IS_CONTROL}".lower())
     clients = [socket.create_connection(endpoint, 60) for _ in range(5)]

@@ -5,8 +5,7 @@ CONTROL=1 starts no other QEMU.
 """
 import select
 import signal
-import subprocess
-from libvirt_site import IS_CONTROL, OVGATE, QEMUGuest, SetupError, run_scenario
+from libvirt_site import IS_CONTROL, QEMUGuest, SetupError, run_scenario
 
 
 def check_last_line(site):
@@ -15,7 +14,7 @@ def check_last_line(site):
     guest = QEMUGuest(site, 1, host, "vnet3")
     guest.start_qemu()
     guest.attach_qemu()
-    shell = subprocess.Popen([OVGATE, "connect", guest.name, "23"], env=site.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    shell = guest.open_session(23)
     shell.stdin.write(b"echo first; sleep 4; echo last; sleep 1; poweroff -f\n")
     # The timeout lets the acknowledgment of the first line reach the guest.
     if shell.stdout.readline() != b"first\n" or select.select([shell.stdout], [], [], 1)[0]:

@@ -10,20 +10,18 @@ def check_guest_reset(directory):
     site = Site(directory, host_count=3)
     site.start_nodes()
     site.create_vm("web")
-    vm = site.vms["web"]
     client = start_process("ovgate connect web 7", stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     client.stdin.write(b"x")
     assert client.stdout.read(1) == b"x", "the session returned no echo"
     wait_until(lambda: len(list_resources("session")) == 1, 20, "one session is listed")
     gateway = list_resources("session")[0]["gateway"]
-    site.processes["host-0"].terminate()
-    site.processes["host-0"].wait()
+    site.stop_node("host-0")
     site.processes[gateway].kill()
     if not IS_CONTROL:
         shutil.rmtree(f"{directory}/host-0")
     site.start_node("host-0")
     site.wait_until_ready("host-0")
-    site.call_host("host-0", "Attach", {"vm": {name: vm[name] for name in ("id", "vni", "address")}, "device": {}}, vm["descriptor"])
+    site.attach_vm("web")
     client.wait(30)
     deadline = time.monotonic() + 15
     while run_shell("ss -Htn state established", "web").stdout:
