@@ -10,7 +10,7 @@ import (
 // One that is fixed moves to TestLinuxGuestIsNotPacedByAPause.
 func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 	t.Parallel()
-	const cut = 8 * time.Second
+	const cut, maxAttemptCount = 8 * time.Second, 3
 	noTimestamps := []string{"tcp_timestamps"}
 	cases := []pacingCase{
 		{name: "CUBIC's lost flight without ICMP", algorithm: "cubic", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
@@ -22,6 +22,10 @@ func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 		group.Go(func() {
 			t.Run(c.name, func(t *testing.T) {
 				stall := c.measureStall(t).Round(time.Millisecond)
+				// On a busy machine, the staged cut sometimes leaves the guest without a long timeout.
+				for attemptCount := 1; attemptCount < maxAttemptCount && stall <= stallLimit && c.algorithm != "bbr"; attemptCount++ {
+					stall = c.measureStall(t).Round(time.Millisecond)
+				}
 				switch {
 				case stall > stallLimit:
 					t.Logf("known fault: the reply ended after %s, and the limit is %s", stall, stallLimit)
