@@ -1,0 +1,11 @@
+# A published client on the gateway's machine was reset after its handshake (open)
+
+**Found by** the independent check of client histories, as a lead.
+
+**Symptoms.** 18,000 clients connected over loopback, and each wrote one byte at once. In 1 of about 70 such runs, one client was reset.
+
+**What the record shows.** It is no refusal. The gateway admitted all 18,000 sessions and closed none, and the guest accepted them all. The client's byte never arrived. So the RST came from the gateway's kernel, while the accepted socket stayed open.
+
+**Suspected cause**, without a capture. Behind the SYN gate, a local client's handshake runs on the gateway's processor, while the client wakes up and writes on another. Its segment can then look for its socket just as Linux replaces the request socket, and reach the listener. A network device delivers one connection's packets on one processor.
+
+**No fix was tried.** The gateway's process has no part in that step.
