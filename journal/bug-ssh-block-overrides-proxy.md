@@ -8,6 +8,8 @@
 
 **Fix.** The exceptions are gone, and the block is inactive in the second ssh, so any proxy there is the user's. On Linux that ssh gets the caller's `-F`, `-J`, `-P`, `-l`, `-o`, `-p` and user.
 
+The independent test of this fix found that `VM.ovgate` with a proxy on the command line still got the block's `ControlPath`, and so shared a connection across tenants. The block now leaves that command alone too. So `ovgate ssh` shares connections only with a `ControlPath` of the user's.
+
 **Cost.** A `ProxyCommand` under `Host *` applies to aliases again, as in 4926c63; the test had expected the opposite. `VM.ovgate` takes up to two more checks.
 
 **Left.** Other systems do not pass the options. `Match exec` needs a working `SHELL`, and `Match final` is [worse](bug-ssh-block-changes-other-hosts.md).

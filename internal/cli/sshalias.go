@@ -42,8 +42,9 @@ func listCriteria(sshConfigPath string) (aliases, names string, err error) {
 }
 
 // checkAlias fails unless host is an alias, with a proxy of its own exactly if expectsProxy is set. Such a
-// proxy may select another tenant or cluster, so the block leaves that alias alone. encodedPath names
-// the block's file, and hostName is the one that ssh has at the block.
+// proxy may select another tenant or cluster, so the block leaves that alias alone. A VM's own name
+// counts as such an alias if the command line has a proxy, which overrides the block's. encodedPath
+// names the block's file, and hostName is the one that ssh has at the block.
 func (app *application) checkAlias(host, hostName, encodedPath string, expectsProxy bool) error {
 	path, err := base64.RawStdEncoding.DecodeString(encodedPath)
 	if err != nil {
@@ -65,11 +66,24 @@ func (app *application) checkAlias(host, hostName, encodedPath string, expectsPr
 	if !strings.Contains(messages, encodedPath+"\n") {
 		settings, _ = querySSHSettings(environment, append(options, "-F", string(path), "--", host)...)
 	}
-	hasProxy := settings["proxycommand"] != "" || settings["proxyjump"] != ""
-	if !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) || hasProxy != expectsProxy {
+	isExpected := hasProxy(settings) == expectsProxy
+	if isExpected && !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) {
+		isExpected = expectsProxy && hasProxyOption(options, host)
+	}
+	if !isExpected {
 		return exitStatus(1)
 	}
 	return nil
+}
+
+func hasProxy(settings map[string]string) bool {
+	return settings["proxycommand"] != "" || settings["proxyjump"] != ""
+}
+
+// hasProxyOption reports whether options select a proxy without any configuration file.
+func hasProxyOption(options []string, host string) bool {
+	settings, _ := querySSHSettings(nil, append(options, "-F", os.DevNull, "--", host)...)
+	return hasProxy(settings)
 }
 
 // selectSSHOptions returns the options among the arguments of ssh that can select a HostName or a proxy.

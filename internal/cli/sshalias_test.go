@@ -46,7 +46,7 @@ func TestManagedBlockSelectsOnlyVMsAndTheirAliases(t *testing.T) {
 		return settings
 	}
 	original := map[string]map[string]string{}
-	for _, host := range []string{"bastion", "web.corp.example", "staging", "db.staging.ovgate", "-oHostName=db.ovgate staging", "proxied", "-oHostName=192.0.2.1 database", "-oHostName=a'$(>injected)' database", "a'$(>injected)'", "$(>injected)"} {
+	for _, host := range []string{"bastion", "web.corp.example", "staging", "db.staging.ovgate", "-oHostName=db.ovgate staging", "proxied", "-oProxyCommand=staging-proxy db.ovgate", "-J bastion db.ovgate", "-oHostName=192.0.2.1 database", "-oHostName=a'$(>injected)' database", "a'$(>injected)'", "$(>injected)"} {
 		original[host] = getSettings(strings.Fields(host)...)
 	}
 	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", path, "--config", "config.yaml"); status != 0 {
