@@ -36,16 +36,12 @@ func (c *contacts) findOutage(now time.Time, clientTimeout time.Duration) time.D
 	return 0
 }
 
-// GetGatewayClientTimeout returns the --client-timeout of the session's gateway.
-func (conn *Conn) GetGatewayClientTimeout() time.Duration {
-	return cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
-}
-
 // failAfterOutage ends an opened session whose connection has broken after an outage, unless the gateway
 // may have been lost. The Reset frame with the cause is gone once the gateway has closed its socket.
 func (conn *Conn) failAfterOutage(heard *contacts) (hasFailed bool) {
 	outage := conn.measureOutage(heard)
-	timedOutAfter := heard.findOutage(time.Now(), conn.GetGatewayClientTimeout())
+	gatewayTimeout := cmp.Or(time.Duration(conn.gatewayTimeoutMillis)*time.Millisecond, DefaultClientTimeout)
+	timedOutAfter := heard.findOutage(time.Now(), gatewayTimeout)
 	if conn.Err() != nil || !conn.hasOpened() || (outage < silenceThreshold && timedOutAfter == 0) {
 		return false
 	}

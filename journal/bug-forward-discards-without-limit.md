@@ -1,4 +1,4 @@
-# `forward` discarded a guest's stream without limit
+# `forward` discards a guest's stream without limit
 
 **Found by** the independent test of the clients. 4926c63 reset the guest at its first write, and [lost the upload](bug-forward-dropped-complete-upload.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The gateway saw a live client, so its limit for orphaned sessions did not apply.
 
-**Fix.** The command resets the session once the guest has written for the gateway's client timeout without reading. A gap counts for a tenth of that at most, since it may be a pause. The tester's guest is reset after 12 s, with a timeout of 10 s.
+**Failed attempt.** In da39ea5, the command reset the session once the guest had written for the gateway's client timeout without taking more of the upload. The independent test of that fix lost an upload: with a timeout of 10 s, a guest that read 25 kB/s without a gap was reset after 111,140 of 1,000,000 bytes. The command sees progress only in steps of credit, and even the gateway sees no reads behind a zero window. The attempt was undone, since lost bytes are worse than a session that a drain's deadline or `session delete` can end.
 
-**Left.** Once the whole upload is at the gateway, the command calls `Close` and sees no more writes. A limit in the gateway would also end the delivery that the library's `Close` promises, so the command would need a way to leave in order.
+It had also missed an upload whose rest fits the gateway: the command then calls `Close` and sees no more writes.
 
-**Test.** `cli.TestDiscardingEndsOnlyIfARunningGuestDoesNotRead`.
+**Tests.** `closed_upload_has_no_timeout.py` in `test/knownbugs` shows the open bug. `scenarios.TestForwardDeliversAClosedUploadToASlowGuest` fails with the attempt.

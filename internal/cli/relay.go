@@ -88,10 +88,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		}
 		downloaded <- nil
 		// The guest may read only as fast as it can write. The loop below reports the session's error.
-		sink := &discardWriter{getUploadedSize: input.byteCount.Load, timeout: conn.GetGatewayClientTimeout()}
-		if _, err := conn.WriteTo(sink); errors.Is(err, errUploadStalled) {
-			conn.Abort()
-		}
+		_, _ = conn.WriteTo(io.Discard)
 	}()
 
 	// Each channel becomes nil once its event has been handled.

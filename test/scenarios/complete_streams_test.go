@@ -291,3 +291,28 @@ func TestCompleteDownloadOutlastsItsSession(t *testing.T) {
 		})
 	}
 }
+
+// The guest's reads free no credit for longer than the client timeout.
+func TestForwardDeliversAClosedUploadToASlowGuest(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const uploadSize, slowByteCount = 150_000, 65
+	c := startCluster(t, "--client-timeout", "10s")
+	g := createGuest(t, c, "box")
+	controlSocket(t, g.listener, limitReceiveBuffer)
+	user := dialLoopback(t, c.StartForward(g.name, guestPort))
+	server := g.accept(t)
+	_, err := user.Write(make([]byte, uploadSize))
+	// Close lingers until `forward` has acknowledged the FIN. An earlier reply would reset the upload.
+	socket := user.endpoint.(*net.TCPConn)
+	require(t, errors.Join(err, socket.SetLinger(30), socket.Close()))
+	for range slowByteCount {
+		time.Sleep(200 * time.Millisecond)
+		_, err := io.CopyN(server, server, 1)
+		require(t, err)
+	}
+	require(t, server.SetReadDeadline(time.Now().Add(time.Minute)))
+	if byteCount, err := io.Copy(io.Discard, server); err != nil || byteCount != uploadSize-slowByteCount {
+		t.Fatalf("the guest read %d further bytes with error %v, expected %d and EOF", byteCount, err, uploadSize-slowByteCount)
+	}
+}
