@@ -11,3 +11,7 @@
 **Rejected.** One timestamp for all repetitions of a SYN: probes and old duplicates cause the same ACK.
 
 **Test.** `tcp.TestHandshakeWithReorderedSYNs`. It shows the bug only on a kernel with that check.
+
+## The fix reset sessions without data
+
+**Found by** the independent test of this fix. A guest with TCP keepalive lost 39 of 60 such sessions after a pause of 8 s. Its own probe marked it as established, so the pause held the ACK, and the answer that would have released it was taken for a request socket's. Such a guest is now exempt (`TestGuestsKeepaliveIsAnsweredAfterAPauseWithoutData`).

@@ -27,7 +27,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	if c.otherSynAcks != nil {
 		c.selectOtherSynAck(&in, now)
 	}
-	if c.send.isUnconfirmed && c.mayBeFromRequestSocket(&in) {
+	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(&in) {
 		c.otherSynAcks = nil
 		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
 		return

@@ -142,3 +142,17 @@ func TestProbesForAClosedSocketMatchNoCookie(t *testing.T) {
 		checkNumbers("tickle", sequence, acknowledgment)
 	}
 }
+
+// A guest's own probe shows its socket, although it is unacceptable and confirms nothing.
+func TestGuestsKeepaliveIsAnsweredAfterAPauseWithoutData(t *testing.T) {
+	s := runHandshake(t)
+	s.inject(ack, -1, 0, nil, nil)
+	s.expect("A 0+0 ack 0")
+	s.Pause(s.now)
+	s.now += 8 * time.Second
+	s.Resume(s.now)
+	s.expect("A -2+1 ack 0")
+	s.inject(ack, 0, 0, nil, nil)
+	s.inject(ack, -1, 0, nil, nil)
+	s.expect("A 0+0 ack 0")
+}
