@@ -6,6 +6,6 @@
 
 **Cause.** A handoff omits the sequence numbers, so the new host sends four tickles for each connection. The pacing of 128 segments in 2 ms was made for one.
 
-**Fix.** Bursts of 256, the default size of a virtio ring. The last resets came after 4.3 and 4.4 s in two runs, against 5.1 s in one run before. The time still grows with the VM's sessions.
+**Attempt, undone.** With bursts of 256, the last resets came after 4.3 and 4.4 s. But `TestVerdictResetsIdleConnections`, whose connection count follows the burst size, then failed for gVisor guests in one of two runs of the whole suite, on a machine short of CPU time. 27 runs of that test alone passed with each size, so the cause is not shown.
 
-**Test.** `datapath.TestTicklePacingLeavesTimeForAHotVM`.
+**Open.** A handoff with the sequence numbers would need only one tickle for each connection.

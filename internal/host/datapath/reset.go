@@ -13,7 +13,7 @@ import (
 
 const (
 	// The guest answers each tickle ACK at once. A burst fits in its device's queue and in the reset queue.
-	TickleBurstSize     = 256
+	TickleBurstSize     = 128
 	tickleBurstInterval = 2 * time.Millisecond
 	// A RST that finds the queue full is dropped, and the next tickle ACK causes another.
 	resetQueueSize = 1024
