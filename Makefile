@@ -26,7 +26,7 @@ bench: $(if $(BENCH_BIN),,build)
 # test/knownbugs divides all cores among its scripts, so it runs alone.
 CORE_COUNT = $(shell nproc)
 test: lint
-	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 4 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
+	go test -race -timeout 30m -p $$(( $(CORE_COUNT) / 8 + 1 )) $$(go list ./... | grep -v /ovgate/test/)
 	go test -race -timeout 60m -p $$(( ($(CORE_COUNT) + 15) / 16 )) $$(go list ./test/... | grep -v /knownbugs)
 	go test -timeout 60m ./test/knownbugs
 
