@@ -12,6 +12,6 @@ The test also showed that a source which still forwards reported success for a r
 
 **What remains.** Those 30 s, and a domain whose agent has lost its files within them. Under plain QEMU and the API, the source may take the VM back at any time, and the destination never learns that it will not. See also [the key in the XML](bug-offer-key-in-xml.md).
 
-**Cost.** One more location for each libvirt migration, at which a gateway retransmits what is in flight. A `virsh migrate --xml` with the previous host's offer then needs the source's agent, like any older offer.
+**Cost.** One more location for each libvirt migration, at which a gateway retransmits what is in flight. A `virsh migrate --xml` with the previous host's offer then needed the source's agent, which [a fallback grant](bug-revoked-offer-needs-source.md) has corrected.
 
 **Test.** `TestFormerHostCannotTakeADomain` in `test/qemu`.

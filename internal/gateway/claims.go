@@ -75,6 +75,30 @@ func (inc *incarnation) answerLocationProbe(host *mesh.Peer, probe *ovgatev1.Loc
 	inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(location), Unknown: location.State == 0})
 }
 
+// keepFallbackGrant does not verify signed, which has no effect until a host presents it with a claim.
+func (inc *incarnation) keepFallbackGrant(host *mesh.Peer, signed *ovgatev1.Signed) {
+	grant, err := wire.DecodeGrant(signed)
+	if err != nil || grant.From != host.Name {
+		inc.metrics.relay.CountDrop("invalid_location")
+		return
+	}
+	var isKept bool
+	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { isKept = table.SetFallbackGrant(grant) })
+	if isKept {
+		inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_FallbackAck{FallbackAck: &ovgatev1.FallbackAck{VmId: grant.VM[:], Signature: signed.Signature}}})
+	}
+}
+
+func (inc *incarnation) answerGrantRequest(host *mesh.Peer, request *ovgatev1.GrantRequest) {
+	vm, _ := model.DecodeVMID(request.GetVmId()) // No VM has the zero ID.
+	var grant model.Grant
+	var isReleased bool
+	inc.locations.updateTable(func(table *locator.Table, now time.Duration) { grant, isReleased = table.RequestFallbackGrant(vm, now) })
+	if isReleased {
+		inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_FallbackGrant{FallbackGrant: wire.EncodeGrants(grant)[0]}})
+	}
+}
+
 func (inc *incarnation) sendLocationAck(host *mesh.Peer, ack *ovgatev1.LocationAck) {
 	inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: ack}})
 }

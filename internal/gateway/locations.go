@@ -95,6 +95,10 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 		inc.handleLocationUpdate(sender, body.LocationUpdate)
 	case *ovgatev1.MeshMessage_LocationProbe:
 		inc.answerLocationProbe(sender, body.LocationProbe)
+	case *ovgatev1.MeshMessage_FallbackGrant:
+		inc.keepFallbackGrant(sender, body.FallbackGrant)
+	case *ovgatev1.MeshMessage_GrantRequest:
+		inc.answerGrantRequest(sender, body.GrantRequest)
 	case *ovgatev1.MeshMessage_UnknownVm:
 		if vm, err := model.DecodeVMID(body.UnknownVm.VmId); err == nil {
 			inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })

@@ -22,9 +22,19 @@ func (agent followerAgent) RequestGrant(id model.VMID, runID []byte) {
 	agent.mutex.Lock()
 	owner, isRefused := agent.table.FindRefusingOwner(id)
 	agent.mutex.Unlock()
-	if isRefused {
-		agent.mesh.SendTo(owner.Endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GrantRequest{GrantRequest: &ovgatev1.GrantRequest{VmId: id[:], RunId: runID}}})
+	if !isRefused {
+		return
 	}
+	agent.mesh.SendTo(owner.Endpoint, newGrantRequest(id, runID))
+	if len(runID) > 0 {
+		for _, gateway := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
+			agent.mesh.Send(gateway, newGrantRequest(id, nil))
+		}
+	}
+}
+
+func newGrantRequest(id model.VMID, runID []byte) *ovgatev1.MeshMessage {
+	return &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GrantRequest{GrantRequest: &ovgatev1.GrantRequest{VmId: id[:], RunId: runID}}}
 }
 
 // handleGrantMessage reports whether message, from a host, is a request for a grant or its answer. It does not block.

@@ -72,6 +72,12 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 			if agent.handleLocationAck(sender, body.LocationAck) == nil {
 				return
 			}
+		case *ovgatev1.MeshMessage_FallbackAck:
+			agent.domains.HandleFallbackAck(sender.Incarnation, body.FallbackAck)
+			return
+		case *ovgatev1.MeshMessage_FallbackGrant:
+			agent.goroutines.Go(func() { agent.domains.ApplyFallbackGrant(body.FallbackGrant) })
+			return
 		case *ovgatev1.MeshMessage_AddressReply:
 			agent.handleAddressReply(body.AddressReply)
 			return

@@ -20,10 +20,24 @@ func (credentials *Credentials) SignKeyGrant(grant model.Grant) (signed *ovgatev
 	if err != nil {
 		return nil, nil, err
 	}
-	document := wire.NewGrantDocument(grant)
-	document.Key = publicKey
-	signed, err = credentials.Sign(document)
+	signed, err = credentials.SignGrantToKey(grant, publicKey)
 	return signed, privateKey.Seed(), err
+}
+
+// SignGrantToKey is SignKeyGrant for an existing key.
+func (credentials *Credentials) SignGrantToKey(grant model.Grant, key ed25519.PublicKey) (*ovgatev1.Signed, error) {
+	document := wire.NewGrantDocument(grant)
+	document.Key = key
+	return credentials.Sign(document)
+}
+
+// GetGrantKey returns the key to which signed grants its VM, or nil.
+func GetGrantKey(signed *ovgatev1.Signed) ed25519.PublicKey {
+	document := &ovgatev1.Grant{}
+	if proto.Unmarshal(signed.GetPayload(), document) != nil {
+		return nil
+	}
+	return document.Key
 }
 
 // CompleteGrant turns the results of SignKeyGrant into a grant to the host destination.

@@ -18,13 +18,7 @@ func TestFormerHostCannotTakeADomain(t *testing.T) {
 	s := startLibvirtScenario(t)
 	arrivalEpoch := s.waitForOffer(t)
 	s.migrateDomain(t, "--live")
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if vm := s.getVM(t); vm.Epoch <= arrivalEpoch {
-			time.Sleep(time.Second) // The agent waits for 30 s, and each listing starts a process.
-			return fmt.Errorf("the directory has %+v, expected an epoch above %d", vm, arrivalEpoch)
-		}
-		return nil
-	})
+	s.waitForRevocation(t, arrivalEpoch)
 	s.runScript(t, s.other.namespace, `ip tuntap add port0 mode tap vnet_hdr; ip link set port0 up`)
 	id, err := model.ParseVMID(s.vmID)
 	requireNoError(t, err)
@@ -39,4 +33,33 @@ func TestFormerHostCannotTakeADomain(t *testing.T) {
 	s.migrateDomain(t, "--live")
 	s.session.waitForEcho(t, time.Now())
 	s.requireOwner(t, s.current.host)
+}
+
+func (s *libvirtScenario) waitForRevocation(t *testing.T, arrivalEpoch uint64) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if vm := s.getVM(t); vm.Epoch <= arrivalEpoch {
+			time.Sleep(time.Second) // The agent waits for 30 s, and each listing starts a process.
+			return fmt.Errorf("the directory has %+v, expected an epoch above %d", vm, arrivalEpoch)
+		}
+		return nil
+	})
+}
+
+// TestRevokedOfferWithoutSourceAgent migrates a domain with the previous host's definition while the source's agent and the control plane are down.
+func TestRevokedOfferWithoutSourceAgent(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtScenario(t)
+	arrivalEpoch := s.waitForOffer(t)
+	path := s.current.writeXML(t, s.current.runVirsh(t, "dumpxml", "--migratable", domainName))
+	s.migrateDomain(t, "--live", "--xml", path)
+	s.waitForRevocation(t, arrivalEpoch)
+	killProcess(t, s.current.agentPID)
+	killProcess(t, s.controlPID)
+	s.migrateDomain(t, "--live", "--xml", path)
+	start := time.Now()
+	s.session.waitForEcho(t, start)
+	t.Logf("echo %s after the migration", time.Since(start).Round(time.Millisecond))
+	s.startControl(t)
+	s.current.waitForListing(t, "running")
 }

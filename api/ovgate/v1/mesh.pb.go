@@ -111,6 +111,8 @@ type MeshMessage struct {
 	//	*MeshMessage_AbandonedDomain
 	//	*MeshMessage_GuestQuery
 	//	*MeshMessage_GuestReply
+	//	*MeshMessage_FallbackGrant
+	//	*MeshMessage_FallbackAck
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -414,6 +416,24 @@ func (x *MeshMessage) GetGuestReply() *GuestReply {
 	return nil
 }
 
+func (x *MeshMessage) GetFallbackGrant() *Signed {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_FallbackGrant); ok {
+			return x.FallbackGrant
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetFallbackAck() *FallbackAck {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_FallbackAck); ok {
+			return x.FallbackAck
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -537,6 +557,16 @@ type MeshMessage_GuestReply struct {
 	GuestReply *GuestReply `protobuf:"bytes,66,opt,name=guest_reply,json=guestReply,proto3,oneof"`
 }
 
+type MeshMessage_FallbackGrant struct {
+	// The owner's signed Grant of a libvirt domain to the spare key of the previous host's offer. The owner sends it to
+	// each gateway, which answers a GrantRequest with it only while the owner does not confirm its location.
+	FallbackGrant *Signed `protobuf:"bytes,67,opt,name=fallback_grant,json=fallbackGrant,proto3,oneof"`
+}
+
+type MeshMessage_FallbackAck struct {
+	FallbackAck *FallbackAck `protobuf:"bytes,68,opt,name=fallback_ack,json=fallbackAck,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -594,6 +624,10 @@ func (*MeshMessage_AbandonedDomain) isMeshMessage_Body() {}
 func (*MeshMessage_GuestQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_GuestReply) isMeshMessage_Body() {}
+
+func (*MeshMessage_FallbackGrant) isMeshMessage_Body() {}
+
+func (*MeshMessage_FallbackAck) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1442,6 +1476,7 @@ func (x *DomainConnections) GetFirst() bool {
 }
 
 // GrantRequest goes from a host that runs a guest, but whose location is refused, to the VM's recorded owner.
+// For a libvirt domain it also goes to the gateways, without run_id.
 type GrantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
@@ -1495,6 +1530,59 @@ func (x *GrantRequest) GetRunId() []byte {
 	return nil
 }
 
+// FallbackAck states that a gateway keeps the fallback_grant with the given signature.
+type FallbackAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FallbackAck) Reset() {
+	*x = FallbackAck{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FallbackAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FallbackAck) ProtoMessage() {}
+
+func (x *FallbackAck) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
+func (*FallbackAck) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FallbackAck) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *FallbackAck) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // GuestQuery goes from the source of a QEMU migration to its destination, before the source deletes the VM.
 type GuestQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,7 +1596,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1608,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1621,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -1569,7 +1657,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1669,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1682,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -1623,7 +1711,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1723,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1736,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1678,7 +1766,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1778,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1791,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1740,7 +1828,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1840,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1853,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1799,7 +1887,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1899,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1912,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1844,7 +1932,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1944,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1957,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -1896,7 +1984,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1996,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2009,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -1956,7 +2044,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xf6\x0e\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xef\x0f\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -1990,7 +2078,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vguest_query\x18A \x01(\v2\x15.ovgate.v1.GuestQueryH\x00R\n" +
 	"guestQuery\x128\n" +
 	"\vguest_reply\x18B \x01(\v2\x15.ovgate.v1.GuestReplyH\x00R\n" +
-	"guestReplyB\x06\n" +
+	"guestReply\x12:\n" +
+	"\x0efallback_grant\x18C \x01(\v2\x11.ovgate.v1.SignedH\x00R\rfallbackGrant\x12;\n" +
+	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAckB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -2041,7 +2131,10 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\":\n" +
 	"\fGrantRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\fR\x05runId\"M\n" +
+	"\x06run_id\x18\x02 \x01(\fR\x05runId\"@\n" +
+	"\vFallbackAck\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"M\n" +
 	"\n" +
 	"GuestQuery\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
@@ -2091,7 +2184,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
@@ -2112,18 +2205,19 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*AbandonedDomain)(nil),     // 16: ovgate.v1.AbandonedDomain
 	(*DomainConnections)(nil),   // 17: ovgate.v1.DomainConnections
 	(*GrantRequest)(nil),        // 18: ovgate.v1.GrantRequest
-	(*GuestQuery)(nil),          // 19: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 20: ovgate.v1.GuestReply
-	(*SilenceQuery)(nil),        // 21: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 22: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 23: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 24: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 25: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 26: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 27: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 28: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 29: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 30: ovgate.v1.Location
+	(*FallbackAck)(nil),         // 19: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 20: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 21: ovgate.v1.GuestReply
+	(*SilenceQuery)(nil),        // 22: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 23: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 24: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 25: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 26: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 27: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 28: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 29: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 30: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 31: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -2131,42 +2225,44 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	21, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	22, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	24, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	27, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	25, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	26, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	22, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	23, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	25, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	28, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	26, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	27, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	28, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	29, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	23, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	29, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	30, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	24, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	27, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	28, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
 	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
 	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
 	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
 	17, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
 	18, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	27, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	28, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
 	16, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	19, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	20, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	27, // 29: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	27, // 30: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	30, // 31: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 32: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	30, // 33: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	30, // 34: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	27, // 35: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	20, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	21, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	28, // 29: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	19, // 30: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	28, // 31: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	28, // 32: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	31, // 33: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 34: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	31, // 35: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	31, // 36: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	28, // 37: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -2206,6 +2302,8 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_AbandonedDomain)(nil),
 		(*MeshMessage_GuestQuery)(nil),
 		(*MeshMessage_GuestReply)(nil),
+		(*MeshMessage_FallbackGrant)(nil),
+		(*MeshMessage_FallbackAck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2213,7 +2311,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

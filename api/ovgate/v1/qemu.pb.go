@@ -571,8 +571,12 @@ type DomainRecord struct {
 	SpareGrant *Signed `protobuf:"bytes,5,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
 	// The process was restored from a saved state, and its guest has not been seen to run.
 	RestoredPaused bool `protobuf:"varint,6,opt,name=restored_paused,json=restoredPaused,proto3" json:"restored_paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The DomainOffer.spare_key_seed of spare_grant.
+	SpareKeySeed []byte `protobuf:"bytes,7,opt,name=spare_key_seed,json=spareKeySeed,proto3" json:"spare_key_seed,omitempty"`
+	// This host has stated an epoch above that of spare_grant.
+	SpareGrantRevoked bool `protobuf:"varint,8,opt,name=spare_grant_revoked,json=spareGrantRevoked,proto3" json:"spare_grant_revoked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DomainRecord) Reset() {
@@ -643,6 +647,20 @@ func (x *DomainRecord) GetSpareGrant() *Signed {
 func (x *DomainRecord) GetRestoredPaused() bool {
 	if x != nil {
 		return x.RestoredPaused
+	}
+	return false
+}
+
+func (x *DomainRecord) GetSpareKeySeed() []byte {
+	if x != nil {
+		return x.SpareKeySeed
+	}
+	return nil
+}
+
+func (x *DomainRecord) GetSpareGrantRevoked() bool {
+	if x != nil {
+		return x.SpareGrantRevoked
 	}
 	return false
 }
@@ -852,7 +870,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
-	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xef\x01\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xc5\x02\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -862,7 +880,9 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"interfaces\x122\n" +
 	"\vspare_grant\x18\x05 \x01(\v2\x11.ovgate.v1.SignedR\n" +
 	"spareGrant\x12'\n" +
-	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\"E\n" +
+	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\x12$\n" +
+	"\x0espare_key_seed\x18\a \x01(\fR\fspareKeySeed\x12.\n" +
+	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\"E\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x02\n" +

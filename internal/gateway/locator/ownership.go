@@ -23,6 +23,7 @@ func (table *Table) ApplyClaim(claim model.Claim, registry model.HostRegistry, n
 	}
 	if err == nil {
 		table.applyFromHost(claim.Sender, ownership.Location, now)
+		table.withholdFallbackGrant(claim)
 	}
 	return err
 }

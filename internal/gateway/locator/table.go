@@ -81,8 +81,9 @@ type Table struct {
 	effects     Effects
 	hostTimeout time.Duration
 
-	entries map[model.VMID]*entry
-	chains  map[model.VMID]model.Chain
+	entries   map[model.VMID]*entry
+	chains    map[model.VMID]model.Chain
+	fallbacks map[model.VMID]*fallback
 	// used holds the entries with users. watched holds those among them that need probes.
 	used, watched map[model.VMID]*entry
 	tombstones    []tombstone
@@ -101,6 +102,7 @@ func NewTable(effects Effects, hostTimeout time.Duration) *Table {
 		entries:     map[model.VMID]*entry{},
 		deletions:   map[model.VMID]deletion{},
 		chains:      map[model.VMID]model.Chain{},
+		fallbacks:   map[model.VMID]*fallback{},
 		used:        map[model.VMID]*entry{},
 		watched:     map[model.VMID]*entry{},
 	}
@@ -293,6 +295,7 @@ func (table *Table) Tick(now time.Duration) {
 		if deleted, isDeleted := table.deletions[expired.vm]; isDeleted && deleted.deletedAt == expired.deletedAt {
 			delete(table.entries, expired.vm)
 			delete(table.chains, expired.vm)
+			delete(table.fallbacks, expired.vm)
 			delete(table.deletions, expired.vm)
 		}
 		table.tombstones = table.tombstones[1:]

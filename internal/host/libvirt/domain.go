@@ -47,6 +47,8 @@ type domain struct {
 	// abandonment is the last statement of a destination since the last migration began, or nil.
 	abandonment atomic.Pointer[abandonment]
 	problem     atomic.Pointer[string]
+	// fallback is nil without one. Only the goroutine replaces it, under Manager.mutex.
+	fallback *fallbackGrant
 
 	// The other fields belong to the goroutine.
 	description  description

@@ -77,7 +77,7 @@ func (d *domain) followOffer() error {
 		return err
 	}
 	record.Epoch = max(transfer.ReservedEpoch, transfer.Epoch)
-	record.Domain.Inherited = true
+	record.Domain.Inherited, record.Domain.SpareKeySeed = true, offer.SpareKeySeed
 	return d.followProcess(record)
 }
 

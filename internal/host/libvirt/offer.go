@@ -47,7 +47,7 @@ func (d *domain) planOffer(follower *qemu.Follower) (*ovgatev1.DomainOffer, offe
 		return nil, offerContent{}, err
 	}
 	transfer.ReservedEpoch = uint64(epochs.Reserved)
-	if spare := record.Domain.SpareGrant; spare != nil {
+	if spare := record.Domain.SpareGrant; spare != nil && !record.Domain.SpareGrantRevoked {
 		// This host may learn too late that it needs that grant, which then connects the next host to the recorded owner.
 		transfer.Grants = append(transfer.Grants, spare)
 	}
@@ -78,7 +78,8 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 		return err
 	}
 	if content == d.written.content && bytes.Equal(d.description.offer.GetKeySeed(), d.written.keySeed) {
-		if err := follower.ApplySpareGrant(); err != nil || time.Since(d.written.time) < revocationDelay {
+		hasFallback := d.sendFallbackGrant(time.Now())
+		if err := follower.ApplySpareGrant(); err != nil || !hasFallback || time.Since(d.written.time) < revocationDelay {
 			return err
 		}
 		return follower.RevokePreviousOffer()
@@ -105,6 +106,9 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	}
 	// A failed migration may leave the guest paused here and running on the destination.
 	if current, err := readStatus(client, d.uuid); err != nil || !current.isSettled() {
+		return err
+	}
+	if err := d.signFallbackGrant(follower.GetRecord().Domain.SpareGrant, content); err != nil {
 		return err
 	}
 	if content.epochs.Running > model.Epoch(follower.GetRecord().ReservedEpoch) {

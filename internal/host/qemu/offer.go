@@ -146,7 +146,7 @@ func (f *Follower) CommitStandingOffer(epochs Epochs, guestMAC string) error {
 // replaced that offer and knows that the guest is here, so the other host had it earlier.
 func (f *Follower) ApplySpareGrant() error {
 	return f.runCommand(func() error {
-		if f.record.Domain.SpareGrant == nil {
+		if f.record.Domain.SpareGrant == nil || f.record.Domain.SpareGrantRevoked {
 			return nil
 		}
 		spare, err := wire.DecodeGrant(f.record.Domain.SpareGrant)
@@ -167,11 +167,11 @@ func (f *Follower) ApplySpareGrant() error {
 func (f *Follower) RevokePreviousOffer() error {
 	return f.runCommand(func() error {
 		entry := f.agent.GetEntry(f.ID)
-		if f.record.Domain.SpareGrant == nil || f.record.Destination != nil || !entry.Accepted || entry.Location.State != model.StateRunning {
+		if f.record.Domain.SpareGrant == nil || f.record.Domain.SpareGrantRevoked || f.record.Destination != nil || !entry.Accepted || entry.Location.State != model.StateRunning {
 			return nil
 		}
 		epoch := entry.Location.Epoch + placement.SpareEpochOffset + 1
-		if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Epoch, record.Domain.SpareGrant = uint64(epoch), nil }); err != nil {
+		if err := f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Epoch, record.Domain.SpareGrantRevoked = uint64(epoch), true }); err != nil {
 			return err
 		}
 		return f.agent.UpdateTable(func(table *placement.Table, now time.Time) error {
