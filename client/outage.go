@@ -18,13 +18,22 @@ type contacts struct {
 	latest time.Time
 	// previousGap is the silence before latest. Its frames may have waited in the socket or the network.
 	previousGap time.Duration
+	// latestClock is the value of readClock at latest. previousSuspend is the suspended part of previousGap.
+	latestClock, previousSuspend time.Duration
 }
 
-func newContacts(now time.Time) contacts { return contacts{latest: now.Round(0)} }
+func newContacts(now time.Time) contacts {
+	return contacts{latest: now.Round(0), latestClock: readClock()}
+}
 
 func (c *contacts) recordContact(now time.Time) {
-	c.previousGap = now.Sub(c.latest)
-	c.latest = now.Round(0)
+	c.previousGap, c.previousSuspend = now.Sub(c.latest), c.measureSuspend(now)
+	c.latest, c.latestClock = now.Round(0), readClock()
+}
+
+// measureSuspend returns the time since the latest contact that only the wall clock has counted.
+func (c *contacts) measureSuspend(now time.Time) time.Duration {
+	return now.Sub(c.latest) - (readClock() - c.latestClock)
 }
 
 // findOutage returns the length of a recent silence after which a gateway with clientTimeout may
@@ -65,7 +74,8 @@ func (conn *Conn) failAfterOutage(heard *contacts) (hasFailed bool) {
 func (conn *Conn) measureOutage(heard *contacts) time.Duration {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	outage := heard.findOutage(time.Now(), 0) - conn.getSubscribedInterval()
+	now := time.Now()
+	outage := max(heard.findOutage(now, 0)-conn.getSubscribedInterval(), heard.previousSuspend, heard.measureSuspend(now))
 	if conn.heartbeatSource == heartbeatsInDatagrams {
 		return outage
 	}

@@ -91,16 +91,21 @@ func TestFrameAfterASilenceDrawsAProbe(t *testing.T) {
 	}
 }
 
-// Only an outage makes a session ask for the cause of its end. As the README's known issues say, the shorter suspend does not count as one.
-func TestKnownBugShortSuspendIsNoOutage(t *testing.T) {
+// Only an outage makes a session ask for the cause of its end.
+func TestShortSuspendIsAnOutage(t *testing.T) {
 	t.Parallel()
-	for suspend, isExpectedOutage := range map[time.Duration]bool{20 * time.Second: false, time.Minute: true} {
-		conn := &Conn{monitor: &monitor{options: Options{ClientTimeout: DefaultClientTimeout}}, heartbeatSource: heartbeatsInDatagrams}
-		conn.gatewayTimeoutMillis = uint32(DefaultClientTimeout.Milliseconds())
-		// A suspend advances only the wall clock.
-		heard := newContacts(time.Now().Add(-suspend))
-		if outage := conn.measureOutage(&heard); (outage >= silenceThreshold) != isExpectedOutage {
-			t.Errorf("a suspend of %v counts as an outage of %v; if the bug is fixed, update the known issues", suspend, outage)
+	for suspend, isExpectedOutage := range map[time.Duration]bool{0: false, 6 * time.Second: true, 20 * time.Second: true, time.Minute: true} {
+		for _, hasLateFrame := range []bool{false, true} {
+			conn := &Conn{monitor: &monitor{options: Options{ClientTimeout: DefaultClientTimeout}}, heartbeatSource: heartbeatsInDatagrams}
+			conn.gatewayTimeoutMillis = uint32(DefaultClientTimeout.Milliseconds())
+			// A suspend advances only the wall clock.
+			heard := newContacts(time.Now().Add(-suspend))
+			if hasLateFrame {
+				heard.recordContact(time.Now())
+			}
+			if outage := conn.measureOutage(&heard); (outage >= silenceThreshold) != isExpectedOutage {
+				t.Errorf("a suspend of %v counts as an outage of %v (frame after it: %t)", suspend, outage, hasLateFrame)
+			}
 		}
 	}
 }

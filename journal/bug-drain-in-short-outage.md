@@ -8,6 +8,6 @@
 
 **Cost.** An unreachable client holds up a drain for 5 s after its deadline instead of 1 s. If a gateway freezes and is killed just before its verdict, each session sends one further query.
 
-**Still open.** A suspend stops the clock that measures the silence of a subscribed session, so one below 40 s can still give `gateway_lost`.
+**Second fix.** A suspend stops the clock that measures the silence of a subscribed session, so one below 40 s still gave `gateway_lost`. The difference between the wall clock and the monotonic one now counts as an outage. A forward step of the wall clock costs one query if the connection breaks just after it. No real machine was suspended: the test moves the wall clock's reading.
 
-**Test.** `failures.TestClientLearnsOfADrainDuringAShortOutage`.
+**Tests.** `failures.TestClientLearnsOfADrainDuringAShortOutage` and `client.TestShortSuspendIsAnOutage`.
