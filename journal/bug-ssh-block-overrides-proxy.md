@@ -12,6 +12,6 @@ The independent test of this fix found that `VM.ovgate` with a proxy on the comm
 
 **Cost.** A `ProxyCommand` under `Host *` applies to aliases again, as in 4926c63; the test had expected the opposite. `VM.ovgate` takes up to two more checks.
 
-**Left.** Other systems do not pass the options. `Match exec` needs a working `SHELL`, and `Match final` is [worse](bug-ssh-block-changes-other-hosts.md).
+**Left.** macOS gets the options from `kern.procargs2`. That compiles, and `TestProcargsYieldOnlyTheArguments` checks the parser, but no Mac was available to run it. Other systems do not pass the options. `Match exec` needs a working `SHELL`, and `Match final` is [worse](bug-ssh-block-changes-other-hosts.md).
 
 **Tests.** `TestManagedBlockSelectsOnlyVMsAndTheirAliases`, `TestSecondPassLeavesAnAliasWithAProxyAlone` and `TestIncludedBlockFindsTheAliasesOfTheSelectedFile` in `internal/cli`.

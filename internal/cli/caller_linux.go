@@ -1,29 +1,21 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
 )
 
-// readCallerArguments returns the arguments of the parent process, or of its parent if that is "SHELL -c".
-// It returns none if /proc does not show them.
-func readCallerArguments() []string {
-	processID := strconv.Itoa(os.Getppid())
-	arguments := readProcessArguments(processID)
-	if len(arguments) != 2 || arguments[0] != "-c" {
-		return arguments
-	}
-	status, _ := os.ReadFile("/proc/" + processID + "/status")
+func readParentID(processID int) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
 	_, rest, _ := strings.Cut(string(status), "\nPPid:\t")
-	processID, _, _ = strings.Cut(rest, "\n")
-	if processID == "" {
-		return nil
-	}
-	return readProcessArguments(processID)
+	field, _, _ := strings.Cut(rest, "\n")
+	parentID, _ := strconv.Atoi(field)
+	return parentID
 }
 
-func readProcessArguments(processID string) []string {
-	commandLine, _ := os.ReadFile("/proc/" + processID + "/cmdline")
+func readProcessArguments(processID int) []string {
+	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", processID))
 	return strings.Split(strings.TrimSuffix(string(commandLine), "\x00"), "\x00")[1:]
 }

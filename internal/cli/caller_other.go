@@ -1,6 +1,8 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package cli
 
-// readCallerArguments is implemented only for Linux.
-func readCallerArguments() []string { return nil }
+// Only the processes of Linux and macOS are read.
+
+func readParentID(int) int              { return 0 }
+func readProcessArguments(int) []string { return nil }
