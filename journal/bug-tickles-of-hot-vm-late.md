@@ -6,6 +6,12 @@
 
 **Cause.** A handoff omits the sequence numbers, so the new host sends four tickles for each connection. The pacing of 128 segments in 2 ms was made for one.
 
-**Attempt, undone.** With bursts of 256, the last resets came after 4.3 and 4.4 s. But `TestVerdictResetsIdleConnections`, whose connection count follows the burst size, then failed for gVisor guests in one of two runs of the whole suite, on a machine short of CPU time. 27 runs of that test alone passed with each size, so the cause is not shown.
+**Attempt, undone.** With bursts of 256, the last resets came after 4.3 and 4.4 s. But `TestVerdictResetsIdleConnections`, whose connection count follows the burst size, then failed for gVisor guests in one of two runs of the whole suite, on a machine short of CPU time. That was [another bug](bug-slow-guest-outlasts-tickles.md).
 
-**Open.** A handoff with the sequence numbers would need only one tickle for each connection.
+**Rejected.** Sequence numbers in the handoff would change its format, and help neither after a restart of the agent nor with QEMU, which has no handoff.
+
+**Fix.** Each of the four tickles has its own pass over the connections, and a socket that has answered gets no further one. Its answer also gives the later rounds their numbers. The last resets came after 3.6 and 3.8 s, against 5.0 s before and 3.7 s with 4926c63 (one run each). With a restart of the agent in place of the migration, they came after 4.6 s.
+
+**Limit.** A guest whose firewall passes only one of the four needs more passes, so the time per connection is higher there. That was not measured with 18,000 sessions.
+
+**Test.** `datapath.TestOnlyASocketsAnswerSparesTheOtherTickles`.

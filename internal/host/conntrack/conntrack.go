@@ -66,6 +66,10 @@ type entry struct {
 	resetCount uint8
 	// hasUnansweredACK is set if the last tickle was an ACK, and no usable answer has followed.
 	hasUnansweredACK bool
+	// isAwaitingSocket lasts from a tickle until the guest's next segment other than a RST.
+	isAwaitingSocket bool
+	// hasSocketAnswer is set once TrackSocketAnswer has had a segment of the dead connection's socket.
+	hasSocketAnswer bool
 	// isClosing lasts from the guest's FIN, or a retransmission after it, until the gateway's next packet.
 	isClosing bool
 	// isReset is set once this host has seen the gateway's RST.
@@ -183,6 +187,7 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 		return previous.incarnation, true
 	}
 	next.hasUnansweredACK = false
+	next.isAwaitingSocket = next.isAwaitingSocket && flags.Contains(header.TCPFlagRst)
 	if !isDead {
 		next.idleCount = 0
 	}
@@ -258,6 +263,7 @@ func (table *Table) Sweep() (tickles []Tickle) {
 		if value.resetCount > 0 {
 			tickles = append(tickles, value.takeTickle(key))
 		} else if value.idleCount > idleSweepCount {
+			value.isAwaitingSocket = true
 			tickles = append(tickles, Tickle{Key: key})
 		}
 		table.entries[key] = value

@@ -47,6 +47,22 @@ func (table *Table) GetTickleNumbers(key Key) (sequence, ack seqnum.Value, isKno
 	return sequence - tickleDistance, ack, value.isDead() && value.hasGatewayNumbers
 }
 
+// TrackSocketAnswer takes a guest's segment on a dead connection, and reports whether it is the socket's first.
+// That one gives later tickles their numbers, and restarts the rounds of ListResets: a slow guest may
+// answer after the last round, and the RST for its answer may be lost.
+func (table *Table) TrackSocketAnswer(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (isFirst bool) {
+	value := table.entries[key]
+	if !value.isDead() || value.isDisowned() || value.hasSocketAnswer || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
+		return false
+	}
+	value.hasSocketAnswer, value.resetCount = true, 1
+	if !value.hasGatewayNumbers {
+		value.gatewaySequence, value.gatewayAck, value.hasGatewayNumbers = ack, sequence, true
+	}
+	table.entries[key] = value
+	return true
+}
+
 // TrackStrayReset reports whether a guest's segment on a live connection is a RST that need not come
 // from the socket. A NAT or a firewall sends one for a tickle or an old duplicate that is outside its
 // window. The owner does not pass such a segment to TrackOutbound.

@@ -36,9 +36,12 @@ type Tickle struct {
 // a SYN while it may be in its handshake, where the guest would answer an ACK with a RST and yet keep the connection.
 func (value *entry) takeTickle(key Key) Tickle {
 	isSYN := value.hasUnansweredACK || (value.isDead() && value.flags&flagHandshake != 0)
-	value.hasUnansweredACK = !isSYN
+	value.hasUnansweredACK, value.isAwaitingSocket = !isSYN, true
 	return Tickle{Key: key, IsSYN: isSYN}
 }
+
+// IsAwaitingSocket reports whether the connection's last Tickle has had no answer other than a RST.
+func (table *Table) IsAwaitingSocket(key Key) bool { return table.entries[key].isAwaitingSocket }
 
 // ListResets marks the connections of dead incarnations, and returns the tickles that are due. The
 // owner answers the guest's ACK with a RST. The guest's answer to a later SYN confirms the reset

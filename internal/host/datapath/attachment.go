@@ -28,6 +28,8 @@ type Attachment struct {
 	// checkedVerdictCount and resetAt belong to runResetter.
 	checkedVerdictCount uint64
 	resetAt             time.Time
+	// hasSocketAnswer asks runResetter for another round.
+	hasSocketAnswer atomic.Bool
 
 	// deliveryMutex serializes the writes to device, which is nil after disconnect.
 	deliveryMutex sync.Mutex

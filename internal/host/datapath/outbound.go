@@ -196,6 +196,9 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 		batch.liveKey = key
 		batch.isAckNew = batch.attached.connections.TrackGuestAck(key, ack)
 		batch.isCaching, batch.isRetransmission = batch.attached.shouldCacheLocked(key, outbound)
+	} else if batch.attached.connections.TrackSocketAnswer(key, flags, seqnum.Value(outbound.TCP.SequenceNumber()), ack) {
+		batch.attached.hasSocketAnswer.Store(true)
+		batch.attached.plane.resetterSignal.Notify()
 	}
 	return isDead
 }

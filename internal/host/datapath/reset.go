@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -112,6 +113,9 @@ func (plane *Plane) runResetter(ctx context.Context) {
 
 // runResetRound does nothing unless a round is due or verdictCount has changed.
 func (attached *Attachment) runResetRound(ctx context.Context, verdictCount uint64) {
+	if attached.hasSocketAnswer.Swap(false) && attached.resetAt.IsZero() {
+		attached.resetAt = time.Now().Add(conntrack.ResetInterval)
+	}
 	isNew := attached.checkedVerdictCount != verdictCount
 	isDue := !attached.resetAt.IsZero() && !time.Now().Before(attached.resetAt)
 	if !isNew && !isDue {
@@ -134,40 +138,58 @@ func (attached *Attachment) runResetRound(ctx context.Context, verdictCount uint
 // sendTickles sends the guest a segment with an unacceptable sequence number for each connection. The
 // guest answers with an ACK that holds its expected sequence number, unless it has no such connection.
 func (attached *Attachment) sendTickles(ctx context.Context, tickles []conntrack.Tickle) {
-	var segments []packet.EmptySegment
-	for len(tickles) > 0 {
-		if len(segments) > 0 && !wait.Sleep(ctx, tickleBurstInterval) {
-			return
+	var burst []packet.EmptySegment
+	deliverBurst := func() {
+		attached.deliverSegments(burst)
+		attached.plane.metrics.tickles.Add(float64(len(burst)))
+		burst = burst[:0]
+	}
+	for segment := range attached.generateTickleSegments(tickles) {
+		if burst = append(burst, segment); len(burst) == TickleBurstSize {
+			if deliverBurst(); !wait.Sleep(ctx, tickleBurstInterval) {
+				return
+			}
 		}
-		segments = segments[:0]
-		for ; len(tickles) > 0 && len(segments) < TickleBurstSize; tickles = tickles[1:] {
-			segments = attached.appendTickleSegments(segments, tickles[0])
-		}
-		attached.deliverSegments(segments)
-		attached.plane.metrics.tickles.Add(float64(len(segments)))
+	}
+	if len(burst) > 0 {
+		deliverBurst()
 	}
 }
 
-// appendTickleSegments puts an ACK before each SYN, because a SYN proxy answers the SYN in place of the socket.
-func (attached *Attachment) appendTickleSegments(segments []packet.EmptySegment, tickle conntrack.Tickle) []packet.EmptySegment {
-	attached.mutex.Lock()
-	sequence, ack, isKnown := attached.connections.GetTickleNumbers(tickle.Key)
-	attached.mutex.Unlock()
-	random := packet.NewTickle(tickle.Gateway, attached.address, tickle.GatewayPort, tickle.GuestPort)
-	segment := random
-	if isKnown {
-		segment.Sequence, segment.Acknowledgment = uint32(sequence), uint32(ack)
-		segments = append(segments, segment)
-	} else {
-		// In one of these four, both numbers are old. Netfilter passes that one since Linux 6.1.
+// generateTickleSegments yields up to four ACKs for a connection whose numbers are unknown. In one of
+// them both numbers are old, which netfilter passes since Linux 6.1. Each has its own pass over
+// tickles, so that a socket's answer spares the later ones. The SYNs are last, because a SYN proxy
+// answers them in place of the socket.
+func (attached *Attachment) generateTickleSegments(tickles []conntrack.Tickle) iter.Seq[packet.EmptySegment] {
+	randomACKs := make([]packet.EmptySegment, len(tickles))
+	for index, tickle := range tickles {
+		randomACKs[index] = packet.NewTickle(tickle.Gateway, attached.address, tickle.GatewayPort, tickle.GuestPort)
+	}
+	return func(yield func(packet.EmptySegment) bool) {
 		for quadrant := range uint32(4) {
-			segment.Sequence, segment.Acknowledgment = random.Sequence+(quadrant&1)<<31, random.Acknowledgment+(quadrant>>1)<<31
-			segments = append(segments, segment)
+			for index, segment := range randomACKs {
+				if attached.setTickleNumbers(&segment, tickles[index].Key, quadrant) && !yield(segment) {
+					return
+				}
+			}
+		}
+		for index, segment := range randomACKs {
+			if segment.Flags = header.TCPFlagSyn; tickles[index].IsSYN && !yield(segment) {
+				return
+			}
 		}
 	}
-	if tickle.IsSYN {
-		random.Flags = header.TCPFlagSyn
-		segments = append(segments, random)
+}
+
+// setTickleNumbers takes a segment with random numbers, and reports whether it is needed in the pass for quadrant.
+func (attached *Attachment) setTickleNumbers(segment *packet.EmptySegment, key conntrack.Key, quadrant uint32) (isNeeded bool) {
+	attached.mutex.Lock()
+	defer attached.mutex.Unlock()
+	if sequence, ack, isKnown := attached.connections.GetTickleNumbers(key); isKnown {
+		segment.Sequence, segment.Acknowledgment = uint32(sequence), uint32(ack)
+		return quadrant == 0
 	}
-	return segments
+	segment.Sequence += (quadrant & 1) << 31
+	segment.Acknowledgment += (quadrant >> 1) << 31
+	return quadrant == 0 || attached.connections.IsAwaitingSocket(key)
 }
