@@ -6,6 +6,10 @@
 
 **Cause.** `ownsOffer` recognizes a start by libvirt's reason for the state. "paused (user)" is also that of a suspended guest that has migrated away and back while no agent replaced its offer, and whose sessions must continue.
 
-**Fix.** The event of a start says whether it is a boot. The agent ignores another process's offer in the process that this event names. `TestPausedStartAfterCrash` in `test/qemu` tests it.
+**First fix.** The event of a start says whether it is a boot. That left every start whose event the agent missed, and libvirt's API shows no difference afterwards.
 
-**What remains.** A start whose event the agent misses, or that it reads before the event. libvirt then shows no difference to that migration: the statistics of a completed job end with the daemon, and a monitor command taints the domain. Removing the offer from the persistent definition would help, but the agent changes no definition. `hosts/paused_start_keeps_id.py` in `test/knownbugs` shows it.
+**Fix.** QEMU's command line does: libvirt passes `-incoming` to every process that receives a guest. The agent ignores another process's offer in a process without it, and no longer needs the event.
+
+**Cost.** One read of `/proc/PID/cmdline` for each read of a domain.
+
+**Test.** `TestPausedStartAfterCrash` in `test/qemu`.

@@ -148,4 +148,13 @@ func TestPausedStartAfterCrash(t *testing.T) {
 	v.waitForLog(t, ".log", "libvirt is connected", connectionCount+1)
 	v.runVirsh(t, "create", "--paused", path)
 	s.waitForState(t, "paused")
+
+	// The agent also misses the event of the start.
+	s.waitForOffer(t)
+	path = v.writeXML(t, v.runVirsh(t, "dumpxml", domainName))
+	killProcess(t, v.agentPID)
+	v.runVirsh(t, "destroy", domainName)
+	v.runVirsh(t, "create", "--paused", path)
+	v.startAgent(t)
+	s.waitForState(t, "paused")
 }

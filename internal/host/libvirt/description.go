@@ -133,8 +133,10 @@ type description struct {
 	name         string
 	pid          int
 	processStart string
-	offer        *ovgatev1.DomainOffer
-	interfaces   []*ovgatev1.GuestInterface
+	// isBooted is set for a process that has received no guest state, from either a migration or a saved image.
+	isBooted   bool
+	offer      *ovgatev1.DomainOffer
+	interfaces []*ovgatev1.GuestInterface
 	// interfaceErr explains why interfaces is empty.
 	interfaceErr error
 	// definedInterfaces includes those without a TAP device.
@@ -158,7 +160,7 @@ func (described description) ownsOffer(id uuid.UUID) bool {
 		{golibvirt.DomainRunning, int32(golibvirt.DomainRunningFromSnapshot)},
 	}
 	isSameProcess := described.offer.GetProcessStart() == described.processStart
-	return described.offer.GetUuid() == id.String() && (isSameProcess || !slices.Contains(startStatuses, described.status))
+	return described.offer.GetUuid() == id.String() && (isSameProcess || (!described.isBooted && !slices.Contains(startStatuses, described.status)))
 }
 
 // getMAC returns the likeliest MAC address for the VM's IP address. The guest's frames correct it.
@@ -222,6 +224,9 @@ func (manager *Manager) describeDomain(id uuid.UUID) (description, error) {
 	if described.pid, described.processStart, err = manager.findProcess(before.Name); err != nil {
 		return description{}, err
 	}
+	// Before its exec, the process has the daemon's arguments, and so no -uuid.
+	arguments := process.ReadArguments(described.pid)
+	described.isBooted = slices.Contains(arguments, "-uuid") && !slices.Contains(arguments, "-incoming")
 	// The names of devices and PID files are reused, and a second read shows that they were this domain's throughout.
 	after, err := readDefinition(client, id)
 	if err != nil {

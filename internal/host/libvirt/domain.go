@@ -42,8 +42,6 @@ type domain struct {
 	follower atomic.Pointer[qemu.Follower]
 	// eventCause holds the exitCause of the last Stopped event, until the goroutine takes it.
 	eventCause atomic.Int32
-	// bootedID is the description.id in this connection's last event of a boot, or 0.
-	bootedID atomic.Int32
 	// abandonment is the last statement of a destination since the last migration began, or nil.
 	abandonment atomic.Pointer[abandonment]
 	problem     atomic.Pointer[string]
@@ -82,10 +80,6 @@ func (d *domain) setFollowerState(state qemu.State) {
 // handleLifecycleEvent runs on the goroutine that reads events, since that of the domain may be waiting for libvirt.
 func (d *domain) handleLifecycleEvent(event golibvirt.DomainEventLifecycleMsg) {
 	switch golibvirt.DomainEventType(event.Event) {
-	case golibvirt.DomainEventStarted:
-		if golibvirt.DomainEventStartedDetailType(event.Detail) == golibvirt.DomainEventStartedBooted {
-			d.bootedID.Store(event.Dom.ID)
-		}
 	case golibvirt.DomainEventSuspended:
 		d.setFollowerState(qemu.StateStopped)
 		if follower := d.follower.Load(); follower != nil && golibvirt.DomainEventSuspendedDetailType(event.Detail) == golibvirt.DomainEventSuspendedPostcopy {
@@ -143,7 +137,6 @@ func (d *domain) reconcile() error {
 		d.isChanged.Store(false)
 		described, err := d.manager.describeDomain(d.uuid)
 		if err == nil {
-			d.discardOfferAfterBoot(&described)
 			err = d.classifyPause(&described)
 		}
 		if err != nil {
@@ -166,14 +159,6 @@ func (d *domain) reconcile() error {
 		return cmp.Or(reportErr, exitErr)
 	}
 	return cmp.Or(d.updateFollower(follower), d.description.interfaceErr, reportErr, exitErr)
-}
-
-// discardOfferAfterBoot drops an offer that a new guest has from its definition. The status of a paused start
-// is also that of a suspended guest that has migrated here, so only the event tells them apart.
-func (d *domain) discardOfferAfterBoot(described *description) {
-	if described.offer != nil && described.offer.ProcessStart != described.processStart && described.id == int(d.bootedID.Load()) {
-		described.offer, d.endedRunProcess = nil, described.processStart
-	}
 }
 
 func (d *domain) updateFollower(follower *qemu.Follower) error {

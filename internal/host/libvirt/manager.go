@@ -109,7 +109,6 @@ func (manager *Manager) Run(exited []*ovgatev1.QEMURecord) {
 		}
 		for _, d := range manager.listDomains() {
 			d.setFollowerState(qemu.StateUnknown)
-			d.bootedID.Store(0)
 		}
 	}
 }
