@@ -8,8 +8,8 @@
 
 **Fix.** The source answers the recorded destination, and another host once the recorded one denies having the guest. The requester discards a grant only if it has stated that epoch. A departure ends when the guest is here, not when a process is prepared.
 
-**What remains.** A source whose agent restarts after it has seen the migration's end has no record of the departure. Keeping one would also prolong [a former host's chance](bug-offer-key-in-xml.md) to ask.
+**Second fix.** A source whose agent restarted after the migration's end had no record of the departure. The file now stays, marked as migrated, until the other nodes have another owner. That costs one write and one lookup for each migration, and prolongs [a former host's chance](bug-revoked-offer-needs-source.md) to ask until then.
 
 **Cost.** A former host can ask in these cases too.
 
-**Tests.** `TestOldDefinitionAndAgentOutage` in `test/qemu`, and `TestKnownDestinationPrecedesOtherRequesters` in `internal/host/qemu`. `hosts/old_definition_after_source_restart.py` in `test/knownbugs` shows what remains.
+**Tests.** `TestOldDefinitionAndAgentOutage` in `test/qemu`, and `TestKnownDestinationPrecedesOtherRequesters` in `internal/host/qemu`.

@@ -1,8 +1,13 @@
 package qemu
 
 import (
+	"bytes"
+	"errors"
+	"os"
 	"testing"
 	"time"
+
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 // TestOldDefinitionAndAgentOutage combines `virsh migrate --xml` with a cancelled migration that one agent misses.
@@ -33,6 +38,22 @@ func TestOldDefinitionAndAgentOutage(t *testing.T) {
 			result := s.startSlowMigration(t, "--live")
 			s.current.runVirsh(t, "domjobabort", domainName)
 			requireFailedMigration(t, result)
+			s.current.startAgent(t)
+			requireRecovery(t)
+		}},
+		{"source restarts first", func(t *testing.T) {
+			// No fallback grant has the key of this offer.
+			path := s.writeVoidDefinition(t)
+			killProcess(t, s.other.agentPID)
+			s.migrateDomain(t, "--live", "--xml", path, "--bandwidth", "10000", "--undefinesource")
+			harness.WaitUntil(t, waitTimeout, func() error {
+				if record, err := os.ReadFile(s.other.getPath("/qemu/" + s.vmID + ".json")); err == nil && !bytes.Contains(record, []byte(`"migrated"`)) {
+					return errors.New("the source's agent has not handled the end of the migration")
+				}
+				return nil
+			})
+			killProcess(t, s.other.agentPID)
+			s.other.startAgent(t)
 			s.current.startAgent(t)
 			requireRecovery(t)
 		}},

@@ -575,8 +575,10 @@ type DomainRecord struct {
 	SpareKeySeed []byte `protobuf:"bytes,7,opt,name=spare_key_seed,json=spareKeySeed,proto3" json:"spare_key_seed,omitempty"`
 	// This host has stated an epoch above that of spare_grant.
 	SpareGrantRevoked bool `protobuf:"varint,8,opt,name=spare_grant_revoked,json=spareGrantRevoked,proto3" json:"spare_grant_revoked,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The process has exited after a migration. The file stays until another host has claimed the VM.
+	Migrated      bool `protobuf:"varint,9,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DomainRecord) Reset() {
@@ -661,6 +663,13 @@ func (x *DomainRecord) GetSpareKeySeed() []byte {
 func (x *DomainRecord) GetSpareGrantRevoked() bool {
 	if x != nil {
 		return x.SpareGrantRevoked
+	}
+	return false
+}
+
+func (x *DomainRecord) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
 	}
 	return false
 }
@@ -870,7 +879,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
-	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xc5\x02\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xe1\x02\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -882,7 +891,8 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"spareGrant\x12'\n" +
 	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\x12$\n" +
 	"\x0espare_key_seed\x18\a \x01(\fR\fspareKeySeed\x12.\n" +
-	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\"E\n" +
+	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\x12\x1a\n" +
+	"\bmigrated\x18\t \x01(\bR\bmigrated\"E\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x02\n" +

@@ -2,12 +2,14 @@ package libvirt
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
@@ -63,12 +65,16 @@ type exit struct {
 	cause  exitCause
 	// isAbandoned is set if the record's destination has stated that it has no copy of the guest.
 	isAbandoned bool
+	// unclaimed and stopWatching are the results of watchDeparture, or nil unless the guest may have migrated.
+	unclaimed    context.Context
+	stopWatching context.CancelFunc
 }
 
 type exitAction int
 
 const (
 	actionWait exitAction = iota
+	// actionForget removes the record, once another host has claimed the VM.
 	actionForget
 	// actionStop ends the VM ID, unless another node knows a new owner.
 	actionStop
@@ -99,11 +105,25 @@ func (ended exit) mayHaveMigrated(now time.Time) bool {
 
 func (d *domain) addExit(record *ovgatev1.QEMURecord, cause exitCause) {
 	id, _ := model.ParseVMID(record.Vm.GetId()) // Package qemu has validated it.
+	if record.Domain.GetMigrated() {
+		cause = causeMigrated
+	}
 	d.exits = append(d.exits, exit{vm: id, record: record, time: time.Now(), cause: cause})
 }
 
 func (d *domain) removeExits(id model.VMID) {
-	d.exits = slices.DeleteFunc(d.exits, func(ended exit) bool { return ended.vm == id })
+	d.exits = slices.DeleteFunc(d.exits, func(ended exit) bool {
+		if ended.vm == id {
+			ended.endWatch()
+		}
+		return ended.vm == id
+	})
+}
+
+func (ended exit) endWatch() {
+	if ended.stopWatching != nil {
+		ended.stopWatching()
+	}
 }
 
 // releaseEndedFollower records the exit of the follower's process, or the deletion of its VM ID.
@@ -147,8 +167,13 @@ func (d *domain) resolveExits() (err error) {
 		if stated := d.abandonment.Load(); stated != nil {
 			ended.isAbandoned = *stated == abandonment{ended.record.Destination.GetName(), ended.record.ReservedEpoch}
 		}
+		if ended.mayHaveMigrated(time.Now()) {
+			err = cmp.Or(err, d.recordDeparture(&ended))
+		}
 		isResolved, exitErr := d.resolveExit(ended)
-		if !isResolved {
+		if isResolved {
+			ended.endWatch()
+		} else {
 			unresolved = append(unresolved, ended)
 		}
 		err = cmp.Or(err, exitErr)
@@ -157,14 +182,29 @@ func (d *domain) resolveExits() (err error) {
 	return err
 }
 
+// recordDeparture lets this agent, and after a migration also the next one, grant the VM to its destination.
+func (d *domain) recordDeparture(ended *exit) error {
+	d.manager.Followers.AddDeparture(ended.record)
+	if ended.unclaimed == nil {
+		ended.unclaimed, ended.stopWatching = d.watchDeparture(*ended)
+	}
+	if ended.cause != causeMigrated || ended.record.Domain.Migrated {
+		return nil
+	}
+	ended.record = proto.CloneOf(ended.record)
+	ended.record.Domain.Migrated = true
+	return d.manager.Followers.ReplaceRecord(ended.record)
+}
+
 func (d *domain) resolveExit(ended exit) (isResolved bool, err error) {
 	manager := d.manager
-	if ended.mayHaveMigrated(time.Now()) {
-		manager.Followers.AddDeparture(ended.record)
-	}
 	switch ended.chooseAction(manager.Agent.GetEntry(ended.vm).Role, time.Now()) {
 	case actionWait:
 		return false, nil
+	case actionForget:
+		if ended.unclaimed.Err() == nil {
+			return false, nil
+		}
 	case actionStop:
 		err := manager.Agent.StopVM(manager.ctx, ended.vm)
 		if err == nil {

@@ -43,6 +43,9 @@ func (set *Set) changeFile(record *ovgatev1.QEMURecord, content []byte) error {
 	return nil
 }
 
+// ReplaceRecord replaces the file of a domain's follower that has ended.
+func (set *Set) ReplaceRecord(record *ovgatev1.QEMURecord) error { return set.saveRecord(record) }
+
 // RemoveRecord removes the file of a follower that has ended. A Set does that itself, except for a domain.
 func (set *Set) RemoveRecord(record *ovgatev1.QEMURecord) error {
 	return set.changeFile(record, nil)
