@@ -859,7 +859,12 @@ type ReportDomainRequest struct {
 	Claim *Location `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`
 	// For a domain that is shut off: stop a VM that has never run only if vm_id names it, and otherwise return it.
 	// The host first asks the gateways, since a restored store may have lost a run that has migrated.
-	ConfirmsStop  bool `protobuf:"varint,6,opt,name=confirms_stop,json=confirmsStop,proto3" json:"confirms_stop,omitempty"`
+	// A VM that has run is only returned, to its owner, which may have no record of that run.
+	ConfirmsStop bool `protobuf:"varint,6,opt,name=confirms_stop,json=confirmsStop,proto3" json:"confirms_stop,omitempty"`
+	// Set, with only provider_id and confirms_stop, by the source of a migration that no destination has claimed.
+	Departure *DomainDeparture `protobuf:"bytes,7,opt,name=departure,proto3" json:"departure,omitempty"`
+	// The time since the start of the domain's QEMU process, or 0 if it is not known.
+	ProcessAgeMs  int64 `protobuf:"varint,8,opt,name=process_age_ms,json=processAgeMs,proto3" json:"process_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +941,82 @@ func (x *ReportDomainRequest) GetConfirmsStop() bool {
 	return false
 }
 
+func (x *ReportDomainRequest) GetDeparture() *DomainDeparture {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
+}
+
+func (x *ReportDomainRequest) GetProcessAgeMs() int64 {
+	if x != nil {
+		return x.ProcessAgeMs
+	}
+	return 0
+}
+
+// DomainDeparture is an owner's statement that the guest has left for a host that it cannot name.
+type DomainDeparture struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The epoch from which the destination may claim the VM.
+	ReservedEpoch uint64 `protobuf:"varint,2,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	AgeMs         int64  `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainDeparture) Reset() {
+	*x = DomainDeparture{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainDeparture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainDeparture) ProtoMessage() {}
+
+func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainDeparture.ProtoReflect.Descriptor instead.
+func (*DomainDeparture) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DomainDeparture) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *DomainDeparture) GetReservedEpoch() uint64 {
+	if x != nil {
+		return x.ReservedEpoch
+	}
+	return 0
+}
+
+func (x *DomainDeparture) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type ReportDomainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the run has ended, as for a domain that is restored from a saved image. The host then begins another run.
@@ -946,7 +1027,7 @@ type ReportDomainResponse struct {
 
 func (x *ReportDomainResponse) Reset() {
 	*x = ReportDomainResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1039,7 @@ func (x *ReportDomainResponse) String() string {
 func (*ReportDomainResponse) ProtoMessage() {}
 
 func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1052,7 @@ func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
 func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportDomainResponse) GetVm() *VMIdentity {
@@ -990,7 +1071,7 @@ type ReportStopRequest struct {
 
 func (x *ReportStopRequest) Reset() {
 	*x = ReportStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1083,7 @@ func (x *ReportStopRequest) String() string {
 func (*ReportStopRequest) ProtoMessage() {}
 
 func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1096,7 @@ func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
 func (*ReportStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportStopRequest) GetDeletion() *Location {
@@ -1036,7 +1117,7 @@ type ReportStopResponse struct {
 
 func (x *ReportStopResponse) Reset() {
 	*x = ReportStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1129,7 @@ func (x *ReportStopResponse) String() string {
 func (*ReportStopResponse) ProtoMessage() {}
 
 func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1142,7 @@ func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
 func (*ReportStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
@@ -1094,7 +1175,7 @@ type StopReceipt struct {
 
 func (x *StopReceipt) Reset() {
 	*x = StopReceipt{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1187,7 @@ func (x *StopReceipt) String() string {
 func (*StopReceipt) ProtoMessage() {}
 
 func (x *StopReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1200,7 @@ func (x *StopReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopReceipt.ProtoReflect.Descriptor instead.
 func (*StopReceipt) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StopReceipt) GetProviderId() string {
@@ -1167,7 +1248,7 @@ type RepeatStopRequest struct {
 
 func (x *RepeatStopRequest) Reset() {
 	*x = RepeatStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1260,7 @@ func (x *RepeatStopRequest) String() string {
 func (*RepeatStopRequest) ProtoMessage() {}
 
 func (x *RepeatStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1273,7 @@ func (x *RepeatStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatStopRequest.ProtoReflect.Descriptor instead.
 func (*RepeatStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepeatStopRequest) GetReceipt() *Signed {
@@ -1210,7 +1291,7 @@ type RepeatStopResponse struct {
 
 func (x *RepeatStopResponse) Reset() {
 	*x = RepeatStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1303,7 @@ func (x *RepeatStopResponse) String() string {
 func (*RepeatStopResponse) ProtoMessage() {}
 
 func (x *RepeatStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1316,7 @@ func (x *RepeatStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatStopResponse.ProtoReflect.Descriptor instead.
 func (*RepeatStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 type LookupLocationsRequest struct {
@@ -1247,7 +1328,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1340,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1353,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1292,7 +1373,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1385,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1398,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1336,7 +1417,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1429,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1442,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1379,7 +1460,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1472,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1485,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 type ReportRevocationsRequest struct {
@@ -1416,7 +1497,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1509,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1522,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1459,7 +1540,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1552,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1565,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 type CountHostRoutesRequest struct {
@@ -1496,7 +1577,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1589,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1602,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1540,7 +1621,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1633,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1646,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1641,7 +1722,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xd0\x01\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xb0\x02\n" +
 	"\x13ReportDomainRequest\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x15\n" +
@@ -1649,7 +1730,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x13\n" +
 	"\x05vm_id\x18\x04 \x01(\fR\x04vmId\x12)\n" +
 	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\x12#\n" +
-	"\rconfirms_stop\x18\x06 \x01(\bR\fconfirmsStop\"=\n" +
+	"\rconfirms_stop\x18\x06 \x01(\bR\fconfirmsStop\x128\n" +
+	"\tdeparture\x18\a \x01(\v2\x1a.ovgate.v1.DomainDepartureR\tdeparture\x12$\n" +
+	"\x0eprocess_age_ms\x18\b \x01(\x03R\fprocessAgeMs\"d\n" +
+	"\x0fDomainDeparture\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12%\n" +
+	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"=\n" +
 	"\x14ReportDomainResponse\x12%\n" +
 	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
 	"\x11ReportStopRequest\x12/\n" +
@@ -1712,7 +1799,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1727,80 +1814,82 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportLocationsRequest)(nil),    // 10: ovgate.v1.ReportLocationsRequest
 	(*ReportLocationsResponse)(nil),   // 11: ovgate.v1.ReportLocationsResponse
 	(*ReportDomainRequest)(nil),       // 12: ovgate.v1.ReportDomainRequest
-	(*ReportDomainResponse)(nil),      // 13: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),         // 14: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),        // 15: ovgate.v1.ReportStopResponse
-	(*StopReceipt)(nil),               // 16: ovgate.v1.StopReceipt
-	(*RepeatStopRequest)(nil),         // 17: ovgate.v1.RepeatStopRequest
-	(*RepeatStopResponse)(nil),        // 18: ovgate.v1.RepeatStopResponse
-	(*LookupLocationsRequest)(nil),    // 19: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 20: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 21: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 22: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 23: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 24: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 25: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 26: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 27: ovgate.v1.Registration
-	(*Signed)(nil),                    // 28: ovgate.v1.Signed
-	(*Location)(nil),                  // 29: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 30: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 31: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 32: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 33: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 34: ovgate.v1.DeleteSessionResponse
+	(*DomainDeparture)(nil),           // 13: ovgate.v1.DomainDeparture
+	(*ReportDomainResponse)(nil),      // 14: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 15: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 16: ovgate.v1.ReportStopResponse
+	(*StopReceipt)(nil),               // 17: ovgate.v1.StopReceipt
+	(*RepeatStopRequest)(nil),         // 18: ovgate.v1.RepeatStopRequest
+	(*RepeatStopResponse)(nil),        // 19: ovgate.v1.RepeatStopResponse
+	(*LookupLocationsRequest)(nil),    // 20: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 21: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 22: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 23: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 24: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 25: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 26: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 27: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 28: ovgate.v1.Registration
+	(*Signed)(nil),                    // 29: ovgate.v1.Signed
+	(*Location)(nil),                  // 30: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 31: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 32: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 33: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 34: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 35: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	27, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	28, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	28, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	28, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	29, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	29, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
 	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	29, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	29, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	28, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	29, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	30, // 11: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	29, // 12: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	11, // 13: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	28, // 14: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
-	28, // 15: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
-	29, // 16: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	28, // 17: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	28, // 18: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 19: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 20: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 21: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	10, // 22: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	12, // 23: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	14, // 24: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	17, // 25: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
-	19, // 26: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	21, // 27: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	23, // 28: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	31, // 29: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	32, // 30: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	25, // 31: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 32: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 33: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 34: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	11, // 35: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	13, // 36: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	15, // 37: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	18, // 38: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
-	20, // 39: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	22, // 40: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	24, // 41: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	33, // 42: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	34, // 43: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	26, // 44: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	30, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	29, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	30, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	13, // 11: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
+	31, // 12: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	30, // 13: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	11, // 14: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	29, // 15: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
+	29, // 16: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
+	30, // 17: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	29, // 18: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	29, // 19: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 20: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 21: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 22: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	10, // 23: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	12, // 24: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	15, // 25: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	18, // 26: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
+	20, // 27: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	22, // 28: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	24, // 29: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	32, // 30: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	33, // 31: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	26, // 32: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 33: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 34: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 35: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	11, // 36: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	14, // 37: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	16, // 38: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	19, // 39: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
+	21, // 40: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	23, // 41: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	25, // 42: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	34, // 43: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	35, // 44: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	27, // 45: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1817,7 +1906,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -23,7 +23,8 @@ const runIDSize = 16
 // ReportDomain returns the VM of the domain that the named host reports, or nil if the domain is shut
 // off and needs no confirmation, or its run has ended. It makes at most two writes. The grants of the report's claim must be verified.
 //
-// The first run keeps the registered ID. Each later one gets a new ID, and only on the VM's last owner.
+// The first run keeps the registered ID. Each later one gets a new ID, and only on the VM's last owner,
+// unless it has started after the guest has left that owner for an unknown host.
 // A run that a restore has lost keeps the ID that it uses.
 func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.ReportDomainRequest) (*ovgatev1.StoredVM, error) {
 	if size := len(report.RunId); size != 0 && size != runIDSize {
@@ -34,6 +35,12 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		return nil, NewError(connect.CodeFailedPrecondition, "no VM has the provider_id %.80q: register the domain with 'ovgate vm import'", report.ProviderId)
 	}
 	owner := cmp.Or(vm.StoppedOn, transaction.GetOwnership(GetVMID(vm.Location)).Location.GetOwner(), vm.Location.Host)
+	if report.Departure != nil {
+		if owner == host {
+			transaction.recordDeparture(vm, report.Departure)
+		}
+		return nil, nil
+	}
 	if len(report.RunId) == 0 {
 		// A definition may stay on a host that the VM has left, so only the host of the registration is believed.
 		if vm.RunId == nil && vm.Location.Epoch == 1 && owner == host {
@@ -41,6 +48,8 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 				return vm, nil
 			}
 			transaction.stopVM(vm, host)
+		} else if report.ConfirmsStop && vm.RunId != nil && vm.StoppedOn == "" && vm.DepartedUnixMs == 0 && owner == host {
+			return vm, nil
 		}
 		return nil, nil
 	}
@@ -58,7 +67,7 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		return vm, nil
 	case isInUse && transaction.Tombstones[id] != nil:
 		return nil, nil
-	case owner != "" && owner != host && !transaction.ownsLaterRun(host, id, vm, report.Claim):
+	case owner != "" && owner != host && !followsDeparture(vm, report) && !transaction.ownsLaterRun(host, id, vm, report.Claim):
 		return nil, NewError(connect.CodeFailedPrecondition, "its VM belongs to host %s; if it does run here, run 'ovgate vm place %s --host %s'", owner, GetVMID(vm.Location), host)
 	case transaction.Hosts[host] == nil:
 		return nil, NewError(connect.CodeFailedPrecondition, "host %q has not registered yet", host)
@@ -80,6 +89,22 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 	return transaction.setOwnership(vm, model.Ownership{Location: model.Location{
 		VM: GetVMID(vm.Location), Epoch: 1, State: model.StateRunning, Host: model.Host{Name: host, Endpoint: transaction.getHostRegistration(host).Endpoint},
 	}}), nil
+}
+
+// recordDeparture ignores a statement that a later location has overtaken.
+func (transaction *Transaction) recordDeparture(vm *ovgatev1.StoredVM, departure *ovgatev1.DomainDeparture) {
+	if vm.RunId != nil && vm.DepartedUnixMs == 0 && bytes.Equal(departure.VmId, vm.Location.VmId) && vm.Location.Epoch < departure.ReservedEpoch {
+		vm = proto.CloneOf(vm)
+		vm.DepartedUnixMs = time.Now().UnixMilli() - departure.AgeMs
+		transaction.setVM(vm)
+	}
+}
+
+// followsDeparture reports whether report is that of a new run that has started after an unclaimed migration of vm. The
+// migrated guest has then ended unseen, and its host has kept nothing of the offer.
+func followsDeparture(vm *ovgatev1.StoredVM, report *ovgatev1.ReportDomainRequest) bool {
+	isNewRun := !report.Inherited && len(report.VmId) == 0 && report.ProcessAgeMs > 0
+	return vm.DepartedUnixMs != 0 && isNewRun && time.Now().UnixMilli()-report.ProcessAgeMs > vm.DepartedUnixMs
 }
 
 // normalizeProviderID returns a UUID as libvirt prints it, and any other providerID unchanged.
@@ -179,6 +204,6 @@ func (transaction *Transaction) replaceVMID(vm *ovgatev1.StoredVM, id model.VMID
 	transaction.DeleteVM("", GetVMID(vm.Location))
 	vm = proto.CloneOf(vm)
 	vm.Location = &ovgatev1.Location{VmId: id[:]}
-	vm.Grants = nil
+	vm.Grants, vm.DepartedUnixMs = nil, 0
 	return vm
 }

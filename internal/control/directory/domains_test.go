@@ -215,3 +215,30 @@ func TestRepeatedImportAdoptsOnlyTheIDOfItsOwnDomain(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaterStartFollowsAnUnclaimedMigration(t *testing.T) {
+	test := newDomainTest(t)
+	id := GetVMID(test.reportDomain("a", newRunReport(1)).Location)
+	reportDeparture := func(host string, reservedEpoch uint64) {
+		departure := &ovgatev1.DomainDeparture{VmId: id[:], ReservedEpoch: reservedEpoch, AgeMs: time.Hour.Milliseconds()}
+		test.reportDomain(host, &ovgatev1.ReportDomainRequest{ProviderId: testUUID, ConfirmsStop: true, Departure: departure})
+	}
+	requireStart := func(name string, age time.Duration, expected connect.Code) {
+		report := newRunReport(2)
+		report.ProcessAgeMs = age.Milliseconds()
+		_, err := test.transaction.ReportDomain("b", report)
+		requireCode(t, name, err, expected)
+	}
+	reportDeparture("b", 1001)
+	reportDeparture("a", 1)
+	requireStart("another host's statement and a late one", time.Second, connect.CodeFailedPrecondition)
+	reportDeparture("a", 1001)
+	requireStart("an earlier copy", 2*time.Hour, connect.CodeFailedPrecondition)
+	requireStart("an older agent", 0, connect.CodeFailedPrecondition)
+	_, err := test.transaction.ApplyClaim(newClaim("a", id, 1001, model.StateRunning))
+	requireCode(t, "return", err, success)
+	requireStart("a start after the return", time.Second, connect.CodeFailedPrecondition)
+	reportDeparture("a", 2001)
+	requireStart("a later start", time.Second, success)
+	test.requireVM(ovgatev1.State_STATE_RUNNING, "b")
+}

@@ -111,6 +111,17 @@ func (d *domain) addExit(record *ovgatev1.QEMURecord, cause exitCause) {
 	d.exits = append(d.exits, exit{vm: id, record: record, time: time.Now(), cause: cause})
 }
 
+// addUnrecordedExit takes a VM that the other nodes have on this host, although its domain is shut off. Without
+// a record of its process, only libvirt's reason can show that the guest has ended here.
+func (d *domain) addUnrecordedExit(vm *ovgatev1.VMIdentity) {
+	id, _ := model.ParseVMID(vm.Id) // sendReport has validated it.
+	isKnown := d.manager.Followers.GetFollower(id) != nil || d.manager.Agent.GetEntry(id).Role != placement.RoleNone ||
+		slices.ContainsFunc(d.exits, func(ended exit) bool { return ended.vm == id })
+	if !isKnown && d.description.getExitCause() == causeStopped {
+		d.addExit(&ovgatev1.QEMURecord{Vm: vm}, causeStopped)
+	}
+}
+
 func (d *domain) removeExits(id model.VMID) {
 	d.exits = slices.DeleteFunc(d.exits, func(ended exit) bool {
 		if ended.vm == id {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wire"
 )
@@ -112,6 +113,7 @@ func (manager *Manager) addClaim(request *ovgatev1.ReportDomainRequest) *ovgatev
 }
 
 // sendReport returns the VM of the reported run. It confirms the stop of a VM that has never run, unless a gateway knows that it has moved.
+// For a domain that is shut off, it returns a VM that has run and that the other nodes have on this host.
 func (manager *Manager) sendReport(request *ovgatev1.ReportDomainRequest) (*ovgatev1.VMIdentity, error) {
 	vm, err := manager.Controls.ReportDomain(manager.ctx, manager.addClaim(request))
 	if err != nil || vm == nil || !request.ConfirmsStop {
@@ -121,11 +123,19 @@ func (manager *Manager) sendReport(request *ovgatev1.ReportDomainRequest) (*ovga
 	if err != nil {
 		return nil, err
 	}
-	if known, err := manager.Agent.FindLocation(manager.ctx, id); err != nil || (known.State != model.StateDeleted && known.Epoch > 1) {
+	known, err := manager.Agent.FindLocation(manager.ctx, id)
+	if err != nil {
 		return nil, err
 	}
-	_, err = manager.Controls.ReportDomain(manager.ctx, &ovgatev1.ReportDomainRequest{ProviderId: request.ProviderId, ConfirmsStop: true, VmId: id[:]})
-	return nil, err
+	if known.State != model.StateDeleted && known.Epoch > 1 {
+		// An operator may have placed the VM on a host that has only an old definition.
+		mayBePlacement := known.Generation != 0 && known.Source == ""
+		if self := manager.Agent.Host().Name; known.GetOwner() != self || known.Host.Name != self || mayBePlacement {
+			return nil, nil
+		}
+		return vm, nil
+	}
+	return manager.Controls.ReportDomain(manager.ctx, &ovgatev1.ReportDomainRequest{ProviderId: request.ProviderId, ConfirmsStop: true, VmId: id[:]})
 }
 
 // buildReport returns nil while it is open whether the guest stays here.
@@ -184,6 +194,8 @@ func (d *domain) reportRun() error {
 			d.reporter.mayHaveStartedRun = false
 		case err == nil && d.description.hasProcess():
 			err = d.applyAnswer(answer.vm)
+		case answer.vm != nil:
+			d.addUnrecordedExit(answer.vm)
 		}
 		d.reporter.scheduleRepeat(err, d.reporter.processStart != "", time.Now())
 		return d.reporter.err
@@ -193,8 +205,10 @@ func (d *domain) reportRun() error {
 		pending := make(chan reportAnswer, 1)
 		d.reporter.pending, d.reporter.sentAt = pending, time.Now()
 		d.reporter.mayHaveStartedRun = len(request.RunId) > 0 && d.follower.Load() == nil
+		sent := proto.CloneOf(request)
+		sent.ProcessAgeMs = process.GetAge(d.reporter.processStart).Milliseconds()
 		d.manager.goroutines.Go(func() {
-			vm, err := d.manager.sendReport(request)
+			vm, err := d.manager.sendReport(sent)
 			pending <- reportAnswer{vm, err}
 			d.signal.Notify()
 		})

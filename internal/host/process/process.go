@@ -6,12 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // startTimeIndex is the index of starttime among the fields that follow the command name in /proc/PID/stat.
 const startTimeIndex = 19
+
+// clockTick is the unit of starttime.
+const clockTick = 10 * time.Millisecond
 
 // Process is a handle on a process that need not be a child.
 type Process struct {
@@ -40,6 +46,17 @@ func Open(pid int) (*Process, error) {
 	}
 	process.Start = fmt.Sprintf("%s/%s", bytes.TrimSpace(bootID), fields[startTimeIndex])
 	return process, nil
+}
+
+// GetAge returns the time since start, which is the Start of a process of this boot, or 0 for any other text.
+func GetAge(start string) time.Duration {
+	_, encodedTickCount, _ := strings.Cut(start, "/")
+	tickCount, err := strconv.ParseInt(encodedTickCount, 10, 64)
+	var now unix.Timespec
+	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+		return 0
+	}
+	return time.Duration(now.Nano()) - time.Duration(tickCount)*clockTick
 }
 
 func hasExited(descriptor uintptr) bool {
