@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // checksumFileName is a file in a replica. It holds revisionChecksums in ascending order, each
@@ -21,7 +19,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // revisionChecksum describes the store's whole content at one revision.
 type revisionChecksum struct {
 	Revision int64 `json:"revision"`
-	// Sum is the sum of hashKeyValue over the keys that exist at Revision.
+	// Sum is the sum of hashChange over the keys that exist at Revision.
 	Sum uint64 `json:"sum"`
 	// MinimumIndex and MaximumIndex bound the index of the Raft entry that created Revision.
 	MinimumIndex uint64 `json:"minimum_index"`
@@ -46,15 +44,25 @@ func (c revisionChecksum) checkSum(sum uint64) error {
 	return nil
 }
 
-func hashKeyValue(key, value []byte, modRevision int64) uint64 {
+func hashChange(change Change) uint64 {
+	if change.Deleted {
+		change.ModRevision = -change.ModRevision // This tells it from an empty value.
+	}
 	var header [16]byte
-	binary.BigEndian.PutUint64(header[:], uint64(modRevision))
-	binary.BigEndian.PutUint64(header[8:], uint64(len(key)))
+	binary.BigEndian.PutUint64(header[:], uint64(change.ModRevision))
+	binary.BigEndian.PutUint64(header[8:], uint64(len(change.Key)))
 	var high, low uint32
-	for _, part := range [][]byte{header[:], key, value} {
+	for _, part := range [][]byte{header[:], []byte(change.Key), change.Value} {
 		high, low = crc32.Update(high, castagnoliTable, part), crc32.Update(low, crc32.IEEETable, part)
 	}
 	return uint64(high)<<32 | uint64(low)
+}
+
+func sumChanges(changes []Change) (sum uint64) {
+	for _, change := range changes {
+		sum += hashChange(change)
+	}
+	return sum
 }
 
 // contentSum maintains revisionChecksum.Sum under changes.
@@ -63,14 +71,14 @@ type contentSum struct {
 	hashByKey map[string]uint64
 }
 
-func (c *contentSum) applyChange(pair *mvccpb.KeyValue, isDeletion bool) {
-	c.sum -= c.hashByKey[string(pair.Key)]
-	if isDeletion {
-		delete(c.hashByKey, string(pair.Key))
+func (c *contentSum) applyChange(change Change) {
+	c.sum -= c.hashByKey[change.Key]
+	if change.Deleted {
+		delete(c.hashByKey, change.Key)
 		return
 	}
-	hash := hashKeyValue(pair.Key, pair.Value, pair.ModRevision)
-	c.hashByKey[string(pair.Key)] = hash
+	hash := hashChange(change)
+	c.hashByKey[change.Key] = hash
 	c.sum += hash
 }
 
@@ -83,17 +91,21 @@ func encodeChecksums(checksums []revisionChecksum) (encoded []byte) {
 	return encoded
 }
 
-// readChecksums omits torn and damaged entries, which say nothing about the database.
-func readChecksums(replicaPath string) (checksums []revisionChecksum, err error) {
+func readChecksums(replicaPath string) ([]revisionChecksum, error) {
 	encoded, err := os.ReadFile(filepath.Join(replicaPath, checksumFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
+	return decodeChecksums(encoded), nil
+}
+
+// decodeChecksums omits torn and damaged entries, which say nothing about the database.
+func decodeChecksums(encoded []byte) (checksums []revisionChecksum) {
 	for entry := range slices.Chunk(encoded, binary.Size(revisionChecksum{})+crc32.Size) {
 		var checksum revisionChecksum
 		if _, err := binary.Decode(entry, binary.BigEndian, &checksum); err == nil && slices.Equal(entry, encodeChecksums([]revisionChecksum{checksum})) {
 			checksums = append(checksums, checksum)
 		}
 	}
-	return checksums, nil
+	return checksums
 }

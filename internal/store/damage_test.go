@@ -264,39 +264,58 @@ func TestStoredSpaceAlarmIsCleared(t *testing.T) {
 	c.verifyRecords(0, 1, 2)
 }
 
+// newClusterThatNeedsASnapshot returns a cluster whose follower is cut off, and behind the leader's log.
+func newClusterThatNeedsASnapshot(t *testing.T) (c *testCluster, leader, follower int, reconnect func()) {
+	c = newStoppedCluster(t, storetest.NewConfigs(t, 3))
+	var isIsolated [3]atomic.Bool
+	for index := range c.configs {
+		c.configs[index].CheckPeer = func(*x509.Certificate) error {
+			if isIsolated[index].Load() {
+				return errors.New("the member is isolated")
+			}
+			return nil
+		}
+	}
+	c.startAndWait(0, 1, 2)
+	leader = c.findLeader()
+	follower = (leader + 1) % 3
+	isIsolated[follower].Store(true)
+	// etcd keeps 5,000 entries for a follower that is behind.
+	var writers sync.WaitGroup
+	for range 100 {
+		writers.Go(func() { c.writeRecords(leader, 55) })
+	}
+	writers.Wait()
+	revision, err := c.store(leader).ConfirmQuorum(t.Context())
+	requireSuccess(t, err)
+	_, err = c.store(leader).Client().Compact(t.Context(), revision, clientv3.WithCompactPhysical())
+	requireSuccess(t, err)
+	return c, leader, follower, func() { isIsolated[follower].Store(false) }
+}
+
+func TestRaftSnapshotThatItsReceiverDamagesIsDetected(t *testing.T) {
+	t.Parallel()
+	c, _, follower, reconnect := newClusterThatNeedsASnapshot(t)
+	c.store(follower).SetSnapshotDamage(flipValueBit)
+	reconnect()
+	waitUntil(t, "the follower ends or makes a backup", func() bool {
+		return c.store(follower).Err() != nil || c.tryWrite(follower) && c.store(follower).Backup(t.Context(), io.Discard) == nil
+	})
+	requireErrorText(t, c.store(follower).Err(), "store replica is damaged")
+	c.reopenUntilReady()
+	c.verifyRecords(0, 1, 2)
+}
+
 func TestRaftSnapshotIsVerified(t *testing.T) {
 	t.Parallel()
 	for name, isDamaged := range map[string]bool{"intact leader": false, "damaged leader": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newStoppedCluster(t, storetest.NewConfigs(t, 3))
-			var isIsolated [3]atomic.Bool
-			for index := range c.configs {
-				c.configs[index].CheckPeer = func(*x509.Certificate) error {
-					if isIsolated[index].Load() {
-						return errors.New("the member is isolated")
-					}
-					return nil
-				}
-			}
-			c.startAndWait(0, 1, 2)
-			leader := c.findLeader()
-			follower := (leader + 1) % 3
-			isIsolated[follower].Store(true)
-			// etcd keeps 5,000 entries for a follower that is behind.
-			var writers sync.WaitGroup
-			for range 100 {
-				writers.Go(func() { c.writeRecords(leader, 55) })
-			}
-			writers.Wait()
-			revision, err := c.store(leader).ConfirmQuorum(t.Context())
-			requireSuccess(t, err)
-			_, err = c.store(leader).Client().Compact(t.Context(), revision, clientv3.WithCompactPhysical())
-			requireSuccess(t, err)
+			c, leader, follower, reconnect := newClusterThatNeedsASnapshot(t)
 			if isDamaged {
 				damageFile(t, c.findFile(leader, databasePattern), flipValueBit)
 			}
-			isIsolated[follower].Store(false)
+			reconnect()
 			waitUntil(t, "the follower has caught up", func() bool {
 				if c.store(leader) != nil && c.store(leader).Err() != nil {
 					c.stop(leader)

@@ -111,7 +111,7 @@ func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(
 		server.Cleanup()
 		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
 	}
-	installReadVerification(server, onStop)
+	installReadVerification(server, recorder.applied, onStop)
 	server.Start()
 	member := &etcdMember{
 		server:      server,

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"net/http"
+	"sync"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -32,4 +36,34 @@ func (s *Store) ReadLocalValue(ctx context.Context, key string) string {
 		return ""
 	}
 	return string(result.KVs[0].Value)
+}
+
+// BlockRecorder keeps the checksum recorder from advancing, as a slow disk does, until unblock is called.
+func (s *Store) BlockRecorder() (unblock func()) {
+	recorder := s.node.etcd.Load().recorder
+	recorder.mutex.Lock()
+	return sync.OnceFunc(recorder.mutex.Unlock)
+}
+
+// CommitDatabase writes the applied changes to the database file.
+func (s *Store) CommitDatabase() { s.node.etcd.Load().server.KV().Commit() }
+
+// SetSnapshotDamage makes the member store each Raft snapshot as damage changes it.
+func (s *Store) SetSnapshotDamage(damage func([]byte)) {
+	etcd := s.node.etcd.Load()
+	s.node.etcd.Store(&etcdMember{
+		server: etcd.server, replicaPath: etcd.replicaPath, grpcServer: etcd.grpcServer, recorder: etcd.recorder, stopRecorder: etcd.stop,
+		peerHandler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+				content, err := io.ReadAll(request.Body)
+				if err != nil {
+					http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+					return
+				}
+				damage(content)
+				request.Body = io.NopCloser(bytes.NewReader(content))
+			}
+			etcd.peerHandler.ServeHTTP(writer, request)
+		}),
+	})
 }

@@ -42,7 +42,7 @@ type Update struct {
 
 // Follow lists prefix and then watches it, calling apply serially; apply may
 // retain the update. It resumes after the loss of the leader, and lists again
-// after a compaction. It returns only when ctx ends or Done is closed.
+// after a compaction or an unverified change. It returns only when ctx ends or Done is closed.
 func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -51,6 +51,8 @@ func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) e
 	var revision int64 // 0 until a listing has been applied
 	applyAndRecord := func(update Update) {
 		revision = update.Revision
+		// An embedded member returns all keys, because its checksums cover them all.
+		update.Changes = slices.DeleteFunc(update.Changes, func(change Change) bool { return !strings.HasPrefix(change.Key, prefix) })
 		apply(update)
 	}
 	for {
@@ -61,7 +63,7 @@ func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) e
 				applyAndRecord(listing)
 				continue
 			}
-		} else if err = s.watchPrefix(ctx, prefix, revision, applyAndRecord); errors.Is(err, rpctypes.ErrCompacted) {
+		} else if err = s.watchPrefix(ctx, prefix, revision, applyAndRecord); errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, errUnverifiedChanges) {
 			revision = 0
 		}
 		s.logger.Debug("store watch interrupted", "prefix", prefix, "error", err)
@@ -87,7 +89,7 @@ func (s *Store) listPrefix(ctx context.Context, prefix string) (Update, error) {
 	if err := s.node.verifyOpenDatabase(etcd); err != nil {
 		return Update{}, err
 	}
-	listing, err := s.readPrefix(ctx, "") // A checksum covers all keys.
+	listing, err := s.readPrefix(ctx, "")
 	if err == nil {
 		err = etcd.recorder.verifyListing(ctx, listing)
 	}
@@ -97,7 +99,6 @@ func (s *Store) listPrefix(ctx context.Context, prefix string) (Update, error) {
 	if err != nil {
 		return Update{}, err
 	}
-	listing.Changes = slices.DeleteFunc(listing.Changes, func(change Change) bool { return !strings.HasPrefix(change.Key, prefix) })
 	return listing, nil
 }
 
@@ -134,6 +135,9 @@ func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, 
 	defer cancel()
 	endpoint := s.endpoints.selected.Load()
 	defer context.AfterFunc(endpoint.lifetime, cancel)()
+	if s.node != nil {
+		prefix = ""
+	}
 	responses := endpoint.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 	progressTicker := time.NewTicker(progressInterval)
 	defer progressTicker.Stop()
@@ -150,8 +154,8 @@ func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, 
 			if err := response.Err(); err != nil {
 				return fmt.Errorf("watch from revision %d: %w", revision+1, err)
 			}
-			if update := convertWatchResponse(response); update.Revision >= revision {
-				if err := s.checkDeletions(ctx, update); err != nil {
+			if update := convertWatchResponse(response); update.Revision >= revision || len(update.Changes) > 0 {
+				if err := s.verifyUpdate(ctx, revision, update); err != nil {
 					return err
 				}
 				revision = update.Revision
@@ -161,9 +165,13 @@ func (s *Store) watchPrefix(ctx context.Context, prefix string, revision int64, 
 	}
 }
 
-// checkDeletions keeps the deletion of an external store from reading as that of its records.
-func (s *Store) checkDeletions(ctx context.Context, update Update) error {
-	if s.node != nil || !slices.ContainsFunc(update.Changes, func(change Change) bool { return change.Deleted }) {
+// verifyUpdate refuses the damaged changes of an embedded member, and keeps the deletion of an
+// external store from reading as that of its records.
+func (s *Store) verifyUpdate(ctx context.Context, previousRevision int64, update Update) error {
+	if s.node != nil {
+		return s.node.etcd.Load().recorder.applied.verifyUpdate(previousRevision, update)
+	}
+	if !slices.ContainsFunc(update.Changes, func(change Change) bool { return change.Deleted }) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

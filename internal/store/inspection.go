@@ -155,7 +155,7 @@ func (s *databaseSummary) readRevisions(keys *bbolt.Bucket, checksums []revision
 		if len(pair.Key) == 0 || !mvcc.IsTombstone(key) && pair.ModRevision != s.revision {
 			return fmt.Errorf("revision %d holds the key %.64q of revision %d", s.revision, pair.Key, pair.ModRevision)
 		}
-		s.content.applyChange(&pair, mvcc.IsTombstone(key))
+		s.content.applyChange(Change{Key: string(pair.Key), Value: pair.Value, Deleted: mvcc.IsTombstone(key), ModRevision: pair.ModRevision})
 		return nil
 	}); err != nil {
 		return err

@@ -171,7 +171,7 @@ func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case etcd != nil:
 		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
 			request = request.Clone(request.Context())
-			request.Body = verifiedSnapshotBody{request.Body, func() error { return n.verifySender(request) }}
+			request.Body = verifiedSnapshotBody{request.Body, func() error { return n.verifySender(request, etcd) }}
 		}
 		etcd.peerHandler.ServeHTTP(revocableWriter{writer, &n.config, certificate}, request)
 	default:
@@ -202,7 +202,7 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 	case etcd == nil:
 		return n.sendStoredReplica(writer)
 	case request.URL.Path == verificationPath:
-		return n.verifyDatabase(etcd)
+		return n.sendVerification(writer, etcd)
 	case request.URL.Path == barrierReplicaPath:
 		if err := etcd.commitBarrier(request.Context()); err != nil {
 			return err

@@ -16,17 +16,18 @@ import (
 // of a transaction is compared with etcd's index, which is in memory.
 
 // installReadVerification must precede server.Start. It panics, in every test, if another version of etcd has other fields.
-func installReadVerification(server *etcdserver.EtcdServer, onDamage func(error)) {
+func installReadVerification(server *etcdserver.EtcdServer, applied *appliedChanges, onDamage func(error)) {
 	setField := func(name string, value reflect.Value) {
 		field := reflect.ValueOf(server).Elem().FieldByName(name)
 		reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(value)
 	}
-	setField("kv", reflect.ValueOf(&verifiedKV{server.KV(), onDamage}))
+	setField("kv", reflect.ValueOf(&verifiedKV{server.KV(), applied, onDamage}))
 	setField("uberApply", reflect.ValueOf(server.NewUberApplier()))
 }
 
 type verifiedKV struct {
 	mvcc.WatchableKV
+	applied  *appliedChanges
 	onDamage func(error)
 }
 

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/ovgate/ovgate/internal/atomicfile"
@@ -24,8 +23,9 @@ const checksumSyncInterval = time.Second
 // checksumRecorder writes a replica's checksum file. It computes the checksums from the changes
 // that etcd applies, so they do not depend on what the database file returns later.
 type checksumRecorder struct {
-	server *etcdserver.EtcdServer
-	path   string
+	server  *etcdserver.EtcdServer
+	path    string
+	applied *appliedChanges
 
 	// Used only by loadBaseline and recordChanges.
 	content contentSum
@@ -33,6 +33,8 @@ type checksumRecorder struct {
 
 	// keyCount is the number of keys at the latest revision.
 	keyCount atomic.Int64
+	// snapshotChecksums are those of the last Raft snapshot's sender, until its database is verified.
+	snapshotChecksums atomic.Pointer[[]revisionChecksum]
 
 	mutex     sync.Mutex
 	checksums []revisionChecksum // ascending; elements are never modified
@@ -43,7 +45,7 @@ func newChecksumRecorder(server *etcdserver.EtcdServer, replicaPath string) (*ch
 	if err != nil {
 		return nil, err
 	}
-	r := &checksumRecorder{server: server, path: filepath.Join(replicaPath, checksumFileName), checksums: checksums}
+	r := &checksumRecorder{server: server, path: filepath.Join(replicaPath, checksumFileName), applied: newAppliedChanges(server.KV().Rev()), checksums: checksums}
 	return r, r.loadBaseline()
 }
 
@@ -65,7 +67,11 @@ func findChecksum(checksums []revisionChecksum, revision int64) (index int, isFo
 
 // loadBaseline verifies the database, and continues from its content.
 func (r *checksumRecorder) loadBaseline() error {
-	summary, err := inspectBackend(r.server.Backend(), r.getChecksums())
+	checksums := r.getChecksums()
+	if received := r.snapshotChecksums.Swap(nil); received != nil && len(*received) > 0 {
+		checksums = *received
+	}
+	summary, err := inspectBackend(r.server.Backend(), checksums)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
@@ -88,11 +94,6 @@ func (r *checksumRecorder) run(ctx context.Context) error {
 
 // recordChanges returns nil when ctx ends, or when a snapshot from the leader has skipped revisions.
 func (r *checksumRecorder) recordChanges(ctx context.Context) error {
-	stream := r.server.Watchable().NewWatchStream()
-	defer stream.Close()
-	if _, err := stream.Watch(ctx, 0, []byte{0}, []byte{}, r.latest.Revision+1); err != nil {
-		return err
-	}
 	err := r.rewriteFile()
 	for ticks, isSynced := time.Tick(checksumSyncInterval), true; err == nil; {
 		r.keyCount.Store(int64(len(r.content.hashByKey)))
@@ -104,20 +105,24 @@ func (r *checksumRecorder) recordChanges(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case response := <-stream.Chan():
-			if response.CompactRevision != 0 {
+		case <-r.applied.changed:
+			updates, hasSnapshot := r.applied.takePending()
+			if hasSnapshot {
 				return nil
 			}
 			var added []revisionChecksum
-			for index, event := range response.Events {
-				r.content.applyChange(event.Kv, event.Type == mvccpb.Event_DELETE)
-				if revision := event.Kv.ModRevision; index+1 == len(response.Events) || response.Events[index+1].Kv.ModRevision != revision {
-					r.latest = revisionChecksum{
-						Revision: revision, Sum: r.content.sum,
-						MinimumIndex: max(r.latest.MinimumIndex, precedingIndex) + 1, MaximumIndex: r.server.CommittedIndex(),
-					}
-					added = append(added, r.latest)
+			for _, update := range updates {
+				if update.Revision <= r.latest.Revision {
+					continue // The baseline includes it.
 				}
+				for _, change := range update.Changes {
+					r.content.applyChange(change)
+				}
+				r.latest = revisionChecksum{
+					Revision: update.Revision, Sum: r.content.sum,
+					MinimumIndex: max(r.latest.MinimumIndex, precedingIndex) + 1, MaximumIndex: r.server.CommittedIndex(),
+				}
+				added = append(added, r.latest)
 			}
 			r.setChecksums(append(r.getChecksums(), added...))
 			err, isSynced = r.appendToFile(added), false
@@ -145,6 +150,7 @@ func (r *checksumRecorder) rewriteFile() error {
 
 // syncFile also discards the checksums of compacted revisions.
 func (r *checksumRecorder) syncFile() error {
+	r.applied.discardSumsBefore(r.server.KV().FirstRev())
 	checksums := r.getChecksums()
 	firstIndex, _ := findChecksum(checksums, min(r.server.KV().FirstRev(), r.latest.Revision))
 	if firstIndex == 0 {
@@ -156,10 +162,7 @@ func (r *checksumRecorder) syncFile() error {
 
 // verifyListing compares a listing of all keys with the checksum of its revision.
 func (r *checksumRecorder) verifyListing(ctx context.Context, listing Update) error {
-	var sum uint64
-	for _, change := range listing.Changes {
-		sum += hashKeyValue([]byte(change.Key), change.Value, change.ModRevision)
-	}
+	sum := sumChanges(listing.Changes)
 	ctx, cancel := context.WithTimeout(ctx, listPageTimeout)
 	defer cancel()
 	for {

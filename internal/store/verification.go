@@ -19,6 +19,8 @@ const (
 	// repeated at retryInterval. etcd may apply an entry before a slow disk has it in the log.
 	databaseAttemptCount = 2
 	logAttemptCount      = 30
+	// maxSnapshotChecksumBytes suffices for 1.8 million revisions since a compaction.
+	maxSnapshotChecksumBytes = 64 << 20
 )
 
 // errDamaged ends a Store. The next Open replaces the replica from another member.
@@ -97,8 +99,17 @@ func (b verifiedSnapshotBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// verifySender asks the sender of request to verify its database.
-func (n *node) verifySender(request *http.Request) error {
+// sendVerification answers verifySender with the checksums of an intact database.
+func (n *node) sendVerification(writer io.Writer, etcd *etcdMember) error {
+	if err := n.verifyDatabase(etcd); err != nil {
+		return err
+	}
+	_, err := writer.Write(encodeChecksums(etcd.recorder.getChecksums()))
+	return err
+}
+
+// verifySender asks the sender of request to verify its database, and keeps its checksums for the local copy.
+func (n *node) verifySender(request *http.Request, etcd *etcdMember) error {
 	for _, peer := range n.config.listPeers() {
 		if peer.formatURL() != request.Header.Get(senderURLHeader) {
 			continue
@@ -110,7 +121,10 @@ func (n *node) verifySender(request *http.Request) error {
 		if err != nil {
 			return err
 		}
-		return body.Close()
+		defer body.Close()
+		encoded, err := io.ReadAll(io.LimitReader(body, maxSnapshotChecksumBytes))
+		etcd.recorder.snapshotChecksums.Store(new(decodeChecksums(encoded)))
+		return err
 	}
 	return fmt.Errorf("header %s names no member", senderURLHeader)
 }
