@@ -12,6 +12,8 @@
 
 **Rejected.** An older acknowledgment number would move that RST out of sequence. A probe before each such write costs a round trip.
 
-**Still open.** A bare FIN or the ACK of a resume can open a socket, and after that ACK it can read later bytes. Old bytes before the FIN were tried, but gVisor then ignores the FIN.
+**A bare FIN and a repeated ACK** still matched, and only have their effect with the true sequence number: gVisor ignores a FIN that follows only old bytes. They now go out with a lowered number first. A socket answers that, and the true segment follows once for each answer. Linux takes the first FIN as it is. The same holds for the ACKs of TIME-WAIT, where the guest keeps no state at all. With Linux 6.1 under QEMU, the late FIN no longer opened a connection.
 
-**Tests.** `tcp.TestProbesForAClosedSocketMatchNoCookie`, `tcp.TestLateDataMatchesNoCookie` and `tcp.TestHalfClosedGuestReadsLateDataOnce`.
+It costs one round trip, only if the numbers match. `tcp.TestActiveCloseWithEarlyFin` now expects that exchange for a repeated FIN. A socket that ends within that round trip, or within a second of its FIN because the guest's TIME-WAIT table is full, can still be opened again.
+
+**Tests.** `tcp.TestProbesForAClosedSocketMatchNoCookie`, `tcp.TestLateDataMatchesNoCookie`, the other tests of its file, and `tcp.TestHalfClosedGuestReadsLateDataOnce`.

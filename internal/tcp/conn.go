@@ -70,6 +70,7 @@ type Conn struct {
 	preloadEnd time.Duration
 	// cookieDistance is RCV.NXT minus SND.UNA at the end of the handshake.
 	cookieDistance seqnum.Value
+	socketCheck    socketCheck
 
 	endpoints
 	timestamps timestamps
@@ -122,7 +123,7 @@ func (c *Conn) Resume(now time.Duration) {
 	} else {
 		c.send.handleResume()
 	}
-	c.preloadEnd = 0
+	c.preloadEnd, c.socketCheck = 0, socketUnchecked
 	c.resumeRestart(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0

@@ -318,6 +318,8 @@ func TestActiveCloseWithEarlyFin(t *testing.T) {
 	s.expect("fin, closed: <nil>, A 1+0 ack 6")
 	s.inject(rst, 6, 0, nil, nil)
 	s.inject(ack|fin, 5, 1, nil, nil)
+	s.expect("A -2+0 ack 6")
+	s.inject(ack, 6, 1, nil, nil)
 	s.expect("A 1+0 ack 6")
 }
 

@@ -27,6 +27,44 @@ func (c *Conn) avoidCookie(sequence seqnum.Value) seqnum.Value {
 	return sequence
 }
 
+// socketCheck precedes an ACK or a FIN that only has its effect with matching numbers.
+type socketCheck uint8
+
+const (
+	socketUnchecked socketCheck = iota
+	// socketAsked follows a segment with a lowered sequence number, which a socket answers.
+	socketAsked
+	// socketAnswered lets the next Flush use the true number.
+	socketAnswered
+)
+
+// mayLackSocket reports whether a guest that has closed in order may have forgotten the connection.
+func (c *Conn) mayLackSocket(now time.Duration) bool {
+	return c.state == stateTimeWait || c.receive.hasFin && now-c.receive.lastData >= minFinTimeout
+}
+
+// checkSocket returns the sequence number for an ACK or a FIN without new data.
+func (c *Conn) checkSocket(sequence seqnum.Value, now time.Duration) seqnum.Value {
+	// The guest keeps its socket until its FIN is acknowledged.
+	if !c.mayLackSocket(now) || c.receive.acknowledged != c.receive.next || c.socketCheck == socketAnswered {
+		return sequence
+	}
+	lowered := c.avoidCookie(sequence)
+	if lowered != sequence {
+		c.socketCheck = socketAsked
+	}
+	return lowered
+}
+
+// finishSocketCheck takes each acceptable segment, and repeats what the socket may have ignored.
+func (c *Conn) finishSocketCheck() {
+	if s := &c.send; c.socketCheck == socketAsked {
+		c.socketCheck, c.receive.isAckDue = socketAnswered, true
+		// gVisor ignores a FIN whose segment has only old bytes.
+		s.isProbeDue = s.isProbeDue || len(s.flights) > 0 && s.queue.Len() == 0
+	}
+}
+
 // emitDataAroundCookie is emitData with one segment for all of getCookieRange, which may repeat acknowledged bytes.
 func (c *Conn) emitDataAroundCookie(start, end seqnum.Value, lastFlags header.TCPFlags, now time.Duration) (count uint32) {
 	low, high := c.getCookieRange()

@@ -42,3 +42,61 @@ func TestLateDataMatchesNoCookie(t *testing.T) {
 		}
 	}
 }
+
+// connectHalfClosed returns a connection whose guest may have forgotten it, and whose numbers match its cookie.
+func connectHalfClosed(t *testing.T) *script {
+	s := connect(t)
+	s.inject(ack|fin, 0, 0, nil, nil)
+	s.expect("fin, A 0+0 ack 1")
+	s.now += minFinTimeout
+	return s
+}
+
+func TestLateFinMatchesACookieOnlyAfterASocketsAnswer(t *testing.T) {
+	for name, finish := range map[string]func(*script){
+		"forgotten socket": func(s *script) {
+			s.inject(rst, 1, 0, nil, nil)
+			s.expect("closed: <nil>")
+		},
+		"Linux": func(s *script) {
+			s.inject(ack, 1, 1, nil, nil)
+			s.expect("acked 0, closed: <nil>")
+		},
+		"gVisor": func(s *script) {
+			s.inject(ack, 1, 0, nil, nil)
+			s.expect("FA 0+0 ack 1")
+			s.expectTimer(55*time.Millisecond, "FA -7+7 ack 1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := connectHalfClosed(t)
+			s.CloseWrite()
+			s.expect("FA -7+7 ack 1")
+			finish(s)
+		})
+	}
+}
+
+func TestResumesAckMatchesACookieOnlyAfterASocketsAnswer(t *testing.T) {
+	s := connectHalfClosed(t)
+	for range 2 {
+		s.Resume(s.now)
+		s.expect("A -7+0 ack 1")
+		s.inject(ack, 1, 0, nil, nil)
+		s.expect("A 0+0 ack 1")
+		s.inject(ack, 1, 0, nil, nil)
+		s.expect("")
+	}
+}
+
+func TestTimeWaitMatchesACookieOnlyAfterASocketsAnswer(t *testing.T) {
+	s := connect(t)
+	s.CloseWrite()
+	s.expect("FA 0+0 ack 0")
+	s.inject(ack|fin, 0, 1, nil, nil)
+	s.expect("acked 0, fin, closed: <nil>, A 1+0 ack 1")
+	s.inject(ack|fin, 0, 1, nil, nil)
+	s.expect("A -7+0 ack 1")
+	s.inject(ack, 1, 1, nil, nil)
+	s.expect("A 1+0 ack 1")
+}

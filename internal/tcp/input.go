@@ -49,7 +49,10 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		if len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin) || now >= c.receive.nextChallenge {
 			c.receive.isAckDue, c.receive.nextChallenge = true, now+challengeInterval
 		}
+	case c.state == stateTimeWait:
+		c.finishSocketCheck()
 	case c.state == stateSynchronized:
+		c.finishSocketCheck()
 		c.isLastSegmentCurrent = c.send.unacknowledged.LessThanEq(in.acknowledgment)
 		if c.isLastSegmentCurrent {
 			c.confirmConnection(now)

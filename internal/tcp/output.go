@@ -71,6 +71,9 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 		send.describeData(status)
 	}
 	c.flushAck(now)
+	if c.socketCheck == socketAnswered {
+		c.socketCheck = socketUnchecked
+	}
 	isRepeatDue := receive.isRepeatDue
 	if c.isHoldingAck() {
 		isRepeatDue = c.restart.isDue

@@ -152,7 +152,7 @@ func (c *Conn) flushAck(now time.Duration) {
 	r := &c.receive
 	if r.isAckDue || r.isSACKDue {
 		var options [4 + 8*maxSACKBlockCount]byte
-		c.emitSegment(segment{sequence: c.send.getAcceptableSequence(), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
+		c.emitSegment(segment{sequence: c.checkSocket(c.send.getAcceptableSequence(), now), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
 		c.acknowledgeOtherSynAcks(now)
 	}

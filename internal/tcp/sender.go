@@ -328,8 +328,9 @@ func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint
 		lastFlags |= header.TCPFlagFin
 		end--
 	}
-	// gVisor ignores a FIN whose segment has only old bytes.
-	if c.receive.hasFin && now-c.receive.lastData >= minFinTimeout && start != end {
+	if start == end {
+		start = c.checkSocket(start, now)
+	} else if c.mayLackSocket(now) {
 		return c.emitDataAroundCookie(start, end, lastFlags, now)
 	}
 	return c.emitData(start, end, lastFlags, now)
