@@ -10,6 +10,8 @@
 
 **No fix without the record.** If the RST is lost before an agent reads it, or with the agent's disk, no node has seen a packet that differs from an orderly close. A direct connection reports success too.
 
+The time of the RST does not tell either. Linux usually remembers a closed socket for 60 s, but not at all once its TIME-WAIT table is full, so an early RST as a sign of an abort would fail the orderly sessions of a busy server. 4926c63 also exits with 0 in `reports/success_after_lost_abort.py`. It reported a reset only if a resume's ACK drew the RST before the client's FIN, and then [also after an orderly close](bug-download-lost-after-guest-close.md).
+
 **Cost.** One ACK every 20 s for each session whose guest has half-closed.
 
 **Tests.** `scenarios.TestLostAbortAfterTheGuestsFinReachesAnIdleClient`, `conntrack.TestAbortAfterTheGuestsFinOutlastsTheHostTimeout` and `tcp.TestKeepaliveAfterTheGuestsFinEndsNoOrderlyConnection`, which replaces a test that expected no probe.

@@ -145,6 +145,19 @@ func (packet *Packet) ClampMSS(mtu int) bool {
 	return false
 }
 
+// MoveBack lowers the sequence numbers of a TCP segment by distance. Each byte keeps its number, so
+// the segment begins with zeros, and loses its last bytes and its FIN. A wrong checksum stays wrong.
+func (packet *Packet) MoveBack(distance int) {
+	tcp, payload := packet.TCP, packet.TCP.Payload()
+	sum, zeroCount := checksum.Sum(tcp, 0), min(distance, len(payload))
+	copy(payload[zeroCount:], payload)
+	clear(payload[:zeroCount])
+	tcp.SetSequenceNumber(tcp.SequenceNumber() - uint32(distance))
+	tcp.SetFlags(uint8(tcp.Flags() &^ header.TCPFlagFin))
+	tcp.SetChecksum(0)
+	tcp.SetChecksum(checksum.Combine(sum, ^checksum.Sum(tcp, 0)))
+}
+
 // EmptySegmentSize is the size of a TCP packet without options and payload.
 const EmptySegmentSize = header.IPv4MinimumSize + header.TCPMinimumSize
 

@@ -7,14 +7,27 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
 )
 
 // A retransmitted request that reached the listener would open a second socket, and the session would continue there.
 func TestRequestDoesNotMatchASYNCookieAfterAMigration(t *testing.T) {
 	t.Parallel()
+	checkRequestIsReadOnce(t, "")
+}
+
+// The guest's firewall stands for an agent that is down at the RST.
+func TestRequestDoesNotMatchASYNCookieAfterAnUnseenAbort(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "nft")
+	const dropAborts = "nft 'table ip loss { chain output { type filter hook output priority 0; tcp flags & (rst | ack) == rst | ack drop; }; }'"
+	checkRequestIsReadOnce(t, dropAborts)
+}
+
+func checkRequestIsReadOnce(t *testing.T, guestScript string) {
 	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
-	fleet.RunSim("vm", "exec", "web", "--", "sh", "-c", "echo 2 > /proc/sys/net/ipv4/tcp_syncookies")
+	runGuestScript(fleet, "echo 2 > /proc/sys/net/ipv4/tcp_syncookies; "+guestScript)
 	conn, err := fleet.Dialer.Dial(t.Context(), fleet.Guest.Target())
 	if err != nil {
 		t.Fatal(err)

@@ -31,6 +31,8 @@ type abortRecord struct {
 	// requiresMatch limits the record to segments with its numbers. One from a handoff or a file may be older
 	// than the key's present connection, and a RST that precedes the gateway's first segment may be a firewall's.
 	requiresMatch bool
+	// isAcknowledged is set once the guest has acknowledged more than the SYN.
+	isAcknowledged bool
 }
 
 func (table *Table) addAbort(key Key, record abortRecord) {
@@ -49,9 +51,13 @@ func (table *Table) addAbort(key Key, record abortRecord) {
 
 // appendAbort encodes record as an entry that an agent without flagAborted removes at its next Sweep.
 func appendAbort(buffer []byte, key Key, record abortRecord) []byte {
+	flags := flagAborted | flagDisowned | uint8(record.state)
+	if record.isAcknowledged {
+		flags |= flagAcknowledged
+	}
 	return appendRecord(buffer, key, entry{
 		incarnation: model.IncarnationID(record.initialSequence)<<32 | model.IncarnationID(record.gatewayAck),
-		flags:       flagAborted | flagDisowned | uint8(record.state),
+		flags:       flags,
 		idleCount:   idleSweepCount + maxProbeCount + record.remainingSweepCount,
 	})
 }
@@ -63,6 +69,7 @@ func decodeAbort(value entry) abortRecord {
 		gatewayAck:          seqnum.Value(value.incarnation),
 		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), halfClosedSweepCount),
 		requiresMatch:       true,
+		isAcknowledged:      value.flags&flagAcknowledged != 0,
 	}
 }
 
@@ -89,9 +96,14 @@ func TrimEncoding(data []byte, maxSize int) []byte {
 	return data
 }
 
+func (record abortRecord) isLaterStateOf(other abortRecord) bool {
+	return record.initialSequence == other.initialSequence &&
+		(other.state < record.state || other.state == stateOpen && record.isAcknowledged && !other.isAcknowledged)
+}
+
 func (table *Table) addMissingAborts(saved *Table) {
 	for key, record := range saved.aborted {
-		if present, found := table.aborted[key]; !found || present.initialSequence == record.initialSequence && present.state < record.state {
+		if present, found := table.aborted[key]; !found || record.isLaterStateOf(present) {
 			table.addAbort(key, record)
 		}
 	}

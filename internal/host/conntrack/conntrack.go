@@ -56,6 +56,8 @@ const (
 	// flagAborted encodes an abortRecord. No entry has it.
 	flagAborted
 	flagsClosed = flagGatewayFin | flagGuestFin
+	// flagAcknowledged encodes isAcknowledged of an abortRecord.
+	flagAcknowledged = flagHandshake
 )
 
 type entry struct {

@@ -67,8 +67,36 @@ func (table *Table) TrackProgress(key Key, flags header.TCPFlags, sequence, ack 
 	default:
 		return nil
 	}
+	return table.updateRecord(key, record)
+}
+
+// TrackAcknowledgment takes a guest's segment, and has the result of TrackProgress.
+func (table *Table) TrackAcknowledgment(key Key, flags header.TCPFlags, ack seqnum.Value) (encoded []byte) {
+	record := table.aborted[key]
+	isFirst := record.state == stateOpen && record.gatewayAck != 0 && !record.isAcknowledged
+	if !isFirst || !isFromSocket(flags) || !ack.InWindow(record.initialSequence+2, maxResetDistance) {
+		return nil
+	}
+	record.isAcknowledged = true
+	return table.updateRecord(key, record)
+}
+
+// GetCookieDistance returns the distance by which the owner must move a gateway's segment back, or 0. That
+// applies to a first segment that the guest has acknowledged: its socket may have ended with a RST that no
+// agent has read. A socket answers the moved segment with an ACK, and a listener with a RST.
+func (table *Table) GetCookieDistance(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) int {
+	record := table.aborted[key]
+	isFirst := ack == record.gatewayAck && sequence.Size(record.initialSequence+1) < cookieSequenceRange
+	if record.state == stateOpen && record.isAcknowledged && isFirst && isFromSocket(flags) {
+		return cookieSequenceRange
+	}
+	return 0
+}
+
+func (table *Table) updateRecord(key Key, record abortRecord) (encoded []byte) {
 	table.addAbort(key, record)
 	encoded = appendAbort(nil, key, record)
+	value := table.entries[key]
 	if value.incarnation == 0 {
 		return encoded
 	}

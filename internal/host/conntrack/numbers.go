@@ -47,12 +47,17 @@ func (table *Table) GetTickleNumbers(key Key) (sequence, ack seqnum.Value, isKno
 	return sequence - tickleDistance, ack, value.isDead() && value.hasGatewayNumbers
 }
 
+// isFromSocket excludes the segments of a handshake, and RSTs.
+func isFromSocket(flags header.TCPFlags) bool {
+	return flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) == header.TCPFlagAck
+}
+
 // TrackSocketAnswer takes a guest's segment on a dead connection, and reports whether it is the socket's first.
 // That one gives later tickles their numbers, and restarts the rounds of ListResets: a slow guest may
 // answer after the last round, and the RST for its answer may be lost.
 func (table *Table) TrackSocketAnswer(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (isFirst bool) {
 	value := table.entries[key]
-	if !value.isDead() || value.isDisowned() || value.hasSocketAnswer || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
+	if !value.isDead() || value.isDisowned() || value.hasSocketAnswer || !isFromSocket(flags) {
 		return false
 	}
 	value.hasSocketAnswer, value.resetCount = true, 1

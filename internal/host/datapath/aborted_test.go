@@ -1,9 +1,11 @@
 package datapath
 
 import (
+	"bytes"
 	"context"
 	"testing"
 
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -117,11 +119,8 @@ func TestDuplicateRequestDoesNotReachTheListenerOnAnyHost(t *testing.T) {
 					}
 				}
 				isDelivered := func(flags header.TCPFlags, sequence, ack uint32, payload string) bool {
-					segment, previousCount := header.IPv4(append(newSegment(ingressAddress, testVM.Address, sequence), payload...)), deliveredCount
-					segment.SetTotalLength(uint16(len(segment)))
-					header.TCP(segment.Payload()).SetFlags(uint8(flags))
-					header.TCP(segment.Payload()).SetAckNumber(ack)
-					path.receiveDatagram(path.encodeDatagram(segment))
+					previousCount := deliveredCount
+					path.receiveDatagram(path.encodeDatagram(newGatewaySegment(flags, sequence, ack, payload)))
 					return deliveredCount > previousCount
 				}
 				isDelivered(header.TCPFlagSyn, 99, 0, "")
@@ -144,5 +143,74 @@ func TestDuplicateRequestDoesNotReachTheListenerOnAnyHost(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func newGatewaySegment(flags header.TCPFlags, sequence, ack uint32, payload string) header.IPv4 {
+	segment := header.IPv4(append(newSegment(ingressAddress, testVM.Address, sequence), payload...))
+	segment.SetTotalLength(uint16(len(segment)))
+	header.TCP(segment.Payload()).SetFlags(uint8(flags))
+	header.TCP(segment.Payload()).SetAckNumber(ack)
+	return segment
+}
+
+// movingGuest keeps the last segment that it has received on any host.
+type movingGuest struct {
+	testPath
+	received header.TCP
+}
+
+func (guest *movingGuest) moveToNewHost(t *testing.T) {
+	source := guest.attached
+	guest.testPath = newTestPath(t, NewMemoryPort(func(packets [][]byte) { guest.received = bytes.Clone(header.IPv4(packets[0]).Payload()) }), nil)
+	if source != nil {
+		requireSuccess(t, guest.attached.AddConnections(source.EncodeConnections()))
+	}
+}
+
+func (guest *movingGuest) deliverSegment(segment header.IPv4) header.TCP {
+	guest.received = nil
+	guest.receiveDatagram(guest.encodeDatagram(segment))
+	return guest.received
+}
+
+func TestAcknowledgedRequestMatchesNoCookieAgain(t *testing.T) {
+	var guest movingGuest
+	guest.moveToNewHost(t)
+	guest.deliverSegment(newGatewaySegment(header.TCPFlagSyn, 99, 0, ""))
+	request := newGatewaySegment(header.TCPFlagAck|header.TCPFlagFin, 100, 500, "the request")
+	for _, ack := range []uint32{100, 112} {
+		if received := guest.deliverSegment(request); !bytes.Equal(received, request.Payload()) {
+			t.Fatalf("the unacknowledged request arrived as %x", received)
+		}
+		guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: ack}.encode()})
+	}
+	for range 2 {
+		received := guest.deliverSegment(request)
+		if received.SequenceNumber() != 92 || received.Flags() != header.TCPFlagAck || string(received.Payload()[8:]) != "the" ||
+			checksum.Checksum(received, 0) != checksum.Checksum(request.Payload(), 0) {
+			t.Fatalf("the retransmission arrived as %x, expected it 8 sequence numbers earlier, with the same sum and no FIN", received)
+		}
+		guest.moveToNewHost(t)
+	}
+}
+
+// The README's known issues have this bug, so the duplicate is expected to arrive.
+func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
+	var guest movingGuest
+	guest.moveToNewHost(t)
+	syn, request := newGatewaySegment(header.TCPFlagSyn, 99, 0, ""), newGatewaySegment(header.TCPFlagAck, 100, 500, "request")
+	guest.deliverSegment(syn)
+	guest.deliverSegment(request)
+	guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 107, flags: header.TCPFlagRst}.encode()})
+	for index := range uint16(2048) {
+		header.TCP(syn.Payload()).SetSourcePort(1024 + index)
+		guest.deliverSegment(syn)
+	}
+	if guest.deliverSegment(request) != nil {
+		t.Fatal("the duplicate arrived without a migration")
+	}
+	if guest.moveToNewHost(t); !bytes.Equal(guest.deliverSegment(request), request.Payload()) {
+		t.Error("the duplicate did not arrive; if the bug is fixed, update the known issues")
 	}
 }

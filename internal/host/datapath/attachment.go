@@ -145,6 +145,9 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				attached.unsolicited.allowAnswer()
 			}
 			attached.inspectAckLocked(key, &inbound.Packet)
+			if distance := attached.connections.GetCookieDistance(key, flags, sequence, ack); distance > 0 {
+				inbound.MoveBack(distance)
+			}
 		default:
 			attached.inspectICMPLocked(inbound)
 		}
