@@ -233,3 +233,35 @@ func TestGuestThatOnlyWritesIsResetAfterOneClientTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestClientTimeoutResetsAGuestWithAnUnreadUpload(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const clientTimeout = 10 * time.Second
+	c := startCluster(t, "--publish", "--client-timeout", clientTimeout.String())
+	g := createGuest(t, c, "box")
+	controlSocket(t, g.listener, limitReceiveBuffer)
+	dial, servers := publishGuest(t, c, g.name), map[string]*net.TCPConn{}
+	for name, outputSize := range map[string]int64{"idle": 0, "blocked": gibibyte} {
+		user, server := dial(), g.accept(t)
+		_, err := user.Write(make([]byte, 30_000))
+		require(t, errors.Join(err, user.CloseWrite()))
+		waitUntilAcknowledged(t, user)
+		dropInput(t, user)
+		servers[name] = server
+		runAsync(func() error { return (&transfer{sender: server}).send(outputSize) })
+	}
+	deadline := time.Now().Add(2*clientTimeout - time.Second)
+	for name, server := range servers {
+		harness.WaitUntil(t, time.Until(deadline), func() (stateErr error) {
+			controlSocket(t, server, func(descriptor int) error {
+				info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
+				if err == nil && info.State != unix.BPF_TCP_CLOSE {
+					stateErr = fmt.Errorf("the %s guest's socket has the state %d, expected a reset", name, info.State)
+				}
+				return err
+			})
+			return stateErr
+		})
+	}
+}

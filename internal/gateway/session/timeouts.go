@@ -248,7 +248,7 @@ func (s *Session) checkClient(now time.Duration) {
 	isIdle := s.state == Open && s.IsFlushed() && !s.ToClient.HasEnded && s.ToClient.LastProgress <= now-silence
 	mayWait := isIdle && silence < limits.IdleClientTimeout && !limits.IsDraining()
 	if isUnreachable && !mayWait {
-		s.OnClientLoss(LossTimeout, now)
+		s.abandon(reasonClientTimeout)
 	}
 }
 
@@ -257,7 +257,7 @@ func (s *Session) checkClient(now time.Duration) {
 func (s *Session) checkProgress(now time.Duration) {
 	limits := s.account.limits
 	s.deadline = s.ToGuest.LastProgress + limits.ClientTimeout
-	if now >= s.deadline && !limits.IsDraining() && !s.hasWrittenInOutage {
+	if now >= s.deadline && !limits.IsDraining() {
 		// A late guest may write a greeting before it reads.
 		s.deadline = s.ToClient.LastProgress + limits.ClientTimeout
 	}
