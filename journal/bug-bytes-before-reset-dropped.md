@@ -10,8 +10,13 @@
 
 The independent test of streams still lost 170 of 300 kB at a steady 8 kB/s, because a TCP window opens only in large steps. The library and `connect` on a pipe now [take all bytes at once](bug-late-resets-after-a-guests-fin.md). On Linux, `forward` watches its local peer's receive queue through `sock_diag` (`cli.TestSmallReadCountsAsProgress`). Nothing shows a remote peer's reads, so a published port cannot tell a slow reader from one that must be reset after 10 s.
 
-**Conflict.** Both send the same packets, so no gateway can give the one its bytes and the other a reset after 10 s. Acknowledged data ranks higher: a published client now has the client timeout for each step of its window. One that neither reads nor writes sees the later reset only with `poll`. A client with undeliverable bytes keeps the 10 s, because it may never read, and each further write would be acknowledged and lost. If it also reads that slowly, it is still cut off.
+**Conflict.** Both send the same packets, so a gateway that holds bytes beyond the client's window cannot give the one its bytes and the other a reset after 10 s. Over a veth pair, readers of 2 to 8 kB/s got 135 of 300 kB, and one of 16 kB/s got all. For a client on its own machine, the gateway uses `sock_diag` too, and both cases are right.
+
+**Attempts for remote clients.**
+
+- 437d772 gave a client that does not write the client timeout instead of 10 s. That weakened a promise of 4926c63, and was undone. A direct connection also loses the bytes beyond its window at an abort, but does not acknowledge them.
+- Granting the guest only the client's free window would leave no such bytes. No event reports that window, so a prototype polled `TCP_INFO`. In three runs, a client with `SO_RCVBUF` of 64 KiB then got 2 Mbit/s instead of 5,900 to 6,700. It was not tuned, because it also leaves the end of a download in a guest that has closed its socket, which a late reader can outlast.
 
 **Cost.** `Read` reports such a reset only after the buffered bytes, and `connect` with a blocked stdout after up to 10 s.
 
-**Tests.** `scenarios.TestSlowReaderGetsTheBytesBeforeAGuestsReset`, `scenarios.TestPublishedReaderWithAClosedWindowGetsTheBytesBeforeAGuestsReset`, `client.TestLateReaderGetsTheBytesBeforeAGuestsReset`, `session.TestScripts`.
+**Tests.** `scenarios.TestSlowReaderGetsTheBytesBeforeAGuestsReset`, `scenarios.TestPublishedReaderWithAClosedWindowGetsTheBytesBeforeAGuestsReset`, `scenarios.TestGuestsResetReachesAPublishedClientThatNeitherReadsNorWrites`, `client.TestLateReaderGetsTheBytesBeforeAGuestsReset`, `session.TestScripts`.

@@ -241,27 +241,33 @@ func TestClientTimeoutResetsAGuestWithAnUnreadUpload(t *testing.T) {
 	c := startCluster(t, "--publish", "--client-timeout", clientTimeout.String())
 	g := createGuest(t, c, "box")
 	controlSocket(t, g.listener, limitReceiveBuffer)
-	dial, servers := publishGuest(t, c, g.name), map[string]*net.TCPConn{}
-	for name, outputSize := range map[string]int64{"idle": 0, "blocked": gibibyte} {
+	dial, servers := publishGuest(t, c, g.name), []*net.TCPConn(nil)
+	for _, outputSize := range []int64{0, gibibyte} {
 		user, server := dial(), g.accept(t)
 		_, err := user.Write(make([]byte, 30_000))
 		require(t, errors.Join(err, user.CloseWrite()))
 		waitUntilAcknowledged(t, user)
 		dropInput(t, user)
-		servers[name] = server
+		servers = append(servers, server)
 		runAsync(func() error { return (&transfer{sender: server}).send(outputSize) })
 	}
 	deadline := time.Now().Add(2*clientTimeout - time.Second)
-	for name, server := range servers {
-		harness.WaitUntil(t, time.Until(deadline), func() (stateErr error) {
-			controlSocket(t, server, func(descriptor int) error {
-				info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
-				if err == nil && info.State != unix.BPF_TCP_CLOSE {
-					stateErr = fmt.Errorf("the %s guest's socket has the state %d, expected a reset", name, info.State)
-				}
-				return err
-			})
-			return stateErr
-		})
+	for _, server := range servers {
+		waitUntilReset(t, server, time.Until(deadline))
 	}
+}
+
+// waitUntilReset neither reads from socket nor writes to it.
+func waitUntilReset(t *testing.T, socket *net.TCPConn, timeout time.Duration) {
+	t.Helper()
+	harness.WaitUntil(t, timeout, func() (stateErr error) {
+		controlSocket(t, socket, func(descriptor int) error {
+			info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
+			if err == nil && info.State != unix.BPF_TCP_CLOSE {
+				stateErr = fmt.Errorf("the socket has the state %d, expected a reset", info.State)
+			}
+			return err
+		})
+		return stateErr
+	})
 }

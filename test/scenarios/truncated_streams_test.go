@@ -225,3 +225,14 @@ func TestGuestGetsTheBytesOfAPublishedClientThatResetsWhileConnecting(t *testing
 	requireSocketReset(t, server)
 	waitUntilNoSessions(t, c)
 }
+
+func TestGuestsResetReachesAPublishedClientThatNeitherReadsNorWrites(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	user, server := publishGuest(t, c, g.name)(), g.accept(t)
+	require(t, (&transfer{sender: server}).send(300_000))
+	abortAfterAcknowledgment(t, server)
+	waitUntilReset(t, user, 25*time.Second)
+}

@@ -32,6 +32,8 @@ type plainLeg struct {
 	hasReadEOF bool
 	// isClientLost is set once CloseAfterFin has reported true.
 	isClientLost bool
+	// isPeerRemote is set once GetPeerUnreadSize has not found the client's socket.
+	isPeerRemote bool
 }
 
 // NewPlain takes over a non-blocking socket from a listener that ConfigurePlainListener has prepared. With a
@@ -109,6 +111,17 @@ func (leg *plainLeg) IsStreamEmpty() bool {
 func (leg *plainLeg) getUnreadSize() int {
 	size, _ := unix.IoctlGetUint32(leg.Descriptor(), unix.SIOCINQ) // The call fails only if the socket is closed.
 	return int(size)
+}
+
+func (leg *plainLeg) GetPeerUnreadSize() int {
+	if leg.isPeerRemote {
+		return 0
+	}
+	size, isLocal := rawsocket.GetPeerUnreadSize(leg.Descriptor())
+	if leg.isPeerRemote = !isLocal; leg.isPeerRemote {
+		return 0
+	}
+	return size
 }
 
 // CloseAfterFin relies on Linux, which keeps the received bytes of a socket that was reset.

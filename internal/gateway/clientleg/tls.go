@@ -258,6 +258,8 @@ func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
 	return leg.isOpen()
 }
 
+func (*tlsLeg) GetPeerUnreadSize() int { return 0 }
+
 func (*tlsLeg) IsStreamEmpty() bool { return false }
 
 func (leg *tlsLeg) CloseAfterInput() int {

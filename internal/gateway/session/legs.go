@@ -18,6 +18,9 @@ type Client interface {
 	ReclaimCredit(size int) bool
 	// GetQueuedSize returns the number of sent bytes that the client's machine has not acknowledged.
 	GetQueuedSize() int
+	// GetPeerUnreadSize returns the number of bytes in the receive queue of a plain client on this machine, and otherwise 0.
+	// A TCP window opens only in large steps, so it hides slow reads.
+	GetPeerUnreadSize() int
 	// GetSilence returns the time for which an answer of the client's machine has been overdue.
 	// isUnreachable reports that several transmissions in that time were not acknowledged.
 	GetSilence() (silence time.Duration, isUnreachable bool)

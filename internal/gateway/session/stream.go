@@ -72,6 +72,11 @@ func (s *stream) countTakenBytes() uint32 {
 	return uint32(s.ToClient.ByteCount) - uint32(s.client.GetQueuedSize())
 }
 
+// countReadBytes is countTakenBytes without the bytes that are known to wait in the client's own socket.
+func (s *stream) countReadBytes() uint32 {
+	return s.countTakenBytes() - uint32(s.client.GetPeerUnreadSize())
+}
+
 func (s *stream) relayToGuest(data []byte) error {
 	if s.ToGuest.HasEnded {
 		return errAfterFin

@@ -33,7 +33,7 @@ func (s *Session) enterState(state State, now time.Duration) {
 	timeout := s.account.limits.ClientTimeout
 	switch state {
 	case GuestReset:
-		timeout, s.takenCount = s.getResetTimeout(), s.countTakenBytes()
+		timeout, s.takenCount = guestResetTimeout, s.countReadBytes()
 		s.schedulePoll(now)
 	case ClientReset:
 		timeout = clientResetTimeout
@@ -47,15 +47,6 @@ func (s *Session) enterState(state State, now time.Duration) {
 	}
 	s.state = state
 	s.setDeadline(now + timeout)
-}
-
-// getResetTimeout returns the time without progress that ends GuestReset. A published client's window
-// opens only in large steps, so it gets the short timeout only if it writes and may never read.
-func (s *Session) getResetTimeout() time.Duration {
-	if s.isPublished() && (s.ToGuest.Queued() == 0 || s.ToGuest.HasEnded) {
-		return max(guestResetTimeout, s.account.limits.ClientTimeout)
-	}
-	return guestResetTimeout
 }
 
 func (s *Session) setDeadline(deadline time.Duration) {
@@ -85,7 +76,7 @@ func (s *Session) OnTimer(now time.Duration) {
 			s.owner.ScheduleTimer(now + pauseCheckInterval)
 		}
 	}
-	if s.state == GuestReset && int32(s.countTakenBytes()-s.takenCount) > 0 {
+	if s.state == GuestReset && int32(s.countReadBytes()-s.takenCount) > 0 {
 		s.enterState(GuestReset, now)
 	}
 	if now >= s.deadline {
