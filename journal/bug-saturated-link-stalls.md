@@ -11,6 +11,6 @@
 
 Both remaining cases are a link that lacks a third or more of the needed rate. Nothing was changed for them: a larger share or the agent's copies for one session would displace others, as `saturated-link.md` measured.
 
-**Lost sessions.** One of the two runs with the short queue, before the fix, ended 17 sessions with `client_timeout` within 25 s, and had one assignment without coverage. The likely cause of the 17 is the queue on the gateway's own interface. Linux counts each send that it drops as a window probe, and aborts after 15 whatever `TCP_USER_TIMEOUT` says. A plain socket behind `pfifo limit 0` got `ETIMEDOUT` after 7.9 s. No fix was tried.
+**Lost sessions.** One of the two runs with the short queue, before the fix, ended 17 sessions with `client_timeout` within 25 s, and had one assignment without coverage. The likely cause of the 17 is the queue on the gateway's own interface. Linux counts each send that it drops as a window probe, and aborts after 15 whatever `TCP_USER_TIMEOUT` says. A plain socket behind `pfifo limit 0` got `ETIMEDOUT` after 7.9 s. It has [its own fix](bug-kernel-ends-sessions.md).
 
 **`hot_vm_18000` with 16 gateways** stalled for 2.2 to 3.7 s in four runs on 4 cores, before and after these changes. The gateways' core was busy for the whole stall, so those runs say nothing about a timer. With one gateway, it took 1.1 s before and 0.8 to 2.0 s after.

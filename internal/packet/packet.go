@@ -167,6 +167,7 @@ type EmptySegment struct {
 	SourcePort, DestinationPort uint16
 	Sequence, Acknowledgment    uint32
 	Flags                       header.TCPFlags
+	Window                      uint16
 }
 
 // NewTickle returns an ACK that makes the destination state its next expected sequence number, or
@@ -179,12 +180,12 @@ func NewTickle(source, destination Address, sourcePort, destinationPort uint16) 
 	}
 }
 
-// Encode returns the packet, with a window of 0.
+// Encode returns the packet.
 func (segment EmptySegment) Encode() (data [EmptySegmentSize]byte) {
 	encodeIPHeader(data[:], uint8(header.TCPProtocolNumber), segment.Source, segment.Destination)
 	header.TCP(data[header.IPv4MinimumSize:]).Encode(&header.TCPFields{
 		SrcPort: segment.SourcePort, DstPort: segment.DestinationPort, SeqNum: segment.Sequence, AckNum: segment.Acknowledgment,
-		DataOffset: header.TCPMinimumSize, Flags: segment.Flags,
+		DataOffset: header.TCPMinimumSize, Flags: segment.Flags, WindowSize: segment.Window,
 	})
 	setChecksums(data[:])
 	return data

@@ -9,8 +9,6 @@ const (
 	cappedRTOMillis = 2_000
 	// defaultRTOMillis is the kernel's default, and the largest value of the option.
 	defaultRTOMillis = 120_000
-	// minProbeBackoff doublings of the minimum timeout of 200 ms exceed cappedRTOMillis.
-	minProbeBackoff = 4
 )
 
 // UpdateRTOCap limits a TCP socket's retransmission timeout to 2 s while it retransmits into an
@@ -34,15 +32,4 @@ func UpdateRTOCap(descriptor int, wasCapped bool) (isCapped bool) {
 // RemoveRTOCap undoes UpdateRTOCap.
 func RemoveRTOCap(descriptor int) {
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, tcpRTOMaxMillis, defaultRTOMillis)
-}
-
-// ProbeClosedWindow sends a window probe if the kernel's own have backed off. The kernel does not count it
-// as unanswered. It has an effect only with CAP_NET_ADMIN and before either FIN, and sets SO_REUSEADDR.
-func ProbeClosedWindow(descriptor int) {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
-	if err == nil && info.Snd_wnd == 0 && info.Backoff >= minProbeBackoff {
-		// Leaving repair mode sends the probe and clears SO_REUSEADDR, even if the socket was not in that mode.
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF)
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
-	}
 }

@@ -44,7 +44,8 @@ type Leg interface {
 	// SendHeartbeat sends one if the leg has frames and has sent nothing for interval. It returns the time of the next call.
 	// A subscription extends interval by the excess of its own over frame.HeartbeatInterval.
 	SendHeartbeat(interval time.Duration) time.Duration
-	// UpdateRTOCap applies rawsocket.UpdateRTOCap. It reports whether output is unacknowledged, which requires another call.
+	// UpdateRTOCap applies rawsocket.UpdateRTOCap, and keeps the kernel from ending the connection.
+	// It reports whether output is unacknowledged, which requires another call.
 	UpdateRTOCap() (hasOutput bool)
 }
 

@@ -199,7 +199,7 @@ func (leg *plainLeg) SendHeartbeat(interval time.Duration) time.Duration {
 // UpdateRTOCap also probes a closed window, since the client sends no frame after an outage that lost its window update.
 func (leg *plainLeg) UpdateRTOCap() (hasOutput bool) {
 	if hasOutput = leg.socket.UpdateRTOCap(); hasOutput {
-		rawsocket.ProbeClosedWindow(leg.Descriptor())
+		probeClosedWindow(leg.Descriptor())
 	}
 	return hasOutput
 }

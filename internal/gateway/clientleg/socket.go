@@ -18,8 +18,6 @@ const (
 	maxUnsentSize = 2 * tcp.MaxWindow
 	// kernelTimeout exceeds every client timeout, so that the session decides when a client is lost.
 	kernelTimeout = 20 * 24 * time.Hour
-	// minUnansweredCount keeps a transmission that is still in flight from counting as unanswered.
-	minUnansweredCount = 2
 )
 
 // ConfigureListener sets the options that the accepted sockets of every leg inherit.
@@ -38,8 +36,10 @@ type socket struct {
 	group   *Group
 	handler Handler
 	// unsent holds the output that the kernel has not accepted.
-	unsent     bytequeue.Queue
-	descriptor int32
+	unsent bytequeue.Queue
+	// hiddenSilence is nil unless preventKernelTimeout has injected an ACK for the present output.
+	hiddenSilence *hiddenSilence
+	descriptor    int32
 	// writeErrno waits for ContinueInput, since any leg's output can cause the write.
 	writeErrno uint16
 	// isFinishing is set after the last output.
@@ -228,20 +228,12 @@ func (s *socket) UpdateRTOCap() (hasOutput bool) {
 	if s.mayHaveOutput = s.GetQueuedSize() > 0; s.mayHaveOutput || s.isRTOCapped {
 		s.isRTOCapped = rawsocket.UpdateRTOCap(s.Descriptor(), s.isRTOCapped)
 	}
-	return s.mayHaveOutput
-}
-
-// maxAnswerDelay covers a late timer and a delayed ACK, so that silence never counts from before an outage.
-const maxAnswerDelay = 200 * time.Millisecond
-
-// measureSilence implements GetSilence for a leg that provokes an ACK after each probeInterval without one.
-func (s *socket) measureSilence(probeInterval time.Duration) (silence time.Duration, isUnreachable bool) {
-	info, err := unix.GetsockoptTCPInfo(s.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0, false
+	if s.mayHaveOutput {
+		s.preventKernelTimeout()
+	} else {
+		s.hiddenSilence = nil
 	}
-	sinceAnswer := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-	return max(0, sinceAnswer-probeInterval-maxAnswerDelay), max(info.Retransmits, info.Probes) >= minUnansweredCount
+	return s.mayHaveOutput
 }
 
 // Close sends a RST unless both FINs have passed, because the socket has SO_LINGER 0.
