@@ -14,4 +14,4 @@
 
 **Still open.** It needs `CAP_NET_ADMIN` and `CAP_NET_RAW`, which a client lacks. No unprivileged call resets the count or takes queued bytes back (`reports/window_probes_end_session.py`).
 
-**Tests.** `published.TestSessionOutlastsAFullInterfaceQueue` and `TestOutageBehindAZeroWindowEndsOnlyAtTheClientTimeout`.
+**Tests.** `published.TestSessionOutlastsAFullInterfaceQueue` and `TestOutageBehindAZeroWindowEndsOnlyAtTheClientTimeout`. The retracted window takes too long for the suite. In one run with an outage of 6 min, the gateway's socket survived only with the fix.

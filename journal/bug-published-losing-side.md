@@ -10,6 +10,10 @@
 
 **A regression.** The first version timed only the suspicion. With other nodes down, it reset a session as soon as its host was unheard, after 2.5 s. The host now gets 4.25 s, which `loop.TestHostGetsItsOwnTimeoutDuringASuspicion` checks.
 
-**Cost.** The gateway cannot tell a partition from the failure of all those nodes. If a whole quorum and a session's host are silent for 4 s, that published session is now reset instead of waiting. Neither the control nodes alone nor the hosts alone are a quorum.
+**A second regression.** While enough other nodes were down, any host outage of 4 s reset the published sessions that 4926c63 had kept. A partition silences its whole winning side at once, so the rule now counts only the nodes that fell silent in the last 8 s.
 
-**Tests.** `published.TestLosingSideResetsClientsOfUnheardHosts`. `TestSessionsOutlastTheLossOfControlNodesAndTheirHost` checks the other side of the rule.
+**Conflict.** A gateway gets the same packets whether a quorum and a session's host are cut off, or that quorum crashes as the host freezes. The first is promised a reset in 5 s, the second a wait of 5 min. Only if they fall silent together does the reset win, since a partition is then the simpler cause. Otherwise the session waits, also in a partition that grows step by step. Asking the host's kernel would not tell the two apart: a firewall that blocks only the cluster's ports lets it answer.
+
+**New clients** have the same conflict. The losing side must refuse them, while the survivors of a crash must serve them, and both hear the same nodes. A refusal would close every published service until the crashed nodes return, and an admission only risks a reset at the partition's end. So the gateway admits them.
+
+**Tests.** `published.TestLosingSideResetsClientsOfUnheardHosts`. `TestSessionsOutlastTheLossOfControlNodesAndTheirHost` and `TestSessionOutlastsItsSilentHostWhileOtherNodesAreDown` check the other side of the rule.

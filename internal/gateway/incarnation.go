@@ -256,7 +256,7 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 			inc.locations.runTimers()
 			inc.sampleLoopDelays()
 			inc.updateFleetLoopCount()
-			if inc.public == nil || !inc.mesh.MayBeSuspected() {
+			if inc.public == nil || !inc.mesh.IsNewlyCutOff() {
 				unsuspectedAt = now
 			} else {
 				for _, eventLoop := range inc.loops {

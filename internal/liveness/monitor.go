@@ -117,6 +117,7 @@ type Monitor struct {
 	// lacksMajority is set while a gateway does not hear a majority of the hosts.
 	lacksMajority      bool
 	mayBeSuspected     bool
+	isNewlyCutOff      bool
 	mayBecomeSuspected bool
 	lastContact        time.Duration // running time
 	contactVersion     uint64

@@ -94,6 +94,13 @@ func (part *share) add(cast vote) {
 // quorum. They may then issue a verdict on it that it cannot learn. They may also just be down.
 func (monitor *Monitor) MayBeSuspected() bool { return monitor.mayBeSuspected }
 
+// IsNewlyCutOff is MayBeSuspected for only the nodes that fell silent within partitionWindow. It holds at
+// the start of a partition, and not for nodes that fail one after another.
+func (monitor *Monitor) IsNewlyCutOff() bool { return monitor.isNewlyCutOff }
+
+// partitionWindow is twice the time after which a gateway acts on IsNewlyCutOff.
+const partitionWindow = 8 * time.Second
+
 // MayBecomeSuspected reports whether the gateways and control nodes that missed their last heartbeat
 // suffice for a quorum's share of them. After a partition it holds one second before MayBeSuspected.
 func (monitor *Monitor) MayBecomeSuspected() bool { return monitor.mayBecomeSuspected }
@@ -110,13 +117,25 @@ func (monitor *Monitor) reviewContacts(running time.Duration) {
 	}
 	silent := monitor.countVotes(disagrees, voteBySilence(repeatThreshold))
 	monitor.lacksMajority = silent.hosts.isAtLeastHalf()
-	monitor.mayBeSuspected = silent.hasQuorum() || slices.ContainsFunc(monitor.observers, func(other *peer) bool {
-		// A gateway that does not know the local node issues no verdict on it.
-		return !other.isHeardWithin(repeatThreshold, running) && !other.changes[monitor.self.getMemberKey()] &&
-			monitor.countEarlierVotes(other, silent, disagrees, voteBySilence(repeatThreshold)).hasQuorum()
-	})
+	monitor.mayBeSuspected = monitor.mayIssueVerdict(silent, voteBySilence(repeatThreshold), running)
+	voteByNewSilence := func(witness *peer) vote {
+		if !witness.isHeardWithin(partitionWindow, running) {
+			return abstains
+		}
+		return voteBySilence(repeatThreshold)(witness)
+	}
+	monitor.isNewlyCutOff = monitor.mayBeSuspected && monitor.mayIssueVerdict(monitor.countVotes(disagrees, voteByNewSilence), voteByNewSilence, running)
 	// The first condition saves a pass over all hosts. Both kinds of quorum imply the second.
 	hasMissedHeartbeat := func(observer *peer) bool { return !observer.isHeardWithin(missedHeartbeatThreshold, running) }
 	monitor.mayBecomeSuspected = slices.ContainsFunc(monitor.observers, hasMissedHeartbeat) &&
 		monitor.countVotes(disagrees, voteBySilence(missedHeartbeatThreshold)).supportsHostMajority()
+}
+
+// mayIssueVerdict reports whether votes, the tally of getVote, can be a quorum against the local gateway.
+func (monitor *Monitor) mayIssueVerdict(votes tally, getVote func(*peer) vote, running time.Duration) bool {
+	return votes.hasQuorum() || slices.ContainsFunc(monitor.observers, func(other *peer) bool {
+		// A gateway that does not know the local node issues no verdict on it.
+		return !other.isHeardWithin(repeatThreshold, running) && !other.changes[monitor.self.getMemberKey()] &&
+			monitor.countEarlierVotes(other, votes, disagrees, getVote).hasQuorum()
+	})
 }

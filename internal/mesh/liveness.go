@@ -109,6 +109,9 @@ func (mesh *Mesh) issueQuorumVerdict(subject model.IncarnationID) {
 // MayBeSuspected reports whether the nodes that this gateway does not hear could issue a verdict on it.
 func (mesh *Mesh) MayBeSuspected() bool { return mesh.mayBeSuspected.Load() }
 
+// IsNewlyCutOff reports whether the nodes that have just fallen silent suffice for MayBeSuspected.
+func (mesh *Mesh) IsNewlyCutOff() bool { return mesh.isNewlyCutOff.Load() }
+
 // MayBecomeSuspected reports whether MayBeSuspected can hold within a second.
 func (mesh *Mesh) MayBecomeSuspected() bool { return mesh.mayBecomeSuspected.Load() }
 

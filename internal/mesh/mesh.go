@@ -80,8 +80,8 @@ type Mesh struct {
 	helloInput   *rate.Limiter
 	helloOutput  *rate.Limiter
 	refused      refusedEndpoints
-	// mayBeSuspected and mayBecomeSuspected copy the monitor's, for readers that must not wait for the mutex.
-	mayBeSuspected, mayBecomeSuspected atomic.Bool
+	// These copy the monitor's, for readers that must not wait for the mutex.
+	mayBeSuspected, mayBecomeSuspected, isNewlyCutOff atomic.Bool
 
 	mutex    sync.RWMutex
 	peers    peerTable
@@ -128,6 +128,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 		mesh.mutex.Lock()
 		actions = mesh.monitor.Tick(actions[:0], mesh.getTime(), getWallTime())
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
+		mesh.isNewlyCutOff.Store(mesh.monitor.IsNewlyCutOff())
 		mesh.mayBecomeSuspected.Store(mesh.monitor.MayBecomeSuspected())
 		repeated := mesh.tickVerdictsLocked()
 		version := mesh.monitor.GetContactVersion()

@@ -33,3 +33,24 @@ func TestSessionsOutlastTheLossOfControlNodesAndTheirHost(t *testing.T) {
 	c.RunSim("fault", "heal")
 	harness.RequireEcho(t, conn)
 }
+
+// The gateway hears no quorum, but its nodes did not fall silent together, as they do in a partition.
+func TestSessionOutlastsItsSilentHostWhileOtherNodesAreDown(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	for name, lostHosts := range map[string][]string{"the host completes a quorum": {"host-1"}, "a quorum is down": {"host-1", "host-2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, "--publish", "--controls", "1", "--gateways", "2", "--hosts", "3")
+			c.RunSim("vm", "create", "web", "--host", "host-0")
+			_, endpoints := publishService(t, c, "web", echoPort, []string{"web"}, 2)
+			conn := waitForSession(t, endpoints[0])
+			c.RunSim(append([]string{"node", "kill", "control-0"}, lostHosts...)...)
+			time.Sleep(8 * time.Second)
+			c.RunSim("node", "freeze", "host-0")
+			time.Sleep(7 * time.Second)
+			c.RunSim("node", "unfreeze", "host-0")
+			harness.RequireEcho(t, conn)
+		})
+	}
+}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The host of a published session is frozen for 7 s while the other gateway and the other hosts are down.
+"""The host of a published session is frozen for 7 s just as the other gateway and the other hosts fail.
 
 CONTROL=1 keeps those nodes running.
 """
