@@ -10,6 +10,6 @@
 
 Pinning the MAC address was no option, since a guest may change it. Link notifications cannot replace the poll: the kernel delays the carrier change of a persistent device by up to 1 s.
 
-**Cost.** The agent needs `CAP_SYS_PTRACE`, and follows no QEMU process without it. It reads `/proc` four times a second for each device.
+**Cost.** The agent needs `CAP_SYS_PTRACE`, or else uses [weaker evidence](bug-agent-needs-more-capabilities.md). It reads `/proc` four times a second for each device.
 
 **Test.** `TestReusedDevice` in `test/qemu`. Every agent of that package runs with the capabilities that it reads from the packaged unit.

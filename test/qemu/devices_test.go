@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"os/exec"
 	"runtime"
 	"syscall"
 	"testing"
@@ -20,9 +21,7 @@ func TestReusedDevice(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
 	h := s.guest.host
-	requireSuccess(t, s.newSSHCommand(`(while sleep 0.5; do
-		ip link set eth0 up && ip address add 10.1.0.5/24 dev eth0 && ip route add default via 10.1.0.1
-		done) </dev/null >/dev/null 2>&1 &`))
+	s.configureRepluggedInterfaces(t)
 	testRestart := func(t *testing.T) {
 		killProcess(t, h.agentPID)
 		successor := s.guest.takeDevice(t)
@@ -115,8 +114,47 @@ func (s *scenario) requireNoAgentFrame(t *testing.T, device *os.File) {
 
 // requireRepluggedInterface gives the guest a persistent device with the attached name, and checks that the session continues.
 func (s *scenario) requireRepluggedInterface(t *testing.T) {
+	s.replugInterface(t)
+	s.session.waitForEcho(t, time.Now())
+}
+
+func (s *scenario) replugInterface(t *testing.T) {
 	s.runScript(t, s.guest.host.namespace, `ip link show $1 || ip tuntap add $1 mode tap; ip link set $1 up master br0`, s.guest.tap)
 	s.guest.execute(t, "netdev_add", `"type": "tap", "id": "net0", "script": "no", "downscript": "no", "ifname": "`+s.guest.tap+`"`)
 	s.guest.execute(t, "device_add", `"driver": "virtio-net-pci", "id": "nic0", "netdev": "net0", "romfile": "", "mac": "`+guestMAC+`"`)
+}
+
+// TestReusedDeviceWithOnlyNetworkCapabilities runs an agent that may not read QEMU's descriptors.
+func TestReusedDeviceWithOnlyNetworkCapabilities(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	h := s.guest.host
+	s.configureRepluggedInterfaces(t)
+	startAgent := func() {
+		h.agentPID = s.startDaemon(t, h.namespace, h.name, append([]string{"setpriv", "--bounding-set=-all,+net_admin,+net_raw"}, h.listAgentArguments()...)...)
+		waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+	}
+	killProcess(t, h.agentPID)
+	startAgent()
 	s.session.waitForEcho(t, time.Now())
+	// The first device is transient, and the others are persistent.
+	for _, restartsAgent := range []bool{true, true, false} {
+		if restartsAgent {
+			killProcess(t, h.agentPID)
+		}
+		successor := s.guest.takeDevice(t)
+		if restartsAgent {
+			startAgent()
+		}
+		s.requireNoAgentFrame(t, successor)
+		s.replugInterface(t)
+		requireSuccess(t, h.newAgentCommand(s.guest.listAttachArguments(s.vmID)...))
+		s.session.waitForEcho(t, time.Now())
+	}
+}
+
+func (s *scenario) configureRepluggedInterfaces(t *testing.T) {
+	requireSuccess(t, s.newSSHCommand(`(while sleep 0.5; do
+		ip link set eth0 up && ip address add 10.1.0.5/24 dev eth0 && ip route add default via 10.1.0.1
+		done) </dev/null >/dev/null 2>&1 &`))
 }

@@ -461,9 +461,11 @@ type QEMURecord struct {
 	Destination   *HostIdentity `protobuf:"bytes,7,opt,name=destination,proto3" json:"destination,omitempty"`
 	ReservedEpoch uint64        `protobuf:"varint,8,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
 	// Set for a process of libvirt. process then has only pid and mac, and the file stays after the exit until its cause is known.
-	Domain        *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Domain *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
+	// The device that process.tap named at the last command. Only an agent that may not read the descriptors of the process uses it.
+	AttachedInterface *GuestInterface `protobuf:"bytes,10,opt,name=attached_interface,json=attachedInterface,proto3" json:"attached_interface,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *QEMURecord) Reset() {
@@ -555,6 +557,13 @@ func (x *QEMURecord) GetReservedEpoch() uint64 {
 func (x *QEMURecord) GetDomain() *DomainRecord {
 	if x != nil {
 		return x.Domain
+	}
+	return nil
+}
+
+func (x *QEMURecord) GetAttachedInterface() *GuestInterface {
+	if x != nil {
+		return x.AttachedInterface
 	}
 	return nil
 }
@@ -678,8 +687,10 @@ func (x *DomainRecord) GetMigrated() bool {
 type GuestInterface struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the TAP device, which unlike its name is not reused.
-	DeviceIndex   int32  `protobuf:"varint,1,opt,name=device_index,json=deviceIndex,proto3" json:"device_index,omitempty"`
-	Mac           []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	DeviceIndex int32  `protobuf:"varint,1,opt,name=device_index,json=deviceIndex,proto3" json:"device_index,omitempty"`
+	Mac         []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	// A number that grows whenever a process opens the device, or 0 if it is not known.
+	OpeningCount  uint32 `protobuf:"varint,3,opt,name=opening_count,json=openingCount,proto3" json:"opening_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +737,13 @@ func (x *GuestInterface) GetMac() []byte {
 		return x.Mac
 	}
 	return nil
+}
+
+func (x *GuestInterface) GetOpeningCount() uint32 {
+	if x != nil {
+		return x.OpeningCount
+	}
+	return 0
 }
 
 // DomainOffer is what a VM's owner keeps in the live metadata of its libvirt domain, which a migration carries along.
@@ -868,7 +886,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x13PrepareQEMUResponse\"*\n" +
 	"\x13WithdrawQEMURequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WithdrawQEMUResponse\"\xf4\x02\n" +
+	"\x14WithdrawQEMUResponse\"\xbe\x03\n" +
 	"\n" +
 	"QEMURecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -879,7 +897,9 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereceived_offer\x18\x06 \x01(\fR\rreceivedOffer\x129\n" +
 	"\vdestination\x18\a \x01(\v2\x17.ovgate.v1.HostIdentityR\vdestination\x12%\n" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
-	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\"\xe1\x02\n" +
+	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\x12H\n" +
+	"\x12attached_interface\x18\n" +
+	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\"\xe1\x02\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -892,10 +912,11 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\x12$\n" +
 	"\x0espare_key_seed\x18\a \x01(\fR\fspareKeySeed\x12.\n" +
 	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\x12\x1a\n" +
-	"\bmigrated\x18\t \x01(\bR\bmigrated\"E\n" +
+	"\bmigrated\x18\t \x01(\bR\bmigrated\"j\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xbe\x02\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\x12#\n" +
+	"\ropening_count\x18\x03 \x01(\rR\fopeningCount\"\xbe\x02\n" +
 	"\vDomainOffer\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +
@@ -955,24 +976,25 @@ var file_ovgate_v1_qemu_proto_depIdxs = []int32{
 	0,  // 5: ovgate.v1.QEMURecord.process:type_name -> ovgate.v1.QEMUProcess
 	14, // 6: ovgate.v1.QEMURecord.destination:type_name -> ovgate.v1.HostIdentity
 	10, // 7: ovgate.v1.QEMURecord.domain:type_name -> ovgate.v1.DomainRecord
-	11, // 8: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
-	15, // 9: ovgate.v1.DomainRecord.spare_grant:type_name -> ovgate.v1.Signed
-	16, // 10: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
-	15, // 11: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
-	15, // 12: ovgate.v1.DomainOffer.spare_grant:type_name -> ovgate.v1.Signed
-	1,  // 13: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
-	3,  // 14: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
-	5,  // 15: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
-	7,  // 16: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
-	2,  // 17: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
-	4,  // 18: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
-	6,  // 19: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
-	8,  // 20: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 8: ovgate.v1.QEMURecord.attached_interface:type_name -> ovgate.v1.GuestInterface
+	11, // 9: ovgate.v1.DomainRecord.interfaces:type_name -> ovgate.v1.GuestInterface
+	15, // 10: ovgate.v1.DomainRecord.spare_grant:type_name -> ovgate.v1.Signed
+	16, // 11: ovgate.v1.DomainOffer.transfer:type_name -> ovgate.v1.Transfer
+	15, // 12: ovgate.v1.DomainOffer.grant:type_name -> ovgate.v1.Signed
+	15, // 13: ovgate.v1.DomainOffer.spare_grant:type_name -> ovgate.v1.Signed
+	1,  // 14: ovgate.v1.QEMUService.AttachQEMU:input_type -> ovgate.v1.AttachQEMURequest
+	3,  // 15: ovgate.v1.QEMUService.OfferQEMU:input_type -> ovgate.v1.OfferQEMURequest
+	5,  // 16: ovgate.v1.QEMUService.PrepareQEMU:input_type -> ovgate.v1.PrepareQEMURequest
+	7,  // 17: ovgate.v1.QEMUService.WithdrawQEMU:input_type -> ovgate.v1.WithdrawQEMURequest
+	2,  // 18: ovgate.v1.QEMUService.AttachQEMU:output_type -> ovgate.v1.AttachQEMUResponse
+	4,  // 19: ovgate.v1.QEMUService.OfferQEMU:output_type -> ovgate.v1.OfferQEMUResponse
+	6,  // 20: ovgate.v1.QEMUService.PrepareQEMU:output_type -> ovgate.v1.PrepareQEMUResponse
+	8,  // 21: ovgate.v1.QEMUService.WithdrawQEMU:output_type -> ovgate.v1.WithdrawQEMUResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_qemu_proto_init() }

@@ -27,10 +27,8 @@ type TAPDescriptor struct {
 func (process *Process) ListTAPDescriptors() ([]TAPDescriptor, error) {
 	descriptors, err := process.scanDescriptors()
 	switch {
-	case !process.isAlive():
+	case !process.IsAlive():
 		return nil, nil
-	case errors.Is(err, fs.ErrPermission):
-		return nil, fmt.Errorf("list the TAP devices of process %d, which needs CAP_SYS_PTRACE and CAP_DAC_OVERRIDE: %w", process.pid, err)
 	case err != nil:
 		return nil, fmt.Errorf("list the TAP devices of process %d: %w", process.pid, err)
 	}
@@ -79,7 +77,7 @@ func (descriptor TAPDescriptor) readDeviceName() (string, error) {
 // IsOpen reports whether the process still has a TUN or TAP file under the descriptor's number. It does not block.
 func (descriptor TAPDescriptor) IsOpen() bool {
 	isTUN, _ := descriptor.isTUNFile()
-	return isTUN && descriptor.process.isAlive()
+	return isTUN && descriptor.process.IsAlive()
 }
 
 // HasOtherDevice reports whether the descriptor is seen to hold no device named DeviceName. It waits for the kernel's RTNL lock.

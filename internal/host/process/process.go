@@ -74,8 +74,8 @@ func (process *Process) HasExited() (exited bool) {
 	return err == nil && raw.Control(func(descriptor uintptr) { exited = hasExited(descriptor) }) == nil && exited
 }
 
-// isAlive reports whether the PID still names the process. It is false after Close.
-func (process *Process) isAlive() (isAlive bool) {
+// IsAlive reports whether the PID still names the process. It is false after Close.
+func (process *Process) IsAlive() (isAlive bool) {
 	raw, err := process.file.SyscallConn()
 	return err == nil && raw.Control(func(descriptor uintptr) { isAlive = !hasExited(descriptor) }) == nil && isAlive
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/host/process"
@@ -42,6 +44,7 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 		}
 	}
 	for deadline := time.Now().Add(deviceOpenTimeout); ; {
+		setAttachedInterface(record)
 		if held, err := findHeldDevices(record, running, nil); err != nil || len(held.devices) > 0 {
 			return err
 		}
@@ -62,7 +65,7 @@ func decodeInterfaces(messages []*ovgatev1.GuestInterface) []redirect.Interface 
 
 // SetInterfaces replaces the interfaces of a domain's follower.
 func (f *Follower) SetInterfaces(messages []*ovgatev1.GuestInterface) error {
-	if slices.Equal(decodeInterfaces(messages), decodeInterfaces(f.GetRecord().Domain.Interfaces)) {
+	if slices.EqualFunc(messages, f.GetRecord().Domain.Interfaces, func(left, right *ovgatev1.GuestInterface) bool { return proto.Equal(left, right) }) {
 		return nil
 	}
 	if err := f.runCommand(func() error {
@@ -158,6 +161,9 @@ func (f *Follower) protectBridges() {
 
 // requireDevice fails unless the device of a repeated command is connected, with its filters. The caller holds commandMutex.
 func (f *Follower) requireDevice() error {
+	if err := f.runCommand(func() error { return f.changeRecordLocked(setAttachedInterface) }); err != nil {
+		return err
+	}
 	if err := f.reconcileDevices(); err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"slices"
 	"time"
@@ -27,13 +29,29 @@ type heldDevice struct {
 	descriptor process.TAPDescriptor
 	// openingCount is the result of CountOpenings while the process held the device.
 	openingCount uint32
+	// statedHolder and isTransient replace descriptor in a result of findStatedDevices.
+	statedHolder *process.Process
+	isTransient  bool
+}
+
+// isHeld is deviceList.isHeld for one device.
+func (device heldDevice) isHeld(comparesNames bool) bool {
+	if device.statedHolder == nil {
+		return (!comparesNames || !device.descriptor.HasOtherDevice()) && device.descriptor.IsOpen()
+	}
+	if comparesNames || !device.isTransient {
+		if count, isOpen := device.CountOpenings(); !isOpen || count != device.openingCount {
+			return false
+		}
+	}
+	return device.statedHolder.IsAlive()
 }
 
 // mayBeReopened reports whether another process may have had the device since.
 func (device heldDevice) mayBeReopened() bool {
 	count, isOpen := device.CountOpenings()
 	// An orchestrator may keep a descriptor, and pass it to the next process.
-	isHeldByOther := isOpen && (device.descriptor.HasOtherDevice() || !device.descriptor.IsOpen())
+	isHeldByOther := isOpen && !device.isHeld(true)
 	return count == 0 || count != device.openingCount || isHeldByOther
 }
 
@@ -50,11 +68,11 @@ func (list *deviceList) listInterfaces() (interfaces []redirect.Interface) {
 	return interfaces
 }
 
-// isHeld reports whether there are devices, and the process holds all. Without comparesNames it does
-// not block, and misses a descriptor whose number the process has reused for another TAP device.
+// isHeld reports whether there are devices, and the process holds all. Without comparesNames it blocks only
+// for a persistent device without a descriptor, and misses a descriptor whose number the process has reused for another TAP device.
 func (list *deviceList) isHeld(comparesNames bool) bool {
 	for _, device := range list.devices {
-		if (comparesNames && device.descriptor.HasOtherDevice()) || !device.descriptor.IsOpen() {
+		if !device.isHeld(comparesNames) {
 			return false
 		}
 	}
@@ -74,7 +92,7 @@ func (f *Follower) holdsDevices() bool {
 // pinDevices returns new descriptors of the connected devices that are persistent. No other process can open those until the caller closes them.
 func (f *Follower) pinDevices() (descriptors []int) {
 	for _, device := range *f.persistentDevices.Load() {
-		if !slices.Contains(f.devices.Load().devices, device) {
+		if device.statedHolder != nil || !slices.Contains(f.devices.Load().devices, device) {
 			continue
 		}
 		// After an error, holdsDevices is false too, unless a security policy has refused the call.
@@ -119,7 +137,10 @@ func (f *Follower) discardForeignFrames(held *deviceList) error {
 func findHeldDevices(record *ovgatev1.QEMURecord, running *process.Process, connected []redirect.Interface) (*deviceList, error) {
 	list := &deviceList{checkedAt: time.Now()}
 	descriptors, err := running.ListTAPDescriptors()
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		list.devices = findStatedDevices(record, running)
+		return list, nil
+	} else if err != nil {
 		return nil, err
 	}
 	candidates := connected

@@ -171,6 +171,11 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 			return nil, err
 		}
 	}
+	if record.Domain == nil && record.AttachedInterface == nil {
+		// The file of an older agent has only the name. The next agent repeats this step after a failed write.
+		setAttachedInterface(record)
+		_ = set.saveRecord(record)
+	}
 	held, err := findHeldDevices(record, running, nil)
 	if err != nil {
 		return nil, err
