@@ -141,7 +141,7 @@ func (reporter *reporter) handleAnswers(reports []model.Claim, answers map[model
 				reporter.agent.state.SetPlacement(grant)
 			}
 		}
-		if !isFinalAnswer(report.Location, answers[report.Location.VM]) {
+		if !isFinalAnswer(report, answers[report.Location.VM]) {
 			reporter.retryAt[report.Location] = time.Now().Add(repeatDelay)
 		}
 		if recorded := answers[report.Location.VM].Location; recorded.State != 0 && report.Location.Supersedes(recorded) {
@@ -152,11 +152,12 @@ func (reporter *reporter) handleAnswers(reports []model.Claim, answers map[model
 	reporter.agent.applyAnswers(reports, answers)
 }
 
-// isFinalAnswer reports whether reported needs no repeat. An unregistered VM that has left is reported
+// isFinalAnswer reports whether report needs no repeat. An unregistered VM that has left is reported
 // by its new host, and one that was deleted has nothing to report.
-func isFinalAnswer(reported model.Location, answer feed.ReportAnswer) bool {
+func isFinalAnswer(report model.Claim, answer feed.ReportAnswer) bool {
 	isUnregistered := answer.Location.State == 0
-	return !answer.NeedsRepeat || (isUnregistered && reported.State != model.StateRunning)
+	isHere := report.Location.State != model.StateDeleted && report.Location.Host.Name == report.Sender
+	return !answer.NeedsRepeat || (isUnregistered && !isHere)
 }
 
 func (agent *Agent) applyAnswers(reports []model.Claim, answers map[model.VMID]feed.ReportAnswer) {
@@ -168,7 +169,7 @@ func (agent *Agent) applyAnswers(reports []model.Claim, answers map[model.VMID]f
 				answer.Location = report.Location
 				answer.IsUnknown = received.NeedsRepeat
 			}
-			agent.table.HandleDirectoryAnswer(now, report.Location, answer, isFinalAnswer(report.Location, received))
+			agent.table.HandleDirectoryAnswer(now, report.Location, answer, isFinalAnswer(report, received))
 		}
 	})
 	agent.answers.notifyWaiters()

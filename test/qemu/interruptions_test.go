@@ -50,12 +50,7 @@ func (s *libvirtScenario) testBackupBeforeFirstReport(t *testing.T) {
 	s.restoreStore(t, "unreported.backup")
 	s.other.waitForListing(t, "running")
 	// The host reports its domains at the first of the two rounds that make a finding.
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if listing := s.runOvgate(t, "vm", "list", "--output", "json"); !strings.Contains(listing, `"disowned": true`) {
-			return fmt.Errorf("expected a disowned VM:\n%s", listing)
-		}
-		return nil
-	})
+	s.waitForDisownedVM(t)
 	s.current.startAgent(t)
 	s.session.waitForEcho(t, time.Now())
 	s.requireOwner(t, s.current.host)
@@ -135,4 +130,14 @@ func (s *libvirtScenario) testStopBeforeAnswer(t *testing.T) {
 	s.current.runVirsh(t, "destroy", domainName)
 	requireNoError(t, syscall.Kill(s.controlPID, syscall.SIGCONT))
 	s.waitForState(t, "stopped")
+}
+
+func (s *libvirtScenario) waitForDisownedVM(t *testing.T) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if listing := s.runOvgate(t, "vm", "list", "--output", "json"); !strings.Contains(listing, `"disowned": true`) {
+			return fmt.Errorf("expected a disowned VM:\n%s", listing)
+		}
+		return nil
+	})
 }

@@ -61,3 +61,35 @@ func (s *libvirtScenario) testLostStop(t *testing.T) {
 	s.current.waitForListing(t, "running")
 	s.waitForOffer(t)
 }
+
+// TestRestoredStateOfAnIdleDomain needs no booted guest.
+func TestRestoredStateOfAnIdleDomain(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtHosts(t)
+	v := s.current
+	s.runOvgate(t, "backup", "unimported.backup")
+	s.importVM(t, v.host)
+	s.runOvgate(t, "backup", "undefined.backup")
+	// The agent has then had this location in an inventory, and does not take it for a new one.
+	s.waitForDisownedVM(t)
+	v.defineDomain(t)
+	v.waitForListing(t, "stopped")
+	runSteps(t, []step{
+		{"never run", func(t *testing.T) {
+			s.restoreStore(t, "undefined.backup")
+			v.waitForListing(t, "stopped")
+		}},
+		{"suspended and imported again", func(t *testing.T) {
+			v.runVirsh(t, "start", domainName)
+			s.waitForOffer(t)
+			// The certificate of a placement, which lets the domain keep its ID.
+			v.waitForLog(t, "/state", "control-0", 1)
+			v.runVirsh(t, "suspend", domainName)
+			v.waitForListing(t, "paused")
+			s.restoreStore(t, "unimported.backup")
+			v.waitForProblem(t, "ovgate vm import")
+			s.importVM(t, v.host)
+			v.waitForListing(t, "paused")
+		}},
+	})
+}

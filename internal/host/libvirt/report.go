@@ -91,13 +91,11 @@ func (d *domain) isUnlisted() bool {
 	return d.reporter.sentAt.Before(cutoff) && (listedAt == nil || listedAt.Before(cutoff))
 }
 
-// RepeatReports reports the run of every followed domain again, for a directory that may have lost it.
+// RepeatReports reports every domain again, for a directory that may have lost its run, or that it is shut off.
 func (manager *Manager) RepeatReports() {
 	for _, d := range manager.listDomains() {
-		if d.follower.Load() != nil {
-			d.isReportDue.Store(true)
-			d.signal.Notify()
-		}
+		d.isReportDue.Store(true)
+		d.signal.Notify()
 	}
 }
 
