@@ -8,7 +8,7 @@
 
 **Fix.** An offer includes the spare grant with which its host has received the domain. A node ignores it unless it needs it.
 
-**What remains.** A move is still unprovable once every host and gateway with its chain has restarted while the directory lacks it. An old disk still repeats an unconfirmed deletion, which ends a VM that was imported again with that ID on that host. Neither has been attempted.
+**What remains.** A move is still unprovable once every host and gateway with its chain has restarted while the directory lacks it. An old disk still repeats an unconfirmed deletion, which ends a VM that was imported again with that ID on that host. See [the first](bug-move-without-grants.md) and [the second](bug-old-disk-repeats-deletion.md).
 
 **Cost.** One more grant in the metadata, for 30 s after a migration.
 

@@ -230,6 +230,7 @@ func (agent *Agent) shutDown() (err error) {
 	agent.eventMutex.Lock()
 	agent.isClosed = true
 	if agent.plane != nil {
+		agent.saveArrivals()
 		for _, attached := range agent.plane.ListAttachments() {
 			attached.Disconnect()
 		}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ func (agent *Agent) followDirectory(ctx context.Context) {
 			agent.reporterSignal.WaitUntil(ctx, next)
 			continue
 		}
+		agent.saveArrivals()
 		if delay == 0 && ctx.Err() == nil {
 			agent.logger.Warn("control plane unavailable; retrying", "error", err)
 		}
@@ -114,8 +116,36 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	return next, nil
 }
 
-// addSavedPlacement returns grants with the placement of the VM id from the state file, which a restarted agent's table lacks.
+// saveArrivals follows a failed report, and precedes the agent's exit. Until the directory has a move, its grants are otherwise only in the nodes' memory.
+func (agent *Agent) saveArrivals() {
+	agent.mutex.Lock()
+	reports := agent.table.ListReports()
+	agent.mutex.Unlock()
+	for _, report := range reports {
+		id := report.Location.VM
+		if agent.plane.GetAttachment(id) != nil {
+			agent.state.SetArrival(id, slices.DeleteFunc(slices.Clone(agent.addSavedArrival(id, report.Grants)), func(grant model.Grant) bool {
+				return grant.IsPlacement() || grant.Epoch > report.Location.Epoch
+			}))
+		}
+	}
+}
+
+// addSavedArrival returns chain with those grants of saveArrivals that it has not superseded, ordered by epoch.
+func (agent *Agent) addSavedArrival(id model.VMID, chain model.Chain) []model.Grant {
+	grants := slices.Clone(chain)
+	for _, saved := range agent.state.GetArrival(id) {
+		if !chain.Covers(saved) && chain.GetGrantFrom(saved.From).Epoch < saved.Epoch {
+			grants = append(grants, saved)
+		}
+	}
+	slices.SortStableFunc(grants, func(left, right model.Grant) int { return cmp.Compare(left.Epoch, right.Epoch) })
+	return grants
+}
+
+// addSavedPlacement returns grants with the placement and the arrival of the VM id from the state file, which a restarted agent's table lacks.
 func (agent *Agent) addSavedPlacement(id model.VMID, grants []model.Grant) []model.Grant {
+	grants = agent.addSavedArrival(id, grants)
 	if saved, isFound := agent.state.GetPlacement(id); isFound && !model.Chain(grants).Covers(saved) {
 		return append(slices.Clone(grants), saved)
 	}

@@ -43,6 +43,7 @@ func (agent *Agent) newTransfer(vm VM, epoch model.Epoch, destination model.Host
 }
 
 func (agent *Agent) buildTransfer(vm VM, ownership placement.Transfer, destination model.Host, connections []byte) *ovgatev1.Transfer {
+	ownership.Grants = agent.addSavedArrival(vm.ID, ownership.Grants)
 	if !destination.Endpoint.IsValid() {
 		ownership.Grants = nil
 	}

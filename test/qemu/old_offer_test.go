@@ -1,13 +1,8 @@
 package qemu
 
 import (
-	"bytes"
-	"errors"
-	"os"
 	"testing"
 	"time"
-
-	"github.com/ovgate/ovgate/test/harness"
 )
 
 // TestOldDefinitionAndAgentOutage combines `virsh migrate --xml` with a cancelled migration that one agent misses.
@@ -46,12 +41,7 @@ func TestOldDefinitionAndAgentOutage(t *testing.T) {
 			path := s.writeVoidDefinition(t)
 			killProcess(t, s.other.agentPID)
 			s.migrateDomain(t, "--live", "--xml", path, "--bandwidth", "10000", "--undefinesource")
-			harness.WaitUntil(t, waitTimeout, func() error {
-				if record, err := os.ReadFile(s.other.getPath("/qemu/" + s.vmID + ".json")); err == nil && !bytes.Contains(record, []byte(`"migrated"`)) {
-					return errors.New("the source's agent has not handled the end of the migration")
-				}
-				return nil
-			})
+			s.other.waitForDeparture(t, s.vmID)
 			killProcess(t, s.other.agentPID)
 			s.other.startAgent(t)
 			s.current.startAgent(t)

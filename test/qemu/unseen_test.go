@@ -1,8 +1,13 @@
 package qemu
 
 import (
+	"bytes"
+	"errors"
 	"os"
+	"syscall"
 	"testing"
+
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 // TestEndOfAnUnrecordedRun ends a domain on a host whose next agent has no file for it. The guest need not boot.
@@ -20,7 +25,7 @@ func TestEndOfAnUnrecordedRun(t *testing.T) {
 			killProcess(t, s.other.agentPID)
 			s.migrateDomain(t, flags...)
 			s.current.runVirsh(t, "destroy", domainName)
-			s.other.waitForLog(t, "/qemu/"+s.vmID+".json", `"migrated"`, 1)
+			s.other.waitForDeparture(t, s.vmID)
 			s.current.startAgent(t)
 			s.current.runVirsh(t, "start", domainName)
 			s.waitForState(t, "running")
@@ -35,5 +40,39 @@ func TestEndOfAnUnrecordedRun(t *testing.T) {
 			s.current.startAgent(t)
 			s.waitForState(t, "stopped")
 		}},
+	})
+}
+
+// TestMoveOutlastsTheRestartOfEveryNode restarts both agents and both gateways before the directory has the move.
+func TestMoveOutlastsTheRestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtHosts(t)
+	s.current.defineDomain(t)
+	s.current.runVirsh(t, "start", domainName)
+	s.importVM(t, s.current.host)
+	s.runOvgate(t, "vm", "place", "web-1", "--host", s.current.name)
+	s.waitForOffer(t)
+	s.requireOwner(t, s.current.host)
+	killProcess(t, s.controlPID)
+	s.migrateDomain(t, "--live")
+	s.waitForOffer(t)
+	for _, pid := range []int{s.gatewayPIDs[0], s.gatewayPIDs[1], s.other.agentPID} {
+		killProcess(t, pid)
+	}
+	endProcess(t, s.current.agentPID, syscall.SIGTERM)
+	s.current.startAgent(t)
+	s.startControl(t)
+	s.startGateways(t)
+	s.current.waitForListing(t, "running")
+}
+
+// waitForDeparture waits until the agent has handled the end of the migration of the VM id.
+func (v *hypervisor) waitForDeparture(t *testing.T, id string) {
+	t.Helper()
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if record, err := os.ReadFile(v.getPath("/qemu/" + id + ".json")); err == nil && !bytes.Contains(record, []byte(`"migrated"`)) {
+			return errors.New("the source's record has no migration")
+		}
+		return nil
 	})
 }

@@ -1471,7 +1471,9 @@ type VMConnections struct {
 	VmId        []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	Connections []byte                 `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
 	// The directory's last Grant to this host. Replaces the earlier value, if present.
-	Placement     *Signed `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *Signed `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The Grants with which the VM has arrived, if the directory may lack them. Replaces the earlier value, if present.
+	ArrivalGrants []*Signed `protobuf:"bytes,15,rep,name=arrival_grants,json=arrivalGrants,proto3" json:"arrival_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1525,13 @@ func (x *VMConnections) GetConnections() []byte {
 func (x *VMConnections) GetPlacement() *Signed {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *VMConnections) GetArrivalGrants() []*Signed {
+	if x != nil {
+		return x.ArrivalGrants
 	}
 	return nil
 }
@@ -1623,12 +1632,13 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +
 	"\x0fHostStateRecord\x127\n" +
 	"\bgateways\x18\x01 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12*\n" +
-	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"w\n" +
+	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"\xb1\x01\n" +
 	"\rVMConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12/\n" +
 	"\tplacement\x18\n" +
-	" \x01(\v2\x11.ovgate.v1.SignedR\tplacement2\xbf\x05\n" +
+	" \x01(\v2\x11.ovgate.v1.SignedR\tplacement\x128\n" +
+	"\x0earrival_grants\x18\x0f \x03(\v2\x11.ovgate.v1.SignedR\rarrivalGrants2\xbf\x05\n" +
 	"\vHostService\x12=\n" +
 	"\x06Attach\x12\x18.ovgate.v1.AttachRequest\x1a\x19.ovgate.v1.AttachResponse\x12:\n" +
 	"\x05Offer\x12\x17.ovgate.v1.OfferRequest\x1a\x18.ovgate.v1.OfferResponse\x12@\n" +
@@ -1707,33 +1717,34 @@ var file_ovgate_v1_host_proto_depIdxs = []int32{
 	24, // 17: ovgate.v1.HostStateRecord.gateways:type_name -> ovgate.v1.GatewayDocuments
 	26, // 18: ovgate.v1.HostStateRecord.vms:type_name -> ovgate.v1.VMConnections
 	28, // 19: ovgate.v1.VMConnections.placement:type_name -> ovgate.v1.Signed
-	3,  // 20: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
-	5,  // 21: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
-	7,  // 22: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
-	9,  // 23: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
-	11, // 24: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
-	11, // 25: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
-	12, // 26: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
-	14, // 27: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
-	16, // 28: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
-	18, // 29: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
-	21, // 30: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
-	4,  // 31: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
-	6,  // 32: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
-	8,  // 33: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
-	10, // 34: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
-	4,  // 35: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
-	4,  // 36: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
-	13, // 37: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
-	15, // 38: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
-	17, // 39: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
-	19, // 40: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
-	22, // 41: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
-	31, // [31:42] is the sub-list for method output_type
-	20, // [20:31] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 20: ovgate.v1.VMConnections.arrival_grants:type_name -> ovgate.v1.Signed
+	3,  // 21: ovgate.v1.HostService.Attach:input_type -> ovgate.v1.AttachRequest
+	5,  // 22: ovgate.v1.HostService.Offer:input_type -> ovgate.v1.OfferRequest
+	7,  // 23: ovgate.v1.HostService.Prepare:input_type -> ovgate.v1.PrepareRequest
+	9,  // 24: ovgate.v1.HostService.Pause:input_type -> ovgate.v1.PauseRequest
+	11, // 25: ovgate.v1.HostService.Resume:input_type -> ovgate.v1.ResumeRequest
+	11, // 26: ovgate.v1.HostService.Abort:input_type -> ovgate.v1.ResumeRequest
+	12, // 27: ovgate.v1.HostService.Cancel:input_type -> ovgate.v1.CancelRequest
+	14, // 28: ovgate.v1.HostService.Detach:input_type -> ovgate.v1.DetachRequest
+	16, // 29: ovgate.v1.HostService.Delete:input_type -> ovgate.v1.DeleteRequest
+	18, // 30: ovgate.v1.HostService.GetStatus:input_type -> ovgate.v1.GetStatusRequest
+	21, // 31: ovgate.v1.HostService.Watch:input_type -> ovgate.v1.WatchRequest
+	4,  // 32: ovgate.v1.HostService.Attach:output_type -> ovgate.v1.AttachResponse
+	6,  // 33: ovgate.v1.HostService.Offer:output_type -> ovgate.v1.OfferResponse
+	8,  // 34: ovgate.v1.HostService.Prepare:output_type -> ovgate.v1.PrepareResponse
+	10, // 35: ovgate.v1.HostService.Pause:output_type -> ovgate.v1.PauseResponse
+	4,  // 36: ovgate.v1.HostService.Resume:output_type -> ovgate.v1.AttachResponse
+	4,  // 37: ovgate.v1.HostService.Abort:output_type -> ovgate.v1.AttachResponse
+	13, // 38: ovgate.v1.HostService.Cancel:output_type -> ovgate.v1.CancelResponse
+	15, // 39: ovgate.v1.HostService.Detach:output_type -> ovgate.v1.DetachResponse
+	17, // 40: ovgate.v1.HostService.Delete:output_type -> ovgate.v1.DeleteResponse
+	19, // 41: ovgate.v1.HostService.GetStatus:output_type -> ovgate.v1.HostStatus
+	22, // 42: ovgate.v1.HostService.Watch:output_type -> ovgate.v1.WatchResponse
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_host_proto_init() }

@@ -2,6 +2,7 @@ package statefile
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,10 @@ import (
 // from the gateways, but its signers may have been replaced since.
 
 type savedPlacement struct {
+	// grant is zero if there is only arrival.
 	grant model.Grant
+	// arrival holds the grants to this host that follow the placement.
+	arrival []model.Grant
 	// isLoaded keeps the placement until claimTimeout, even if a snapshot does not list its VM.
 	isLoaded bool
 }
@@ -25,16 +29,38 @@ func (file *File) SetPlacement(grant model.Grant) {
 	vm := &ovgatev1.VMConnections{VmId: grant.VM[:], Placement: wire.EncodeGrants(grant)[0]}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	file.placements[grant.VM] = savedPlacement{grant: grant}
+	file.placements[grant.VM] = file.placements[grant.VM].replaceGrant(grant)
 	file.queueLocked(vm, proto.Size(vm))
+}
+
+func (saved savedPlacement) replaceGrant(grant model.Grant) savedPlacement {
+	return savedPlacement{grant: grant, arrival: slices.DeleteFunc(slices.Clone(saved.arrival), model.Chain{grant}.Covers)}
+}
+
+// SetArrival queues the grants that lead to this host, for a directory that has missed the moves. It retains grants.
+func (file *File) SetArrival(id model.VMID, grants []model.Grant) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if saved := file.placements[id]; len(grants) > 0 && !slices.Equal(saved.arrival, grants) {
+		file.placements[id] = savedPlacement{grant: saved.grant, arrival: grants}
+		vm := &ovgatev1.VMConnections{VmId: id[:], ArrivalGrants: wire.EncodeGrants(grants...)}
+		file.queueLocked(vm, proto.Size(vm))
+	}
+}
+
+// GetArrival returns the last argument of SetArrival, without the grants that a placement has voided since.
+func (file *File) GetArrival(id model.VMID) []model.Grant {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return file.placements[id].arrival
 }
 
 // GetPlacement returns the last placement of id, which may be outdated.
 func (file *File) GetPlacement(id model.VMID) (grant model.Grant, isFound bool) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	saved, isFound := file.placements[id]
-	return saved.grant, isFound
+	grant = file.placements[id].grant
+	return grant, grant != model.Grant{}
 }
 
 // addPlacements completes the VMs of a snapshot, and discards the placements of all others. It keeps those
@@ -48,8 +74,11 @@ func (file *File) addPlacements(vms []*ovgatev1.VMConnections) {
 	}
 	for _, vm := range vms {
 		if saved, isFound := file.placements[model.VMID(vm.VmId)]; isFound {
-			isKept[saved.grant.VM] = true
-			vm.Placement = wire.EncodeGrants(saved.grant)[0]
+			isKept[model.VMID(vm.VmId)] = true
+			vm.ArrivalGrants = wire.EncodeGrants(saved.arrival...)
+			if saved.grant != (model.Grant{}) {
+				vm.Placement = wire.EncodeGrants(saved.grant)[0]
+			}
 		}
 	}
 	isExpired := time.Since(file.createdAt) > claimTimeout

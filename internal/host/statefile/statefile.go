@@ -109,7 +109,10 @@ func decodeState(data []byte, placements map[model.VMID]savedPlacement) (gateway
 			}
 			connections[id] = append(connections[id], vm.Connections...)
 			if grant, err := wire.DecodeGrant(vm.Placement); err == nil && grant.VM == id {
-				placements[id] = savedPlacement{grant: grant, isLoaded: true}
+				placements[id] = savedPlacement{grant: grant, arrival: placements[id].replaceGrant(grant).arrival, isLoaded: true}
+			}
+			if grants, err := wire.DecodeGrants(id, vm.ArrivalGrants); err == nil && len(grants) > 0 {
+				placements[id] = savedPlacement{grant: placements[id].grant, arrival: grants, isLoaded: true}
 			}
 		}
 	}
