@@ -10,8 +10,8 @@
 
 **Rejected.** A connection for each domain would fill libvirtd's pool of workers instead.
 
-**What remains.** A call still waits if the monitor becomes occupied between the two, or if the hung domain is itself a paused arrival. A stall takes five of those.
+**Second fix.** A call still waited if the monitor became occupied between the two, or if the hung domain was itself a paused arrival. Arrivals now read the monitor's state too. At most three calls that can wait are in progress, and an arrival with another host's offer is followed without one.
 
-**Cost.** One more call for each renewal.
+**Cost.** One more call for each renewal. While three calls wait, no offer is renewed.
 
-**Test.** `TestHungNeighbors` in `test/qemu`.
+**Test.** `TestHungNeighbors` in `test/qemu`; `TestHungDomainsLeaveCallsForAnArrival` in `internal/host/libvirt`.

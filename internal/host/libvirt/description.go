@@ -145,6 +145,8 @@ type description struct {
 	isRestoredPaused bool
 	// isIdleArrival is set for a guest that was either restored in that way, or left by an unfinished migration.
 	isIdleArrival bool
+	// isUnclassified is set if isIdleArrival needs another read.
+	isUnclassified bool
 }
 
 func (described description) hasProcess() bool { return described.processStart != "" }

@@ -132,7 +132,7 @@ func (d *domain) reconcile() error {
 	if err := d.releaseEndedFollower(); err != nil {
 		return err
 	}
-	if d.isChanged.Load() {
+	if d.isChanged.Load() || d.description.isUnclassified {
 		d.isInactive.Store(false)
 		d.isChanged.Store(false)
 		described, err := d.manager.describeDomain(d.uuid)

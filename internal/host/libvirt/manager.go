@@ -79,6 +79,8 @@ type Manager struct {
 	goroutines sync.WaitGroup
 	// messages is never closed. A message that does not fit is repeated by its sender.
 	messages chan peerMessage
+	// jobCalls is a semaphore of the size maxJobCallCount.
+	jobCalls chan struct{}
 
 	mutex sync.Mutex
 	// client is nil without a connection, and connectionErr then has the reason once Run has started.
@@ -95,7 +97,10 @@ type Manager struct {
 
 // NewManager returns a Manager that does nothing until Run.
 func NewManager(ctx context.Context, config Config) *Manager {
-	return &Manager{Config: config, ctx: ctx, messages: make(chan peerMessage, messageQueueSize), domains: map[uuid.UUID]*domain{}, absent: map[model.Location]bool{}}
+	return &Manager{
+		Config: config, ctx: ctx, messages: make(chan peerMessage, messageQueueSize), jobCalls: make(chan struct{}, maxJobCallCount),
+		domains: map[uuid.UUID]*domain{}, absent: map[model.Location]bool{},
+	}
 }
 
 // Run follows the domains until the context of NewManager ends. exited is the result of qemu.Set.RestoreFollowers.

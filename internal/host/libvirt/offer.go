@@ -2,7 +2,6 @@ package libvirt
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,8 +16,6 @@ import (
 
 // revocationDelay follows the write of an offer. A gateway takes each new epoch for a resume, which must not disturb the recovery from a migration.
 const revocationDelay = 30 * time.Second
-
-var errJobActive = errors.New("a migration or another job of the domain is in progress")
 
 // offerContent identifies what an offer says apart from its key.
 type offerContent struct {
@@ -91,12 +88,12 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	// A write would wait for the job, and occupy one of the few calls that libvirt allows a client. The job of an
 	// incoming migration is about to end, and a write that waits for it precedes the next migration.
 	if follower.GetRecord().ReceivedOffer == nil {
-		if err := d.requireIdleMonitor(client); err != nil {
-			return err
-		}
-		if err := d.requireNoJob(client); err != nil {
-			return err
-		}
+		err = d.requireNoJob(client)
+	} else {
+		err = d.requireIdleMonitor(client, hungMonitorTimeout)
+	}
+	if err != nil {
+		return err
 	}
 	if err := d.signOffer(offer, content); err != nil {
 		return err
@@ -116,29 +113,6 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	}
 	d.written = writtenOffer{content: content, keySeed: offer.KeySeed, time: time.Now()}
 	return follower.CommitStandingOffer(content.epochs, content.mac)
-}
-
-// requireIdleMonitor does not wait. requireNoJob does, for 30 s, behind another client's call to a QEMU process that hangs.
-func (d *domain) requireIdleMonitor(client *golibvirt.Libvirt) error {
-	state, _, _, err := client.DomainGetControlInfo(newReference(d.uuid), 0)
-	if err != nil {
-		return fmt.Errorf("read the state of its monitor: %w", err)
-	}
-	if golibvirt.DomainControlState(state) != golibvirt.DomainControlOk {
-		return errJobActive
-	}
-	return nil
-}
-
-func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {
-	jobType, _, err := client.DomainGetJobStats(newReference(d.uuid), 0)
-	if err != nil {
-		return fmt.Errorf("read its job: %w", err)
-	}
-	if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {
-		return errJobActive
-	}
-	return nil
 }
 
 func (d *domain) signOffer(offer *ovgatev1.DomainOffer, content offerContent) (err error) {
@@ -162,6 +136,8 @@ func (d *domain) writeOffer(client *golibvirt.Libvirt, offer *ovgatev1.DomainOff
 	if err != nil {
 		return err
 	}
+	d.manager.jobCalls <- struct{}{}
+	defer func() { <-d.manager.jobCalls }()
 	d.isChanged.Store(true)
 	if err := client.DomainSetMetadata(newReference(d.uuid), int32(golibvirt.DomainMetadataElement),
 		golibvirt.OptString{element}, golibvirt.OptString{"ovgate"}, golibvirt.OptString{metadataNamespace}, golibvirt.DomainAffectLive); err != nil {

@@ -26,10 +26,16 @@ func (d *domain) classifyPause(described *description) error {
 	case record != nil && record.ReceivedOffer == nil, hasOffer && described.offer.ProcessStart == described.processStart:
 		return nil // The guest has settled in this process before, so it is leaving.
 	}
-	if isIdle, err := d.isIdle(described.status); err != nil || !isIdle {
+	isArrival := record != nil || (hasOffer && described.offer.Transfer.Source.GetName() != d.manager.Agent.Host().Name)
+	isIdle, err := d.isIdle(described.status)
+	if isArrival && errors.Is(err, errJobUnknown) {
+		described.isUnclassified = true
+		return nil
+	}
+	if err != nil || !isIdle {
 		return err
 	}
-	if record != nil || (hasOffer && described.offer.Transfer.Source.GetName() != d.manager.Agent.Host().Name) {
+	if isArrival {
 		described.isIdleArrival = true
 		return nil
 	}
@@ -51,7 +57,7 @@ func (d *domain) isIdle(expected status) (bool, error) {
 	}
 	err = d.requireNoJob(client)
 	// libvirt refuses the query during an incoming migration. An event follows the end of that job.
-	if _, isRefusal := errors.AsType[golibvirt.Error](err); isRefusal || errors.Is(err, errJobActive) {
+	if _, isRefusal := errors.AsType[golibvirt.Error](err); isRefusal || (errors.Is(err, errJobActive) && !errors.Is(err, errJobUnknown)) {
 		return false, nil
 	} else if err != nil {
 		return false, err
