@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ import (
 type guestQueries struct {
 	mutex   sync.Mutex
 	pending map[guestQueryKey]chan bool
+	// searchMutex is held while the answer to another host's query reads the processes.
+	searchMutex sync.Mutex
 }
 
 type guestQueryKey struct {
@@ -40,7 +43,7 @@ func (agent *Agent) checkDestination(ctx context.Context, id model.VMID, known m
 	if destination.Name == "" || destination.Name == agent.self.Name {
 		return false, nil
 	}
-	switch mayHaveGuest, hasAnswer := agent.askDestination(ctx, destination, id, epoch); {
+	switch mayHaveGuest, hasAnswer := agent.askDestination(ctx, destination, id, epoch, offered.GetProcess().GetMac()); {
 	case mayHaveGuest:
 		return false, fmt.Errorf("delete VM %s: it belongs to host %s if its migration has completed; end the QEMU process there first, or use 'ovgate vm delete': %w",
 			id, destination.Name, ErrConflict)
@@ -51,7 +54,7 @@ func (agent *Agent) checkDestination(ctx context.Context, id model.VMID, known m
 	return offered != nil, nil
 }
 
-func (agent *Agent) askDestination(ctx context.Context, destination model.Host, id model.VMID, epoch model.Epoch) (mayHaveGuest, hasAnswer bool) {
+func (agent *Agent) askDestination(ctx context.Context, destination model.Host, id model.VMID, epoch model.Epoch, mac string) (mayHaveGuest, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	queries, key, answers := &agent.guestQueries, guestQueryKey{destination.Name, rand.Uint64()}, make(chan bool, 1)
@@ -59,7 +62,7 @@ func (agent *Agent) askDestination(ctx context.Context, destination model.Host, 
 	queries.pending[key] = answers
 	queries.mutex.Unlock()
 	defer queries.takeChannel(key)
-	query := &ovgatev1.GuestQuery{VmId: id[:], Epoch: uint64(epoch), Nonce: key.nonce}
+	query := &ovgatev1.GuestQuery{VmId: id[:], Epoch: uint64(epoch), Nonce: key.nonce, Mac: mac}
 	for {
 		agent.mesh.SendTo(destination.Endpoint, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestQuery{GuestQuery: query}})
 		select {
@@ -87,8 +90,7 @@ func (agent *Agent) handleGuestMessage(sender *mesh.Peer, message *ovgatev1.Mesh
 	case *ovgatev1.MeshMessage_GuestQuery:
 		id, err := model.DecodeVMID(body.GuestQuery.GetVmId())
 		if err == nil {
-			reply := &ovgatev1.GuestReply{Nonce: body.GuestQuery.Nonce, MayHaveGuest: agent.mayHaveGuest(id, model.Epoch(body.GuestQuery.Epoch), sender.Name)}
-			agent.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestReply{GuestReply: reply}})
+			agent.goroutines.Go(func() { agent.answerGuestQuery(sender, id, body.GuestQuery) })
 		}
 		return err == nil
 	case *ovgatev1.MeshMessage_GuestReply:
@@ -98,6 +100,19 @@ func (agent *Agent) handleGuestMessage(sender *mesh.Peer, message *ovgatev1.Mesh
 		return true
 	}
 	return false
+}
+
+// answerGuestQuery leaves a query unanswered while another one searches the processes. Its sender repeats it.
+func (agent *Agent) answerGuestQuery(sender *mesh.Peer, id model.VMID, query *ovgatev1.GuestQuery) {
+	reply := &ovgatev1.GuestReply{Nonce: query.Nonce, MayHaveGuest: agent.mayHaveGuest(id, model.Epoch(query.Epoch), sender.Name)}
+	if mac, err := net.ParseMAC(query.Mac); err == nil && !reply.MayHaveGuest {
+		if !agent.guestQueries.searchMutex.TryLock() {
+			return
+		}
+		defer agent.guestQueries.searchMutex.Unlock()
+		reply.MayHaveGuest = agent.followers.HasUnfollowedDestination(mac)
+	}
+	agent.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestReply{GuestReply: reply}})
 }
 
 // mayHaveGuest also counts a guest that has moved on, without running here, under an offer above epoch to another host than asker.

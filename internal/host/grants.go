@@ -15,7 +15,7 @@ func (agent followerAgent) FindLocation(ctx context.Context, id model.VMID) (mod
 }
 
 func (agent followerAgent) AskDestination(ctx context.Context, destination model.Host, id model.VMID, epoch model.Epoch) (mayHaveGuest, hasAnswer bool) {
-	return agent.askDestination(ctx, destination, id, epoch)
+	return agent.askDestination(ctx, destination, id, epoch, "")
 }
 
 func (agent followerAgent) RequestGrant(id model.VMID, runID []byte) {

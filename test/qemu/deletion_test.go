@@ -2,6 +2,8 @@ package qemu
 
 import (
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +83,31 @@ func TestDeletionAfterAnUnusedOffer(t *testing.T) {
 			harness.WaitUntil(t, waitTimeout, s.session.checkVMGone)
 		})
 	}
+}
+
+// TestDeletionAfterTheDestinationHasLostItsFiles needs no booted guest.
+func TestDeletionAfterTheDestinationHasLostItsFiles(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	h, other := s.hosts[0], s.hosts[1]
+	source := h.startMachine(t, false, "-S")
+	s.importVM(t, h)
+	requireSuccess(t, h.newAgentCommand(source.listAttachArguments(s.vmID)...))
+	destination := source.prepareMigration(t, faultNone, "-S")
+	killProcess(t, other.agentPID)
+	requireNoError(t, os.RemoveAll(other.getPath("/qemu")))
+	other.startAgent(t)
+	// The source also refuses, with another message, until the new agent answers.
+	harness.WaitUntil(t, waitTimeout, func() error {
+		_, err := harness.Run(h.newAgentCommand("delete", s.vmID))
+		if err == nil {
+			t.Fatal("the deletion has succeeded, expected a refusal")
+		}
+		if strings.Contains(err.Error(), "end the QEMU process there") {
+			return nil
+		}
+		return err
+	})
+	killProcess(t, destination.pid)
+	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("delete", s.vmID) })
 }

@@ -3,12 +3,16 @@ package qemu
 import (
 	"bytes"
 	"fmt"
+	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/host/process"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
 	"github.com/ovgate/ovgate/internal/wire"
@@ -88,6 +92,14 @@ func (set *Set) FindOutstandingOffer(id model.VMID) *ovgatev1.QEMURecord {
 	return record
 }
 
+// HasUnfollowedDestination reports whether a QEMU process without a follower was started to receive a guest with the given MAC address.
+func (set *Set) HasUnfollowedDestination(mac net.HardwareAddr) bool {
+	return process.HasProcess(func(pid int, arguments []string) bool {
+		return slices.Contains(arguments, "-incoming") && strings.Contains(strings.ToLower(strings.Join(arguments, " ")), mac.String()) &&
+			!slices.ContainsFunc(set.ListFollowers(), func(f *Follower) bool { return int(f.GetRecord().Process.Pid) == pid })
+	})
+}
+
 // WithdrawAfterExit is Follower.Withdraw for a VM whose process has exited.
 func (set *Set) WithdrawAfterExit(id model.VMID) error {
 	return set.runCommand(func() error {
@@ -106,26 +118,42 @@ func (set *Set) WithdrawAfterExit(id model.VMID) error {
 	})
 }
 
-// RemoveExpiredDepartures does not wait for a command in progress. Call it periodically.
+// RemoveExpiredDepartures does not block. Call it periodically.
 func (set *Set) RemoveExpiredDepartures(now time.Time) {
 	if !set.commandMutex.TryLock() {
 		return
 	}
 	defer set.commandMutex.Unlock()
-	var expired []*ovgatev1.QEMURecord
 	set.mutex.Lock()
+	defer set.mutex.Unlock()
 	for id, left := range set.departures {
-		if now.After(left.expiresAt) {
+		if now.After(left.expiresAt) && set.ctx.Err() == nil {
+			left.expiresAt = now.Add(departureRetention)
+			set.goroutines.Go(func() { set.removeExpiredDeparture(id, left) })
+		}
+	}
+}
+
+// removeExpiredDeparture keeps an offer for as long as the other nodes would accept this host's deletion of the VM.
+func (set *Set) removeExpiredDeparture(id model.VMID, left *departure) {
+	if left.record.Domain == nil && left.record.Destination != nil {
+		if known, err := set.Agent.FindLocation(set.ctx, id); err != nil || known.GetOwner() == set.Agent.Host().Name {
+			return
+		}
+	}
+	// After an error, the next agent finds the file again.
+	_ = set.runCommand(func() error {
+		set.mutex.Lock()
+		isCurrent := set.departures[id] == left
+		if isCurrent {
 			delete(set.departures, id)
-			expired = append(expired, left.record)
 		}
-	}
-	set.mutex.Unlock()
-	for _, record := range expired {
-		if record.Domain == nil {
-			_ = set.RemoveRecord(record) // The next agent finds the file again.
+		set.mutex.Unlock()
+		if !isCurrent || left.record.Domain != nil {
+			return nil
 		}
-	}
+		return set.RemoveRecord(left.record)
+	})
 }
 
 // SignRequestedGrant answers the host requester. It waits for the other nodes, which must have this host as the owner.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -65,6 +67,32 @@ func TestKnownDestinationPrecedesOtherRequesters(t *testing.T) {
 		set.AddDeparture(&ovgatev1.QEMURecord{Vm: &ovgatev1.VMIdentity{Id: id.String()}, Domain: &ovgatev1.DomainRecord{RunId: runID}, Destination: &ovgatev1.HostIdentity{Name: "c"}})
 		if _, err := set.SignRequestedGrant(test.requester, id, runID); errors.Is(err, errNoLocation) != test.isEntitled {
 			t.Errorf("%s: the error is %v, expected an entitled requester: %t", name, err, test.isEntitled)
+		}
+	}
+}
+
+// ownerAgent is the host "a", whose VM belongs to owner.
+type ownerAgent struct {
+	Agent
+	owner string
+}
+
+func (ownerAgent) Host() model.Host { return model.Host{Name: "a"} }
+
+func (ownerAgent) GetEntry(model.VMID) placement.Entry { return placement.Entry{} }
+
+func (agent ownerAgent) FindLocation(context.Context, model.VMID) (model.Location, error) {
+	return model.Location{State: model.StateRunning, Host: model.Host{Name: agent.owner}}, nil
+}
+
+func TestOfferExpiresOnlyAfterItsDestinationOwnsTheVM(t *testing.T) {
+	for owner, isExpected := range map[string]bool{"a": true, "b": false} {
+		set, id := NewSet(t.Context(), Config{Agent: ownerAgent{owner: owner}, DataDirectory: t.TempDir()}), model.VMID{1}
+		set.AddDeparture(&ovgatev1.QEMURecord{Vm: &ovgatev1.VMIdentity{Id: id.String()}, Destination: &ovgatev1.HostIdentity{Name: "b"}})
+		set.RemoveExpiredDepartures(time.Now().Add(2 * departureRetention))
+		set.goroutines.Wait()
+		if isOutstanding := set.FindOutstandingOffer(id) != nil; isOutstanding != isExpected {
+			t.Errorf("with the owner %s, isOutstanding is %t, expected %t", owner, isOutstanding, isExpected)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`delete` runs on the source of a completed migration. The destination has not started the guest, and its agent has lost its files.
+"""`delete` runs on the source of a completed migration. The destination has not started the guest, its agent is down, and the source's has lost its files.
 
 CONTROL=1 keeps the files.
 """
@@ -24,10 +24,10 @@ def check_deletion(site):
     source.run_qmp("migrate", uri=uri)
     wait_until(lambda: '"paused"' in destination.run_qmp("query-status"), 90, "the end of the migration")
     host.stop_agent()
+    source.host.stop_agent()
     if not IS_CONTROL:
-        shutil.rmtree(f"{host.directory}/data/qemu")
-    host.start_agent()
-    # The source also refuses until the new agent answers.
+        shutil.rmtree(f"{source.host.directory}/data/qemu")
+    source.host.start_agent()
     if not poll_until(lambda: source.host.run_agent_command("delete", source.vm_id, check=False).returncode == 0, 10):
         return False, "the deletion was refused"
     poll_until(lambda: session.error, 10)
