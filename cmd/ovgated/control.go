@@ -20,6 +20,7 @@ func newControlCommand() *cobra.Command {
     --members control-0=192.0.2.11:7445,control-1=192.0.2.12:7445,control-2=192.0.2.13:7445`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			config.StartLogSpool()
 			return control.Run(command.Context(), config, control.Options{})
 		},
 	}

@@ -20,6 +20,7 @@ A second signal ends it at once, which resets its sessions.`,
 			"    --controls 192.0.2.11:7444,192.0.2.12:7444,192.0.2.13:7444",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			config.StartLogSpool()
 			return gateway.Run(command.Context(), config, gateway.Options{})
 		},
 	}

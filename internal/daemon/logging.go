@@ -20,6 +20,13 @@ func (config *Config) ConfigureLogging() error {
 	return validator.Err()
 }
 
+// StartLogSpool makes the queued log records outlast the process, and logs those of the node's earlier processes.
+func (config *Config) StartLogSpool() {
+	if config.Credentials != "" {
+		getLogQueue().StartSpool(config.Credentials)
+	}
+}
+
 // FlushLog writes the queued log records, unless stderr is blocked.
 func FlushLog() { getLogQueue().Flush() }
 

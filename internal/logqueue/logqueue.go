@@ -7,8 +7,11 @@ import (
 	"os"
 	"os/signal"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ovgate/ovgate/internal/wait"
 )
 
 const (
@@ -22,6 +25,11 @@ const (
 // queue's size, or that the output refuses, is counted as lost. It is safe for concurrent use.
 type Writer struct {
 	output io.Writer
+	// started reports a record in an empty queue.
+	started wait.Signal
+	// spoolRequests carries a channel that the spool closes after its next update.
+	spoolRequests chan chan struct{}
+	hasSpool      atomic.Bool
 
 	mutex      sync.Mutex
 	records    [][]byte
@@ -45,7 +53,7 @@ type callback struct {
 func New(output io.Writer) *Writer {
 	// Child processes would inherit an ignored signal.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	return &Writer{output: output}
+	return &Writer{output: output, started: wait.NewSignal(), spoolRequests: make(chan chan struct{}, 1)}
 }
 
 // Write queues a copy of one record. It does not fail.
@@ -69,6 +77,7 @@ func (writer *Writer) Write(record []byte) (int, error) {
 	if writer.drained == nil {
 		writer.drained = make(chan struct{})
 		go writer.writeRecords()
+		writer.started.Notify()
 	}
 	return len(record), nil
 }
@@ -79,11 +88,11 @@ func (writer *Writer) writeRecords() {
 	defer writer.mutex.Unlock()
 	for len(writer.records) > 0 {
 		record := writer.records[0]
-		writer.records[0] = nil
-		writer.records = writer.records[1:]
 		writer.mutex.Unlock()
 		_, err := writer.output.Write(record)
 		writer.mutex.Lock()
+		writer.records[0] = nil
+		writer.records = writer.records[1:]
 		writer.queuedSize -= len(record)
 		writer.handledCount++
 		if err != nil {
@@ -116,6 +125,7 @@ func (writer *Writer) RunAfterOutput(run func()) {
 
 // Flush waits until the queue is empty, or the output has accepted nothing for flushTimeout.
 func (writer *Writer) Flush() {
+	defer writer.flushSpool()
 	for drained, count := writer.getProgress(); drained != nil; {
 		select {
 		case <-drained:
@@ -126,6 +136,22 @@ func (writer *Writer) Flush() {
 		if drained, count = writer.getProgress(); count == previousCount {
 			return
 		}
+	}
+}
+
+// flushSpool waits up to flushTimeout until the spool has exactly the queued records.
+func (writer *Writer) flushSpool() {
+	if !writer.hasSpool.Load() {
+		return
+	}
+	updated := make(chan struct{})
+	select {
+	case writer.spoolRequests <- updated:
+	default:
+	}
+	select {
+	case <-updated:
+	case <-time.After(flushTimeout):
 	}
 }
 

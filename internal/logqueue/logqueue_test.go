@@ -6,6 +6,12 @@ import (
 	"testing"
 )
 
+func waitForOutput(writer *Writer) {
+	written := make(chan struct{})
+	writer.RunAfterOutput(func() { close(written) })
+	<-written
+}
+
 func TestBlockedOutputLosesOnlyTheExcess(t *testing.T) {
 	reader, output := io.Pipe()
 	writer := New(output)
@@ -25,7 +31,7 @@ func TestBlockedOutputLosesOnlyTheExcess(t *testing.T) {
 		content, _ := io.ReadAll(reader)
 		received <- content
 	}()
-	writer.Flush()
+	waitForOutput(writer) // On a busy machine, one of these records can take longer than Flush waits.
 	_, _ = io.WriteString(writer, "last\n")
 	writer.Flush()
 	output.Close()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A gateway serves a session while the reader of its stderr is blocked. It is then killed, and restarts.
+"""A gateway serves a session while the reader of its stderr is blocked. It is killed at once, and restarts.
 
-CONTROL=1 lets the reader continue before the kill.
+CONTROL=1 waits 2 s before the kill.
 """
 from testbed import *
 
@@ -16,11 +16,10 @@ def check_audit_records(directory):
     while pipe.write(b"\n"):
         pass
     site.create_vm("web")  # It ends with a session.
-    log = pipe.read() if IS_CONTROL else b""
-    time.sleep(2)
+    time.sleep(2 if IS_CONTROL else 0)
     site.processes["gateway-0"].kill()
     site.processes["gateway-0"].wait()
-    log += pipe.read()
+    log = pipe.read()
     site.start_node("gateway-0")
     site.wait_until_ready("gateway-0")
     record_count = (log + (pipe.read() or b"")).count(b"msg=audit")
