@@ -8,6 +8,6 @@
 
 **Cost.** Such a handshake counts two or three times against the rate.
 
-**Still open.** The other limits of that entry: one accept loop, and a hint that an eavesdropper can copy. Also the memory bounds in [memory-budget.md](memory-budget.md). None was attempted.
+**Related.** [A copied hint](bug-copied-hint-takes-handshakes.md) has the other limits of that entry.
 
 **Test.** `TestEveryKeyExchangeHoldsASlot`.

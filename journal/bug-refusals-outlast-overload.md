@@ -10,6 +10,6 @@
 
 **Cost.** A gateway that really is at its capacity can be overloaded again, and then refuses for another 15 s. That was not measured under load.
 
-**Still open.** Open sessions alone can overload a gateway.
+**Still open.** Open sessions alone can overload a gateway. No rule prevents that: they can ask for more than any processor does, and none may be ended for it. So the excess can only wait, and the tenants take turns.
 
 **Test.** `TestModerateDelayAfterAnOverloadRefusesOnlyForSomeTime`.

@@ -192,8 +192,8 @@ func TestQueueSharesTurnsAmongTenants(t *testing.T) {
 	for queue.length > 0 {
 		order = append(order, queue.popNext())
 	}
-	if expected := []string{"a6", "a1", "c0", "a2", "b5", "a3", "b7", "a4"}; !slices.Equal(order, expected) || len(queue.classes)+len(queue.bySize) != 0 {
-		t.Fatalf("order is %v with %d classes left, expected %v and none", order, len(queue.classes), expected)
+	if expected := []string{"a6", "a1", "c0", "a2", "b5", "a3", "b7", "a4"}; !slices.Equal(order, expected) || len(queue.children)+len(queue.bySize) != 0 {
+		t.Fatalf("order is %v with %d classes left, expected %v and none", order, len(queue.children), expected)
 	}
 }
 

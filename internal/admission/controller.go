@@ -6,7 +6,7 @@
 // The decision falls in the accept loop, on the server name of the ClientHello, so a refusal costs
 // only its system calls. A handshake holds a slot from then until the server writes its first
 // flight, so a slow client holds none. The first label of the server name identifies the tenant.
-// It is a hint for scheduling and authenticates nothing.
+// It is a hint for scheduling and authenticates nothing, so the addresses that use one hint take turns too.
 //
 // A connection counts against the connection limit until it is closed or released. Beyond the
 // limit, a new connection evicts the oldest one of the tenant that has the most.

@@ -35,6 +35,8 @@ func (controller *Controller) Serve(listener net.Listener, handle func(*tls.Conn
 		}
 		conn := &admittedConn{Conn: socket, controller: controller}
 		conn.counted.value, conn.waiting.value = conn, conn
+		// Evictions go by age alone, or idle connections would displace the handshakes of a NAT.
+		conn.waiting.source = getSource(socket.RemoteAddr())
 		controller.addConnection(conn)
 		if conn.receiveWithoutBlocking(buffer); hasFirstRecord(conn.hello) {
 			controller.admitConnection(conn)
@@ -48,6 +50,18 @@ func (controller *Controller) Serve(listener net.Listener, handle func(*tls.Conn
 			controller.admitConnection(conn)
 		})
 	}
+}
+
+// getSource returns a key for a client's IPv4 address or IPv6 subnet.
+func getSource(address net.Addr) string {
+	endpoint, ok := address.(*net.TCPAddr)
+	if !ok {
+		return ""
+	}
+	if ipv4 := endpoint.IP.To4(); ipv4 != nil {
+		return string(ipv4)
+	}
+	return string(endpoint.IP[:net.IPv6len/2])
 }
 
 type listener struct {

@@ -9,18 +9,63 @@ import (
 
 // entry is a value that can be in one fairQueue.
 type entry[Value any] struct {
-	value   Value
+	value Value
+	// source separates those who use one tenant's hint, which an eavesdropper can copy.
+	source  string
 	class   *class
 	element *list.Element // nil when the entry is not queued
 }
 
-// class holds the entries of one tenant in arrival order. It exists only while it has one.
+// class holds the entries of one tenant, or those of one source within a tenant. It exists only while it has one.
 type class struct {
-	tenant  string
+	key    string
+	parent *class
+	length int
+	// entries is in arrival order. Only a source's class has any.
 	entries list.List
-	turn    *list.Element
-	// rank is the index in fairQueue.bySize.
+	// children, turns and bySize hold the same classes.
+	children map[string]*class
+	turns    list.List
+	bySize   classHeap
+	// turn and rank are the positions in the parent's turns and bySize.
+	turn *list.Element
 	rank int
+}
+
+// getChild creates the child if necessary.
+func (parent *class) getChild(key string) *class {
+	child := parent.children[key]
+	if child == nil {
+		if parent.children == nil {
+			parent.children = map[string]*class{}
+		}
+		child = &class{key: key, parent: parent}
+		child.turn = parent.turns.PushBack(child)
+		parent.children[key] = child
+		heap.Push(&parent.bySize, child)
+	}
+	return child
+}
+
+// takeTurn returns the next child in round-robin order.
+func (parent *class) takeTurn() *class {
+	child := parent.turns.Front().Value.(*class)
+	parent.turns.MoveToBack(child.turn)
+	return child
+}
+
+// addLength applies change to owner and its ancestors, and removes those that become empty.
+func addLength(owner *class, change int) {
+	for owner.length += change; owner.parent != nil; owner = owner.parent {
+		parent := owner.parent
+		parent.length += change
+		heap.Fix(&parent.bySize, owner.rank)
+		if owner.length == 0 {
+			heap.Remove(&parent.bySize, owner.rank)
+			parent.turns.Remove(owner.turn)
+			delete(parent.children, owner.key)
+		}
+	}
 }
 
 // classHeap implements heap.Interface, with the largest class first.
@@ -28,7 +73,7 @@ type classHeap []*class
 
 func (classes classHeap) Len() int { return len(classes) }
 func (classes classHeap) Less(i, j int) bool {
-	return classes[i].entries.Len() > classes[j].entries.Len()
+	return classes[i].length > classes[j].length
 }
 
 func (classes classHeap) Swap(i, j int) {
@@ -47,46 +92,34 @@ func (classes *classHeap) Pop() any {
 	return last
 }
 
-// fairQueue groups entries by tenant. It serves the tenants in round-robin order, and sheds from
-// the one with the most entries. The zero value is empty. It does no I/O and no locking.
-type fairQueue[Value any] struct {
-	classes map[string]*class
-	turns   list.List
-	bySize  classHeap
-	length  int
-}
+// fairQueue groups entries by tenant, and a tenant's entries by source. At both levels it serves in round-robin
+// order, and sheds from the class with the most entries. The zero value is empty. It does no I/O and no locking.
+type fairQueue[Value any] struct{ class }
 
 func (queue *fairQueue[Value]) push(tenant string, added *entry[Value]) {
-	owner := queue.classes[tenant]
-	if owner == nil {
-		if queue.classes == nil {
-			queue.classes = map[string]*class{}
-		}
-		owner = &class{tenant: tenant}
-		owner.turn = queue.turns.PushBack(owner)
-		queue.classes[tenant] = owner
-		heap.Push(&queue.bySize, owner)
-	}
-	added.class, added.element = owner, owner.entries.PushBack(added)
-	heap.Fix(&queue.bySize, owner.rank)
-	queue.length++
+	added.class = queue.getChild(tenant).getChild(added.source)
+	added.element = added.class.entries.PushBack(added)
+	addLength(added.class, 1)
 }
 
-// popNext removes the oldest entry of the next tenant. Like the other pop methods, it requires an entry.
+// popNext removes the oldest entry of the next tenant's next source. Like the other pop methods, it requires an entry.
 func (queue *fairQueue[Value]) popNext() Value {
-	owner := queue.turns.Front().Value.(*class)
-	queue.turns.MoveToBack(owner.turn)
-	return queue.pop(owner.entries.Front())
+	return queue.pop(queue.takeTurn().takeTurn().entries.Front())
 }
 
-// popNewestOfLargest removes the newest entry of the tenant with the most.
+// popNewestOfLargest removes the newest entry of the largest tenant's largest source.
 func (queue *fairQueue[Value]) popNewestOfLargest() Value {
-	return queue.pop(queue.bySize[0].entries.Back())
+	tenant := queue.bySize[0]
+	source := tenant.bySize[0]
+	if source.length == 1 {
+		source = tenant.turns.Back().Value.(*class)
+	}
+	return queue.pop(source.entries.Back())
 }
 
-// popOldestOfLargest removes the oldest entry of the tenant with the most.
+// popOldestOfLargest removes the oldest entry of the largest tenant's largest source.
 func (queue *fairQueue[Value]) popOldestOfLargest() Value {
-	return queue.pop(queue.bySize[0].entries.Front())
+	return queue.pop(queue.bySize[0].bySize[0].entries.Front())
 }
 
 func (queue *fairQueue[Value]) pop(element *list.Element) Value {
@@ -103,12 +136,6 @@ func (queue *fairQueue[Value]) remove(removed *entry[Value]) bool {
 	owner := removed.class
 	owner.entries.Remove(removed.element)
 	removed.class, removed.element = nil, nil
-	queue.length--
-	heap.Fix(&queue.bySize, owner.rank)
-	if owner.entries.Len() == 0 {
-		heap.Remove(&queue.bySize, owner.rank)
-		queue.turns.Remove(owner.turn)
-		delete(queue.classes, owner.tenant)
-	}
+	addLength(owner, -1)
 	return true
 }
