@@ -14,6 +14,10 @@ const (
 	minMSS = 88
 	// synTimeout is the first retransmission timeout, before any round trip is known.
 	synTimeout = 100 * time.Millisecond
+	// synAckTimeout is the time after which a guest repeats its SYN-ACK for the first time.
+	synAckTimeout = time.Second
+	// handshakeDistance keeps the SYNs of two handshakes out of each other's window, where gVisor would refuse them.
+	handshakeDistance = 1 << 26
 )
 
 // flushSyn sends the SYN if its timer is not running.
@@ -40,6 +44,7 @@ func (c *Conn) flushSyn(now time.Duration) {
 // handleSynSent follows RFC 9293, section 3.10.7.3.
 func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	send := &c.send
+	c.abandonStalledHandshake(in, now)
 	switch isReset := in.flags.Contains(header.TCPFlagRst); {
 	case !in.flags.Contains(header.TCPFlagAck) || len(send.flights) == 0:
 		return
@@ -65,6 +70,20 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	c.keepaliveAt = now + keepaliveDelay
 	c.state = stateSynchronized
 	c.owner.OnConnected()
+}
+
+// abandonStalledHandshake changes the initial sequence number if in shows that the SYN-ACK was lost. gVisor
+// answers a repeated SYN with a bare ACK, and repeats the SYN-ACK only at its backed-off timer. The
+// first handshake then gets a RST, like any older connection.
+func (c *Conn) abandonStalledHandshake(in *incoming, now time.Duration) {
+	send := &c.send
+	if in.flags != header.TCPFlagAck || in.acknowledgment != send.next || len(send.flights) == 0 || now-send.flights[0].sentAt < synAckTimeout {
+		return
+	}
+	// A lower number stays below that of the port's next connection, as the guest's TIME-WAIT requires.
+	send.unacknowledged -= handshakeDistance
+	send.next -= handshakeDistance
+	send.flights[0].end, send.flights[0].sentAt = send.next, now
 }
 
 // applySynAck takes the guest's initial sequence number and options.
