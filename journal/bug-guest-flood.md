@@ -12,6 +12,12 @@
 
 **Rejected.** Dropping all such segments: an agent without its state file needs them, and so does the reset of a connection that a gateway does not have. A fixed rate alone would be too low for 18,000 sessions after such a restart, or too high for a tenant with many VMs.
 
-**Still open.** A guest that has a session can repeat segments inside that session's window without a limit. Counting them needs a bound on legitimate retransmissions and ACKs, which was not attempted.
+**Still open.** A guest that has a session can repeat segments inside that session's window without a limit. These limits in the agent were reasoned about, and not built:
+
+- A limit on repeated sequence numbers leaves new ones. A window counts bytes, so 1 MiB admits a million valid segments of one byte.
+- One token for each segment of the gateway would drop ordinary streams, since one ACK covers a whole batch. With more than one, a flood pays for itself: the gateway answers each segment beyond a gap, and each connection's data.
+- A fixed rate must admit the largest VM, and a tenant can have many VMs.
+
+Only the gateway knows that its socket overflows, and whose datagrams fill it. A fix needs a message with which it limits one VM's datagrams at the agent.
 
 **Tests.** `TestOnlyOpenConnectionsMaySendWithoutLimit`, `TestResetsOfUnknownConnectionsAllPass` and `TestAnsweredSegmentsOfUnknownConnectionsAllPass`.

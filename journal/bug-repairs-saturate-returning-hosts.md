@@ -20,6 +20,6 @@
 
 **Cost.** The repeat of a lost probe waits for one more round trip.
 
-**Still open.** One probe and one ACK for each connection, idle ones included, and the real backlog still fill that link for about 3 s. The windows of 80 paths do not know that they share it.
+**Still open.** One probe and one ACK for each connection, idle ones included, and the real backlog still fill that link for about 3 s. The windows of 80 paths do not know that they share it. `failures.TestKnownBugBacklogSaturatesAReturningHostsLink` shows an interactive session that waits behind such a backlog.
 
 **Tests.** `tcp.TestRestartRepeatsNoPacketThatIsInTransit` and `datapath.TestCongestedGatewayGetsTheCopiesThatItRequests`. Five scripted tests in `restart_test.go` now expect the smaller numbers of ICMP errors.

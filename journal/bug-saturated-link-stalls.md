@@ -9,7 +9,7 @@
 | 9,000, queue of 100 | 15 s; 9.9 s | The window stayed near 100 kB. The guest lost segments and their retransmissions, and waited 0.2 to 0.9 s for each timeout. |
 | 10% loss of tunnel datagrams | 0.7 s; not run | A transfer caught up after 9 s. |
 
-Both remaining cases are a link that lacks a third or more of the needed rate. Nothing was changed for them: a larger share or the agent's copies for one session would displace others, as `saturated-link.md` measured.
+Both remaining cases are a link that lacks a third or more of the needed rate. Nothing was changed for them: a larger share or the agent's copies for one session would displace others, as `saturated-link.md` measured. `failures.TestKnownBugSaturatedGatewayLinkStallsSessions` shows the stall with a long queue.
 
 **Lost sessions.** One of the two runs with the short queue, before the fix, ended 17 sessions with `client_timeout` within 25 s, and had one assignment without coverage. The likely cause of the 17 is the queue on the gateway's own interface. Linux counts each send that it drops as a window probe, and aborts after 15 whatever `TCP_USER_TIMEOUT` says. A plain socket behind `pfifo limit 0` got `ETIMEDOUT` after 7.9 s. It has [its own fix](bug-kernel-ends-sessions.md).
 

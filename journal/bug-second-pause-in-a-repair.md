@@ -10,4 +10,4 @@
 
 **Cost.** A guest with neither timestamps nor ICMP remains a known fault, and after a second pause of 9 s waits 2.9 to 5.8 instead of 2.2 to 3.5 s. Without timestamps, a second pause of 25 ms in a flight of three segments costs 1.1 s instead of 8 ms.
 
-**Test.** The second pauses of `tcp.TestLinuxGuestIsNotPacedByAPause`.
+**Test.** The second pauses of `tcp.TestLinuxGuestIsNotPacedByAPause`. `tcp.TestKnownFaultsOfGuestTimersStillShow` has the known fault.

@@ -16,6 +16,7 @@ func TestKnownFaultsOfGuestTimersStillShow(t *testing.T) {
 		{name: "CUBIC's lost flight without ICMP", algorithm: "cubic", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true},
 		{name: "later write with neither", algorithm: "bbr", segmentCount: 1, pause: cut, idleTime: 1500 * time.Millisecond, dropsICMP: true, disabledOptions: noTimestamps},
 		{name: "no SACK with neither", algorithm: "bbr", segmentCount: 1, pause: cut, dropsICMP: true, disabledOptions: []string{"tcp_timestamps", "tcp_sack"}},
+		{name: "second pause with neither", algorithm: "bbr", segmentCount: 1, pause: cut, secondPause: 25 * time.Millisecond, dropsICMP: true, disabledOptions: noTimestamps},
 	}
 	var group sync.WaitGroup
 	for _, c := range cases {
