@@ -22,30 +22,31 @@ const (
 )
 
 // listCriteria returns the arguments of the Match lines that select the aliases and the VMs' own names,
-// for the file at sshConfigPath.
-func listCriteria(sshConfigPath string) (aliases, names string, err error) {
+// for the file at sshConfigPath. ownHostName further selects the names that have no other HostName.
+func listCriteria(sshConfigPath string) (aliases, names, ownHostName string, err error) {
 	executable, err := findOwnPath()
 	if err != nil {
-		return "", "", err
+		return "", "", "", err
 	}
 	if sshConfigPath, err = filepath.Abs(sshConfigPath); err != nil {
-		return "", "", err
+		return "", "", "", err
 	}
 	// The argument of exec cannot hold a double quote. That excludes every command on Windows.
 	check, err := formatShellCommand([]string{executable, "config-ssh", "--alias-file", base64.RawStdEncoding.EncodeToString([]byte(sshConfigPath))})
 	if strings.Contains(check, `"`) {
-		return "final host *" + sshHostSuffix + " !originalhost *" + sshHostSuffix, "originalhost *" + sshHostSuffix, err
+		return "final host *" + sshHostSuffix + " !originalhost *" + sshHostSuffix, "originalhost *" + sshHostSuffix, "", err
 	}
 	check += fmt.Sprintf(" --check-alias='%s' --alias-host-name='%s'", originalHostToken, hostNameToken)
 	const quotable = "originalhost " + quotableHosts + " host " + quotableHosts
-	return quotable + ` exec "` + check + `"`, "originalhost *" + sshHostSuffix + " " + quotable + ` !exec "` + check + ` --alias-has-proxy"`, err
+	return quotable + ` exec "` + check + `"`, "originalhost *" + sshHostSuffix + " " + quotable + ` !exec "` + check + ` --alias-has-proxy"`, ` exec "` + check + ` --alias-is-own-name"`, err
 }
 
 // checkAlias fails unless host is an alias, with a proxy of its own exactly if expectsProxy is set. Such a
 // proxy may select another tenant or cluster, so the block leaves that alias alone. A VM's own name
 // counts as such an alias if the command line has a proxy, which overrides the block's. encodedPath
-// names the block's file, and hostName is the one that ssh has at the block.
-func (app *application) checkAlias(host, hostName, encodedPath string, expectsProxy bool) error {
+// names the block's file, and hostName is the one that ssh has at the block. With expectsOwnName, it fails
+// unless host is its own HostName.
+func (app *application) checkAlias(host, hostName, encodedPath string, expectsProxy, expectsOwnName bool) error {
 	path, err := base64.RawStdEncoding.DecodeString(encodedPath)
 	if err != nil {
 		return newUsageError("--alias-file is %q, expected base64", encodedPath)
@@ -67,7 +68,9 @@ func (app *application) checkAlias(host, hostName, encodedPath string, expectsPr
 		settings, _ = querySSHSettings(environment, append(options, "-F", string(path), "--", host)...)
 	}
 	isExpected := hasProxy(settings) == expectsProxy
-	if isExpected && !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) {
+	if expectsOwnName {
+		isExpected = strings.EqualFold(host, settings["hostname"])
+	} else if isExpected && !isAlias(strings.ToLower(host), strings.ToLower(settings["hostname"])) {
 		isExpected = expectsProxy && hasProxyOption(options, host)
 	}
 	if !isExpected {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ovgate/ovgate/internal/pki"
 	"github.com/ovgate/ovgate/internal/testenv"
 )
 
@@ -90,6 +91,33 @@ func TestControlPathThatCannotFitIsNotUsed(t *testing.T) {
 		options := scopeControlPath([]string{"-F", os.DevNull, "-oControlPath=/" + strings.Repeat("d", size) + "/s", "web.ovgate"}, "scope", "web")
 		if len(options) != 2 || !strings.HasPrefix(options[1], expectedPrefix) {
 			t.Errorf("the options for a directory of %d characters are %q, expected %s", size, options, expectedPrefix)
+		}
+	}
+}
+
+// ssh derives a control socket's name from the HostName, which does not select the VM of VM.ovgate.
+func TestVMsWithOneHostNameShareNoConnection(t *testing.T) {
+	testenv.RequireProgram(t, "ssh")
+	t.Chdir(t.TempDir())
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, content := range map[string]string{
+		"ssh": "Host prod.ovgate\n    HostName 10.1.0.5\n", "ca.pem": string(authority.CertificatePEM()),
+		"config.yaml": "brokers: ['127.0.0.1:1']\nca_file: ca.pem\ntoken: secret\n",
+	} {
+		if err := os.WriteFile(name, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if status, _, stderr := runCommand(t, "config-ssh", "--ssh-config", "ssh", "--config", "config.yaml"); status != 0 {
+		t.Fatal(stderr)
+	}
+	for arguments, isShared := range map[string]bool{"web.ovgate": true, "Web.ovgate": true, "prod.ovgate": false, "-oHostName=10.1.0.5 web.ovgate": false} {
+		settings, _ := querySSHSettings(nil, strings.Fields("-F ssh "+arguments)...)
+		if socket := settings["controlpath"]; (socket != "") != isShared || !hasProxy(settings) {
+			t.Errorf("ssh %s has ControlPath %q and ProxyCommand %q, expected a proxy and a control socket: %t", arguments, socket, settings["proxycommand"], isShared)
 		}
 	}
 }

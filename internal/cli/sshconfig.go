@@ -27,7 +27,7 @@ const (
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
 	var path, expectedScope, aliasHost, aliasHostName, aliasFile string
-	var isDryRun, isRemoval, expectsProxy bool
+	var isDryRun, isRemoval, expectsProxy, expectsOwnName bool
 	command := &cobra.Command{
 		Use:   "config-ssh",
 		Short: "Let ssh, scp, rsync and editors reach every VM as VM.ovgate",
@@ -42,7 +42,7 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 				return app.checkScope(expectedScope)
 			}
 			if aliasFile != "" {
-				return app.checkAlias(aliasHost, aliasHostName, aliasFile, expectsProxy)
+				return app.checkAlias(aliasHost, aliasHostName, aliasFile, expectsProxy, expectsOwnName)
 			}
 			return app.runConfigSSH(path, isDryRun, isRemoval)
 		},
@@ -55,23 +55,25 @@ it is. A new block goes first, because ssh uses the first value that it finds.`,
 	command.Flags().StringVar(&aliasHostName, "alias-host-name", "", "`NAME` that ssh has for --check-alias before it reads the alias")
 	command.Flags().StringVar(&aliasFile, "alias-file", "", "`PATH` of the block's file for --check-alias, in base64")
 	command.Flags().BoolVar(&expectsProxy, "alias-has-proxy", false, "make --check-alias expect an alias with a proxy of its own")
+	command.Flags().BoolVar(&expectsOwnName, "alias-is-own-name", false, "make --check-alias expect a host that is its own HostName")
 	command.MarkFlagsRequiredTogether("check-alias", "alias-host-name", "alias-file")
-	for _, name := range []string{"check-scope", "check-alias", "alias-host-name", "alias-file", "alias-has-proxy"} {
+	for _, name := range []string{"check-scope", "check-alias", "alias-host-name", "alias-file", "alias-has-proxy", "alias-is-own-name"} {
 		mustSucceed(command.Flags().MarkHidden(name))
 	}
 	return command
 }
 
 func (app *application) formatBlock(path string) ([]string, error) {
-	aliasCriteria, nameCriteria, err := listCriteria(path)
+	aliasCriteria, nameCriteria, ownHostName, err := listCriteria(path)
 	lines := []string{blockBegin}
-	addHosts := func(criteria, hostToken string) {
-		match, matchErr := app.formatScopedMatch(criteria)
+	addHosts := func(criteria, sharingCriteria, hostToken string) {
+		match, matchErr := app.formatScopedMatch(criteria, sharingCriteria)
 		proxyCommand, proxyErr := app.formatProxyCommand(hostToken)
 		lines, err = append(append(lines, match...), "    ProxyCommand "+proxyCommand), cmp.Or(err, proxyErr, matchErr)
 	}
-	addHosts(aliasCriteria, hostNameToken)
-	addHosts(nameCriteria, originalHostToken)
+	addHosts(aliasCriteria, "", hostNameToken)
+	// A control socket is named after the HostName, which two VMs may have in common.
+	addHosts(nameCriteria, ownHostName, originalHostToken)
 	// "Host *" makes the user's options that follow the block apply to all hosts again.
 	return append(lines, "Host *", blockEnd), err
 }

@@ -44,9 +44,10 @@ func scopeControlPath(arguments []string, scope, vm string) []string {
 }
 
 // formatScopedMatch returns the lines that scope the control sockets of the hosts that meet criteria.
+// Only those that meet sharingCriteria too get one.
 // Further settings for those hosts may follow. The block outlasts a login and applies to any
 // OVGATE_TOKEN, so ssh shares no connection in another scope.
-func (app *application) formatScopedMatch(criteria string) ([]string, error) {
+func (app *application) formatScopedMatch(criteria, sharingCriteria string) ([]string, error) {
 	match := "Match " + criteria
 	if runtime.GOOS == "windows" {
 		return []string{match}, nil // Its OpenSSH has no control sockets.
@@ -58,7 +59,7 @@ func (app *application) formatScopedMatch(criteria string) ([]string, error) {
 	var lines []string
 	// The argument of exec cannot hold a double quote.
 	if !strings.Contains(check, `"`) {
-		lines = []string{match + ` exec "` + check + `"`, "    ControlPath ~/.ssh/" + scope + "%C"}
+		lines = []string{match + ` exec "` + check + `"` + sharingCriteria, "    ControlPath ~/.ssh/" + scope + "%C"}
 	}
 	return append(lines, match, "    ControlPath none"), err
 }
