@@ -219,3 +219,10 @@ func TestLocateRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorTokenCannotBeLimitedToATenant(t *testing.T) {
+	status, _, stderr := runCommand(t, "token", "create", "--tenant", "acme", "--role", "operator")
+	if status != 2 || !strings.Contains(stderr, "applies to all tenants") {
+		t.Errorf("got status %d and %q, expected a usage error", status, stderr)
+	}
+}

@@ -84,6 +84,12 @@ admin also manages its tenant, and an operator manages the fleet.`,
 		Example: `  ovgate token create --tenant acme --user alice --ttl 12h
   ovgate token create --tenant acme --user backup --vm db-1`,
 		Args: cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			if role.value == "operator" && app.globalFlags.Changed("tenant") {
+				return newUsageError("--tenant is %q, but an operator's token applies to all tenants; use --role admin, or omit --tenant", app.tenant)
+			}
+			return nil
+		},
 		RunE: app.runAdmin(func(ctx context.Context, _ []string) error {
 			request.Tenant, request.Role, request.Ttl = app.tenant, role.value, durationpb.New(lifetime)
 			response, err := callAdmin(ctx, app, adminClient.CreateToken, request)
