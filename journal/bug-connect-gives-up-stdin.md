@@ -10,6 +10,8 @@
 
 **Fix.** Linux keeps only a TIME-WAIT entry for a closed socket, which answers a repeated byte without a D-SACK block. While `connect` waits, it sends GuestProbe frames, and the gateway repeats the last acknowledged byte once a second. A D-SACK or a pause suspends the timeout. A guest that falls silent after a D-SACK causes `host_timeout`. An explicit timeout, a terminal and `--ssh-host` behave as before.
 
+The independent test of the clients then lost a late line behind a zero window, where no probe is sent. Queued bytes now count as an open socket, since a closed one answers them with a RST (`tcp.TestGuestWithUnacknowledgedBytesMayRead`).
+
 **Cost.** A new frame, which old gateways skip. If the guest never closes and stdin never ends, `connect` waits, as a direct connection does.
 
 **Left.** Other systems keep a whole socket after a close, so the probe would not tell. A guest that cannot be reached for the first 5 s looks like one whose firewall has forgotten the connection.

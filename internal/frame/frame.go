@@ -15,7 +15,7 @@
 // sent Suspected, it sends that instead at the usual interval, and the client still asks the witnesses.
 // Such a gateway also sends Suspected with its other frames, so that a busy session's client asks too.
 // After the guest's Fin, a client may send GuestProbe. The gateway then probes the guest's socket, and answers
-// GuestProbe with one byte: 1 if the VM is paused or earlier probes found the socket open, and otherwise 0.
+// GuestProbe with one byte: 1 if the VM is paused, bytes wait for it or earlier probes found the socket open, and otherwise 0.
 //
 // The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream

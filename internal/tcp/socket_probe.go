@@ -11,7 +11,7 @@ func (c *Conn) canProbeSocket() bool {
 	return c.receive.hasFin && c.state == stateSynchronized && c.hasSACK && c.isGuestLinux && !s.isUnconfirmed && !s.isFinQueued && s.queue.Len() == 0
 }
 
-// ProbeSocket reports whether a guest that has sent its FIN may still read: it is paused, or its last answer
+// ProbeSocket reports whether a guest that has sent its FIN may still read: it is paused, has bytes to take, or its last answer
 // came from an open socket. The next Flush repeats the last acknowledged byte, at most every keepaliveInterval.
 func (c *Conn) ProbeSocket(now time.Duration) (mayRead bool) {
 	s := &c.send
@@ -22,7 +22,8 @@ func (c *Conn) ProbeSocket(now time.Duration) (mayRead bool) {
 			c.owner.OnTimeout()
 		}
 	}
-	return c.isSocketOpen || c.isPaused
+	// A closed socket answers queued bytes with a RST.
+	return c.isSocketOpen || c.isPaused || s.queue.Len() > 0
 }
 
 // ProbeSocket is Conn.ProbeSocket.

@@ -36,3 +36,12 @@ func TestProbeTellsAnOpenSocketFromAClosedOne(t *testing.T) {
 		expectProbe(time.Second, true, "")
 	}
 }
+
+func TestGuestWithUnacknowledgedBytesMayRead(t *testing.T) {
+	s := connect(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
+	s.inject(ack|fin, 0, 0, nil, nil)
+	s.send.queue.Append([]byte("behind a zero window"))
+	if !s.ProbeSocket(s.now) {
+		t.Error("ProbeSocket returned false, although a closed socket would have sent a RST")
+	}
+}
