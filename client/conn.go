@@ -68,6 +68,7 @@ type Conn struct {
 	finSent     bool
 	finReceived bool
 	isClosed    bool // by Close or Abort
+	isAborting  bool // by AbortAfterWrites
 	hasEnded    bool
 	// mayGuestRead is the last answer to a GuestProbe frame.
 	mayGuestRead, isGuestProbePending bool
@@ -192,6 +193,20 @@ func (conn *Conn) startClose() bool {
 func (conn *Conn) Abort() {
 	conn.markClosed()
 	conn.failSession(CodeConnectionReset, "aborted by the client")
+}
+
+// AbortAfterWrites resets the session after the bytes written so far. It returns once the gateway has them, or the
+// session has failed. The gateway delivers them, also after a pause, unless the guest stops taking them.
+func (conn *Conn) AbortAfterWrites() {
+	if conn.markClosed() {
+		conn.mutex.Lock()
+		conn.isAborting = true
+		conn.mutex.Unlock()
+		conn.writeMutex.Lock()
+		_ = conn.tls.CloseWrite() // It is only queued.
+		conn.writeMutex.Unlock()
+	}
+	<-conn.done
 }
 
 // markClosed interrupts Read and Write. It reports whether this is the first call.

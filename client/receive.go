@@ -149,9 +149,14 @@ func (conn *Conn) handleSuspected() {
 func (conn *Conn) handleDisconnect(err error, heard *contacts) {
 	conn.mutex.Lock()
 	isComplete := conn.finSent && (conn.finReceived || conn.isClosed)
+	isAborted := conn.isAborting
 	conn.mutex.Unlock()
 	if isComplete && errors.Is(err, io.EOF) {
 		conn.endSession(nil)
+		return
+	}
+	if isAborted {
+		conn.Abort()
 		return
 	}
 	if operationError, ok := errors.AsType[*net.OpError](err); ok {

@@ -35,7 +35,9 @@ type localConn struct {
 	timer     *time.Timer
 	isPolling bool
 	isReading bool
-	isReset   bool
+	// hasRead means that a read has succeeded since the last poll.
+	hasRead bool
+	isReset bool
 	// isComplete means that the peer has ended its stream in order, so its bytes must be delivered.
 	isComplete    bool
 	isWriteClosed bool
@@ -63,6 +65,12 @@ func (local *localConn) pollReset() bool {
 	defer local.mutex.Unlock()
 	local.isPolling = false
 	if local.isReading || local.isComplete {
+		return false
+	}
+	if local.hasRead {
+		// The session still takes the bytes that precede a reset.
+		local.hasRead = false
+		local.startPolling()
 		return false
 	}
 	if err := local.collectError(); err == nil && !local.isReset {
@@ -98,7 +106,8 @@ func (local *localConn) checkComplete() bool {
 	defer local.readMutex.Unlock()
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
-	return local.collectError() == nil && local.isComplete
+	local.isReset = local.collectError() != nil || !local.isComplete
+	return !local.isReset
 }
 
 func (local *localConn) Read(buffer []byte) (int, error) {
@@ -112,6 +121,7 @@ func (local *localConn) Read(buffer []byte) (int, error) {
 	defer local.mutex.Unlock()
 	local.isReading = false
 	if err == nil {
+		local.hasRead = true
 		local.startPolling()
 	} else if errors.Is(err, io.EOF) && !local.checkOrderlyEnd() {
 		err = syscall.ECONNRESET
@@ -151,6 +161,7 @@ func (local *localConn) CloseWrite() error {
 func (local *localConn) newEnd() localEnd {
 	return localEnd{
 		reader: local, writer: local.socket, closeWrite: local.CloseWrite, isInputComplete: local.checkComplete,
+		isConnected:       func() bool { return isConnected(local.raw) },
 		flushOutput:       func() { waitUntilAcknowledged(local.raw) },
 		getOutputProgress: newProgressClock(local.raw),
 	}

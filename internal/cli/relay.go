@@ -19,7 +19,9 @@ const (
 	stalledOutputTimeout = 10 * time.Second
 	// maxDiscardedSize is the input that a failed session takes while it delivers the guest's complete stream.
 	maxDiscardedSize = 16 << 10
-	idlePollInterval = 50 * time.Millisecond
+	// closePollInterval separates the checks for the close of a program that has sent its FIN.
+	closePollInterval = time.Second
+	idlePollInterval  = 50 * time.Millisecond
 )
 
 // localEnd is the user's side of a session.
@@ -38,6 +40,8 @@ type localEnd struct {
 	getOutputProgress func() time.Time
 	// isInputComplete reports whether the source of reader has ended its stream in order. It may be nil.
 	isInputComplete func() bool
+	// isConnected is set if reader and writer are one localConn, which also ends a blocked upload after a reset.
+	isConnected func() bool
 	// halfCloseTimeout, if not zero, ends the session once the guest's stream has ended and reader
 	// has delivered nothing for this long.
 	halfCloseTimeout time.Duration
@@ -93,7 +97,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 
 	// Each channel becomes nil once its event has been handled.
 	uploading, downloading, ended := uploaded, downloaded, conn.Done()
-	var idlePolls <-chan time.Time
+	var idlePolls, closePolls <-chan time.Time
 	var idleSince time.Time
 	var lastCount uint64
 	byteCountAtTimeout := int64(math.MaxInt64)
@@ -101,7 +105,13 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		var err error
 		select {
 		case err = <-uploading:
-			uploading = nil
+			if uploading = nil; local.isConnected != nil {
+				closePolls = time.Tick(closePollInterval)
+			}
+		case now := <-closePolls:
+			if !local.isConnected() {
+				_ = conn.SetReadDeadline(now) // An idle guest causes no write that would fail. This fails only after Abort.
+			}
 		case err = <-downloading:
 			downloading, idleSince = nil, time.Now()
 			if local.halfCloseTimeout > 0 {
@@ -119,7 +129,13 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		if err == nil {
 			continue
 		}
-		if downloading != nil && conn.Err() != nil {
+		if conn.Err() == nil && local.isConnected != nil {
+			// A close with unread input sends a RST right after the program's last message.
+			if uploading != nil {
+				<-uploading //nolint:errcheck // It repeats the reset.
+			}
+			conn.AbortAfterWrites()
+		} else if downloading != nil && conn.Err() != nil {
 			finishDownload(conn, local, uploading, downloading)
 		}
 		return err
@@ -130,6 +146,9 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 	if lateByteCount := input.byteCount.Load() - byteCountAtTimeout; lateByteCount > 0 {
 		return newFailure(codeLocal, "connect again with --half-close-timeout 0",
 			"%d bytes of stdin arrived after the half-close timeout of %v, and may not have reached the guest", lateByteCount, local.halfCloseTimeout)
+	}
+	if errors.Is(outputErr, os.ErrDeadlineExceeded) {
+		return nil
 	}
 	return outputErr
 }

@@ -21,7 +21,8 @@
 // once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
 // alone confirms nothing. A client that closes its socket earlier than the alert
 // risks losing the bytes that its kernel has not yet delivered.
-// A connection that ends before the peer's Fin is a reset of that stream.
+// A connection that ends before the peer's Fin is a reset of that stream. So is a client's close_notify
+// alert, but the gateway then delivers the preceding bytes first.
 package frame
 
 import (

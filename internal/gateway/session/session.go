@@ -266,10 +266,15 @@ func (s *Session) OnClientError(err error, now time.Duration) {
 	}
 }
 
-// OnClientClose means that the client takes no more bytes, and waits for the result.
+// OnClientClose means that the client takes no more bytes, and waits for the result. Without a FIN, its stream ends in a reset.
 func (s *Session) OnClientClose(now time.Duration) {
 	switch {
 	case s.state >= GuestClosing:
+	case !s.ToGuest.HasEnded && s.state == Open:
+		s.client.Close()
+		s.isDiscarding = true
+		s.deliverBeforeReset(s.ToGuest.Queued(), now)
+		s.Flush(now)
 	case !s.ToGuest.HasEnded:
 		s.OnClientError(errCloseBeforeFin, now)
 	default:

@@ -259,7 +259,7 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Open: {"connected data", "", map[string]string{
 			"guest-data": "data", "guest-fin": "fin", "guest-rst": "connection_reset Failed", "data": "guest-data", "fin": "guest-fin",
-			"close release violation": violated, "eof rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+			"close": "ClientReset", "release violation": violated, "eof rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,

@@ -1,0 +1,78 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/harness"
+)
+
+// A close with unread input, such as TLS 1.3's session tickets, sends a RST right after the last message.
+func TestMessageBeforeALocalResetSurvivesAMigration(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const messageSize = 4000
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	forwarded := dialLoopback(t, c.StartForward(g.name, guestPort))
+	forwardedServer := g.accept(t)
+	connected := openWithConnectOnSocket(t, c, g.name)
+	connectedServer := g.accept(t)
+	migrated := make(chan error, 1)
+	go func() {
+		_, err := c.Migrate(g.name, 5*time.Second)
+		migrated <- err
+	}()
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if !strings.Contains(c.RunOvgate("session", "list", "--stalled"), "paused") {
+			return errors.New("the VM has not paused")
+		}
+		return nil
+	})
+	for _, user := range []clientEnd{forwarded, connected} {
+		socket := user.endpoint.(*net.TCPConn)
+		_, err := socket.Write(make([]byte, messageSize))
+		require(t, errors.Join(err, socket.SetLinger(0), socket.Close()))
+	}
+	require(t, <-migrated)
+	for name, server := range map[string]net.Conn{"forward": forwardedServer, "connect": connectedServer} {
+		require(t, server.SetReadDeadline(time.Now().Add(harness.IOTimeout)))
+		if byteCount, err := io.Copy(io.Discard, server); byteCount != messageSize || !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("%s: the guest read %d bytes with error %v, expected %d and a reset", name, byteCount, err, messageSize)
+		}
+	}
+}
+
+// The local socket's keepalive finds the close after 15 s.
+func TestForwardEndsTheSessionOfAClosedProgramWithAnIdleGuest(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	address := c.StartForward(g.name, guestPort)
+	halfClosed := dialLoopback(t, address)
+	halfClosedServer := g.accept(t)
+	closed := dialLoopback(t, address)
+	g.accept(t)
+	require(t, errors.Join(halfClosed.CloseWrite(), closeSender(closed.endpoint)))
+	// The gateway then waits a minute for the guest's FIN.
+	harness.WaitUntil(t, 110*time.Second, func() error {
+		if count := len(c.ListSessions()); count != 1 {
+			time.Sleep(time.Second)
+			return fmt.Errorf("the gateways have %d sessions, expected 1", count)
+		}
+		return nil
+	})
+	_, err := io.WriteString(halfClosedServer, "reply")
+	require(t, errors.Join(err, halfClosedServer.Close()))
+	if reply, err := io.ReadAll(halfClosed); err != nil || string(reply) != "reply" {
+		t.Errorf("the half-closed client read %q with error %v, expected the reply", reply, err)
+	}
+}
