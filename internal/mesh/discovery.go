@@ -29,13 +29,14 @@ func (mesh *Mesh) DiscoverGateways(verdictAge time.Duration) {
 	}
 }
 
-// ListRecentVerdicts returns the verdicts that this node has learned less than age ago.
+// ListRecentVerdicts returns the verdicts that this node has learned less than age ago. A node learns
+// old verdicts at its start, so it omits those that the store may have removed. That limit allows for hours of clock skew.
 func (mesh *Mesh) ListRecentVerdicts(age time.Duration) (recent []*ovgatev1.Signed) {
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
-	now := mesh.getTime()
+	now, oldestUnix := mesh.getTime(), time.Now().Add(-max(age, VerdictRetention/2)).Unix()
 	for _, stored := range mesh.verdicts {
-		if now-stored.learnedAt < age {
+		if now-stored.learnedAt < age && (stored.issuedUnix == 0 || stored.issuedUnix > oldestUnix) {
 			recent = append(recent, stored.signed)
 		}
 	}

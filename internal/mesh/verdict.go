@@ -22,6 +22,7 @@ type storedVerdict struct {
 	signed *ovgatev1.Signed
 	// subject is the dead peer, if it was known, so that it can be told when it wakes up.
 	subject       *Peer
+	issuedUnix    int64
 	learnedAt     time.Duration
 	repeatCount   int
 	nextBroadcast time.Duration
@@ -65,7 +66,7 @@ func (mesh *Mesh) hasValidVerdict(incarnation model.IncarnationID) bool {
 // IssueVerdict declares the registered gateway incarnation dead, and tells every peer.
 // A gateway calls it on its own registration when it ends.
 func (mesh *Mesh) IssueVerdict(subject *ovgatev1.Registration, retired bool) error {
-	verdict := &ovgatev1.Verdict{Incarnation: subject.Incarnation, Gateway: subject.Name, IngressAddress: subject.IngressAddress, Retired: retired}
+	verdict := &ovgatev1.Verdict{Incarnation: subject.Incarnation, Gateway: subject.Name, IngressAddress: subject.IngressAddress, Retired: retired, IssuedUnix: time.Now().Unix()}
 	signed, err := mesh.credentials.Sign(verdict)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 	subject := mesh.peers.byIncarnation[incarnation]
 	isNew := mesh.verdicts[incarnation] == nil && (subject == nil || subject.Role == ovgatev1.Role_ROLE_GATEWAY)
 	if isNew {
-		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
+		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
 		if subject != nil {
 			mesh.removeLocked(subject)
 		}

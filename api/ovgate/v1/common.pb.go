@@ -748,7 +748,9 @@ type Verdict struct {
 	Gateway        string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	IngressAddress string                 `protobuf:"bytes,3,opt,name=ingress_address,json=ingressAddress,proto3" json:"ingress_address,omitempty"`
 	// Set when the incarnation issued the verdict on itself, after its last session ended.
-	Retired       bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	// On the issuer's clock, or 0 from an older version.
+	IssuedUnix    int64 `protobuf:"varint,5,opt,name=issued_unix,json=issuedUnix,proto3" json:"issued_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +811,13 @@ func (x *Verdict) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Verdict) GetIssuedUnix() int64 {
+	if x != nil {
+		return x.IssuedUnix
+	}
+	return 0
 }
 
 // Revocation invalidates the certificates of a node that an operator has removed.
@@ -1044,12 +1053,14 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +
-	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\"\x88\x01\n" +
+	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
 	"\x0fingress_address\x18\x03 \x01(\tR\x0eingressAddress\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\bR\aretired\"k\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\x12\x1f\n" +
+	"\vissued_unix\x18\x05 \x01(\x03R\n" +
+	"issuedUnix\"k\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +

@@ -1,0 +1,30 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+)
+
+func TestExpiredVerdictIsNotRecentAtARestartedNode(t *testing.T) {
+	for _, test := range []struct {
+		verdictAge, quarantine time.Duration
+		expectedCount          int
+	}{{0, time.Minute, 1}, {time.Hour, time.Minute, 1}, {VerdictRetention, time.Minute, 0}, {VerdictRetention, 2 * VerdictRetention, 1}} {
+		_, gateway, host := startPair(t)
+		if err := gateway.IssueVerdict(gateway.registration, true); err != nil {
+			t.Fatal(err)
+		}
+		verdict, err := host.credentials.VerifyVerdict(gateway.GetVerdict(gateway.identity.Incarnation))
+		if err != nil {
+			t.Fatal(err)
+		}
+		verdict.IssuedUnix -= int64(test.verdictAge.Seconds())
+		signed, _ := gateway.credentials.Sign(verdict)
+		if err := host.AddVerdict(signed); err != nil {
+			t.Fatal(err)
+		}
+		if count := len(host.ListRecentVerdicts(test.quarantine)); count != test.expectedCount {
+			t.Errorf("a verdict of age %v with a quarantine of %v: %d are recent, expected %d", test.verdictAge, test.quarantine, count, test.expectedCount)
+		}
+	}
+}
