@@ -473,6 +473,8 @@ type StoredVM struct {
 	StoppedOn string `protobuf:"bytes,9,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
 	// The time at which run_id was accepted, or else that of the registration. Only set with a provider_id.
 	RunAcceptedUnixMs int64 `protobuf:"varint,10,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
+	// The run_id to which that time belongs. An older control node changes only run_id.
+	TimedRunId []byte `protobuf:"bytes,11,opt,name=timed_run_id,json=timedRunId,proto3" json:"timed_run_id,omitempty"`
 	// The time of a DomainDeparture that has followed location, or 0.
 	DepartedUnixMs int64 `protobuf:"varint,15,opt,name=departed_unix_ms,json=departedUnixMs,proto3" json:"departed_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -577,6 +579,13 @@ func (x *StoredVM) GetRunAcceptedUnixMs() int64 {
 		return x.RunAcceptedUnixMs
 	}
 	return 0
+}
+
+func (x *StoredVM) GetTimedRunId() []byte {
+	if x != nil {
+		return x.TimedRunId
+	}
+	return nil
 }
 
 func (x *StoredVM) GetDepartedUnixMs() int64 {
@@ -771,7 +780,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12(\n" +
-	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\xf0\x02\n" +
+	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\x92\x03\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -785,7 +794,9 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12/\n" +
 	"\x14run_accepted_unix_ms\x18\n" +
-	" \x01(\x03R\x11runAcceptedUnixMs\x12(\n" +
+	" \x01(\x03R\x11runAcceptedUnixMs\x12 \n" +
+	"\ftimed_run_id\x18\v \x01(\fR\n" +
+	"timedRunId\x12(\n" +
 	"\x10departed_unix_ms\x18\x0f \x01(\x03R\x0edepartedUnixMs\"t\n" +
 	"\n" +
 	"StoredNode\x12;\n" +

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,10 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
 )
+
+// restoreCorrectionPeriod is the time after a restore for which hosts keep the receipts of unknown domains.
+// The operator may yet restore a later backup.
+const restoreCorrectionPeriod = 7 * 24 * time.Hour
 
 // FindStopReceipt returns the receipt for the run that had id, or nil unless its VM is stopped on the named host.
 func (state *State) FindStopReceipt(host string, id model.VMID) *ovgatev1.StopReceipt {
@@ -19,20 +24,25 @@ func (state *State) FindStopReceipt(host string, id model.VMID) *ovgatev1.StopRe
 	return &ovgatev1.StopReceipt{ProviderId: vm.ProviderId, VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host}
 }
 
-// RepeatStop stops the VM of a verified receipt if the store has that run as the current one, or a
-// restored store has an earlier one. It returns the previous record then, and otherwise nil. It makes at most two writes.
+// RepeatStop stops the VM of a verified receipt if the store has that run as the current one, or
+// has rolled back to an earlier one. It returns the previous record then, and otherwise nil. It makes at most two writes.
 func (transaction *Transaction) RepeatStop(receipt *ovgatev1.StopReceipt) (*ovgatev1.StoredVM, error) {
 	vm := transaction.findProviderVM(receipt.ProviderId)
 	if vm == nil {
+		if time.Since(time.UnixMicro(transaction.GetEntry(restoreKey).Record.GetRestoredUnixUs())) < restoreCorrectionPeriod {
+			return nil, nil
+		}
 		return nil, NewError(connect.CodeFailedPrecondition, "no VM has the provider_id %.80q", receipt.ProviderId)
 	}
 	hasSameRun := bytes.Equal(vm.RunId, receipt.RunId) && bytes.Equal(vm.Location.VmId, receipt.VmId)
-	hasEarlierRun := transaction.IsRestored() && vm.RunAcceptedUnixMs < receipt.RunAcceptedUnixMs
-	if !hasSameRun && !hasEarlierRun {
+	if !hasSameRun && !transaction.hasLostRun(vm, receipt.RunAcceptedUnixMs) {
+		if vm.RunId != nil && !hasRunTime(vm) {
+			transaction.setRunTime(vm, receipt.RunAcceptedUnixMs) // A backup must keep this order.
+		}
 		return nil, nil
 	}
 	stopped := proto.CloneOf(vm)
-	stopped.RunId, stopped.RunAcceptedUnixMs = receipt.RunId, max(vm.RunAcceptedUnixMs, receipt.RunAcceptedUnixMs)
+	setRun(stopped, receipt.RunId, receipt.RunAcceptedUnixMs)
 	transaction.stopVM(stopped, receipt.StoppedOn)
 	return vm, nil
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
@@ -59,4 +62,54 @@ func TestReceiptFromAFastClockStopsNoLaterRun(t *testing.T) {
 	test.repeatStop(receipt, true)
 	test.reportDomain("a", newRunReport(2))
 	test.repeatStop(receipt, false)
+}
+
+// loseStop returns the receipt of a run that the store then loses.
+func (test *domainTest) loseStop() *ovgatev1.StopReceipt {
+	test.transaction = test.transaction.Begin()
+	receipt := test.runAndStop("a", 2)
+	test.transaction.Rollback()
+	return receipt
+}
+
+// acceptUntimedRun stores a run as a control node does that knows no times of runs.
+func (test domainTest) acceptUntimedRun(runNumber byte) {
+	vm := proto.CloneOf(test.transaction.findProviderVM(testUUID))
+	vm.RunId = newRunReport(runNumber).RunId
+	test.transaction.setVM(vm)
+}
+
+func TestReceiptStopsNoLaterRunOfAnOlderVersion(t *testing.T) {
+	test := newDomainTest(t)
+	receipt := test.loseStop()
+	requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+	test.acceptUntimedRun(3)
+	test.repeatStop(receipt, false)
+	requireCode(t, "second restore", test.transaction.RecordRestore(time.Now()), success)
+	test.repeatStop(receipt, false)
+}
+
+func TestReceiptStopsTheRunInAnOlderVersionsBackup(t *testing.T) {
+	test := newDomainTest(t)
+	test.acceptUntimedRun(1)
+	receipt := test.loseStop()
+	requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+	test.repeatStop(receipt, true)
+}
+
+func TestReceiptStopsAnEarlierRunOnAnOldDisk(t *testing.T) {
+	test := newDomainTest(t)
+	test.reportDomain("a", newRunReport(1))
+	receipt := test.loseStop()
+	test.transaction.MayLackWrites = true
+	test.repeatStop(receipt, true)
+}
+
+func TestReceiptOfAnUnknownDomainOutlastsARecentRestore(t *testing.T) {
+	for age, expected := range map[time.Duration]connect.Code{time.Hour: success, restoreCorrectionPeriod: connect.CodeFailedPrecondition} {
+		transaction, _ := newVMTransaction(t)
+		requireCode(t, "restore", transaction.RecordRestore(time.Now().Add(-age)), success)
+		_, err := transaction.RepeatStop(&ovgatev1.StopReceipt{ProviderId: testUUID})
+		requireCode(t, "receipt", err, expected)
+	}
 }

@@ -22,6 +22,9 @@ type Change struct {
 // Transaction applies writes to its State at once, so that later mutations see them, and can undo them.
 type Transaction struct {
 	*State
+	// MayLackWrites is set by the caller if the store may have rolled back without a restore.
+	MayLackWrites bool
+
 	log          []Change
 	byteCount    int
 	dependencies []string
