@@ -18,15 +18,20 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 		return nil, err
 	}
 	host := getPeer(ctx).Name
+	var claim model.Claim
 	if request.Claim != nil {
-		claim, err := wire.DecodeClaim(host, request.Claim)
-		if err != nil {
+		var err error
+		if claim, err = wire.DecodeClaim(host, request.Claim); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		request.Claim.Grants = wire.EncodeGrants(service.selectVerifiedGrants(claim)...)
+		claim.Grants = service.selectVerifiedGrants(claim)
+		request.Claim.Grants = wire.EncodeGrants(claim.Grants...)
 	}
-	var vm *ovgatev1.StoredVM
+	var vm, replaced *ovgatev1.StoredVM
 	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
+		if replaced = transaction.DeleteReplacedVM(claim); replaced != nil {
+			return describeLostRun(transaction, host, replaced), nil
+		}
 		previousCount, _ := transaction.Size()
 		vm, err = transaction.ReportDomain(host, request)
 		if writeCount, _ := transaction.Size(); vm == nil || writeCount == previousCount {
@@ -35,6 +40,9 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 		return []audit.Record{append(describeRun("vm_started", host, directory.GetVMID(vm.Location)), slog.String("tenant", vm.Tenant), slog.String("name", vm.Name))}, err
 	}); err != nil {
 		return nil, err
+	}
+	if replaced != nil {
+		return nil, directory.NewError(connect.CodeFailedPrecondition, "the store has lost the domain's last import: repeat it with 'ovgate vm import'")
 	}
 	if vm == nil {
 		return &ovgatev1.ReportDomainResponse{}, nil
@@ -63,6 +71,8 @@ func (service nodeService) ReportStop(ctx context.Context, request *ovgatev1.Rep
 	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (records []audit.Record, _ error) {
 		if result, refusal = transaction.ApplyClaim(claim); refusal == nil {
 			records = append(records, describeRun("vm_stopped", claim.Sender, claim.Location.VM))
+		} else if vm := transaction.StopLostRun(claim); vm != nil {
+			records = describeLostRun(transaction, claim.Sender, vm)
 		}
 		receipt = transaction.FindStopReceipt(claim.Sender, claim.Location.VM)
 		return records, nil
@@ -91,8 +101,19 @@ func (service nodeService) RepeatStop(ctx context.Context, request *ovgatev1.Rep
 		if vm == nil {
 			return nil, err
 		}
-		return []audit.Record{describeRun("vm_stopped", receipt.StoppedOn, directory.GetVMID(vm.Location))}, nil
+		return describeLostRun(transaction, receipt.StoppedOn, vm), nil
 	})
+}
+
+// describeLostRun takes the record that transaction has stopped or deleted after a rollback.
+func describeLostRun(transaction *directory.Transaction, host string, previous *ovgatev1.StoredVM) []audit.Record {
+	event := "vm_replaced"
+	for vm := range transaction.FindVMs(previous.Name) {
+		if vm.Tenant == previous.Tenant {
+			event = "vm_stopped"
+		}
+	}
+	return []audit.Record{append(describeRun(event, host, directory.GetVMID(previous.Location)), slog.String("tenant", previous.Tenant), slog.String("name", previous.Name))}
 }
 
 func describeRun(event, host string, id model.VMID) audit.Record {

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ func TestLibvirtRestores(t *testing.T) {
 	runSteps(t, []step{
 		{"repeated import", s.testRepeatedImport},
 		{"lost stop", s.testLostStop},
+		{"lost import for another tenant", s.testLostTenantChange},
 	})
 }
 
@@ -92,4 +94,32 @@ func TestRestoredStateOfAnIdleDomain(t *testing.T) {
 			v.waitForListing(t, "paused")
 		}},
 	})
+}
+
+func (s *libvirtScenario) testLostTenantChange(t *testing.T) {
+	s.runOvgate(t, "backup", "acme.backup")
+	s.current.runVirsh(t, "destroy", domainName)
+	s.current.waitForListing(t, "stopped")
+	s.runOvgate(t, "vm", "delete", "web-1")
+	s.runOvgate(t, "tenant", "create", "beta")
+	s.runOvgate(t, "overlay", "create", "other", "--tenant", "beta", "--cidr", "10.1.0.0/24")
+	s.current.runVirsh(t, "start", domainName)
+	command := s.newOvgateCommand("vm", "import", "-", "--tenant", "beta")
+	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host\n%s,web-1,other,%s,%s\n", domainUUID, guestAddress, s.current.name))
+	requireSuccess(t, command)
+	// Reports are serial, so the agent has its placement once the directory has the second pause.
+	for index := range 4 {
+		s.current.runVirsh(t, []string{"suspend", "resume"}[index%2], domainName)
+		harness.WaitUntil(t, waitTimeout, func() error {
+			if listing, expected := s.runOvgate(t, "vm", "list"), []string{"paused", "running"}[index%2]; !strings.Contains(listing, expected) {
+				return fmt.Errorf("expected %q in the listing:\n%s", expected, listing)
+			}
+			return nil
+		})
+	}
+	s.restoreStore(t, "acme.backup")
+	s.current.waitForProblem(t, "ovgate vm import")
+	if listing := s.runOvgate(t, "vm", "list"); strings.Contains(listing, "acme") {
+		t.Fatalf("the domain belongs to its former tenant:\n%s", listing)
+	}
 }

@@ -410,7 +410,7 @@ type Grant struct {
 	KeySignature []byte `protobuf:"bytes,8,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
 	// In a placement: a time at which vm_id was the current ID of its VM.
 	IssuedUnixMs int64 `protobuf:"varint,9,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
-	// In the placement of a libvirt domain: a hash of its UUID, VNI and address.
+	// In the placement of a libvirt domain: 40 bits of a hash of its UUID, and then 24 of a hash of its tenant, VNI and address.
 	DomainHash    uint64 `protobuf:"fixed64,10,opt,name=domain_hash,json=domainHash,proto3" json:"domain_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

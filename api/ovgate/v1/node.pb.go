@@ -1169,8 +1169,10 @@ type StopReceipt struct {
 	RunId             []byte `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	RunAcceptedUnixMs int64  `protobuf:"varint,4,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
 	StoppedOn         string `protobuf:"bytes,5,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Grant.
+	DomainHash    uint64 `protobuf:"fixed64,6,opt,name=domain_hash,json=domainHash,proto3" json:"domain_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopReceipt) Reset() {
@@ -1236,6 +1238,13 @@ func (x *StopReceipt) GetStoppedOn() string {
 		return x.StoppedOn
 	}
 	return ""
+}
+
+func (x *StopReceipt) GetDomainHash() uint64 {
+	if x != nil {
+		return x.DomainHash
+	}
+	return 0
 }
 
 type RepeatStopRequest struct {
@@ -1743,7 +1752,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"}\n" +
 	"\x12ReportStopResponse\x12:\n" +
 	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answer\x12+\n" +
-	"\areceipt\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\xaa\x01\n" +
+	"\areceipt\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\xcb\x01\n" +
 	"\vStopReceipt\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x13\n" +
@@ -1751,7 +1760,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\fR\x05runId\x12/\n" +
 	"\x14run_accepted_unix_ms\x18\x04 \x01(\x03R\x11runAcceptedUnixMs\x12\x1d\n" +
 	"\n" +
-	"stopped_on\x18\x05 \x01(\tR\tstoppedOn\"@\n" +
+	"stopped_on\x18\x05 \x01(\tR\tstoppedOn\x12\x1f\n" +
+	"\vdomain_hash\x18\x06 \x01(\x06R\n" +
+	"domainHash\"@\n" +
 	"\x11RepeatStopRequest\x12+\n" +
 	"\areceipt\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\x14\n" +
 	"\x12RepeatStopResponse\"/\n" +

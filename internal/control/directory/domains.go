@@ -173,9 +173,20 @@ func (state *State) GetDomainHash(id model.VMID) uint64 {
 	return 0
 }
 
+// registrationHashBits is the number of low bits of a domain's hash that do not depend on its provider ID.
+const registrationHashBits = 24
+
 // hashDomain returns the same value for a repeated import of vm.
 func hashDomain(vm *ovgatev1.StoredVM) uint64 {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s %s", vm.Vni, vm.Address, normalizeProviderID(vm.ProviderId)))
+	return hashProviderID(vm.ProviderId)<<registrationHashBits | hashText(fmt.Sprintf("%d %s %s", vm.Vni, vm.Address, vm.Tenant))>>(64-registrationHashBits)
+}
+
+func hashProviderID(providerID string) uint64 {
+	return hashText(normalizeProviderID(providerID)) >> registrationHashBits
+}
+
+func hashText(text string) uint64 {
+	hash := sha256.Sum256([]byte(text))
 	return binary.BigEndian.Uint64(hash[:])
 }
 

@@ -205,7 +205,7 @@ func TestRepeatedImportAdoptsOnlyTheIDOfItsOwnDomain(t *testing.T) {
 		imported.Host = test.importedHost
 		vm, _, err := transaction.CreateVM(imported)
 		requireCode(t, "creation", err, success)
-		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{Vni: vm.Vni, Address: test.address, ProviderId: test.providerID})
+		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{Tenant: vm.Tenant, Vni: vm.Vni, Address: test.address, ProviderId: test.providerID})
 		report := newMigratedReport(1, id, "a", time.Time{})
 		report.Claim.Grants[0].Payload, _ = proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: test.placedHost, DomainHash: domainHash}))
 		vm, err = transaction.ReportDomain("a", report)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
@@ -21,7 +20,7 @@ func (state *State) FindStopReceipt(host string, id model.VMID) *ovgatev1.StopRe
 	if vm.GetRunId() == nil || vm.StoppedOn != host {
 		return nil
 	}
-	return &ovgatev1.StopReceipt{ProviderId: vm.ProviderId, VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host}
+	return &ovgatev1.StopReceipt{ProviderId: vm.ProviderId, VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host, DomainHash: hashDomain(vm)}
 }
 
 // RepeatStop stops the VM of a verified receipt if the store has that run as the current one, or
@@ -41,8 +40,6 @@ func (transaction *Transaction) RepeatStop(receipt *ovgatev1.StopReceipt) (*ovga
 		}
 		return nil, nil
 	}
-	stopped := proto.CloneOf(vm)
-	setRun(stopped, receipt.RunId, receipt.RunAcceptedUnixMs)
-	transaction.stopVM(stopped, receipt.StoppedOn)
+	transaction.applyStop(vm, receipt)
 	return vm, nil
 }
