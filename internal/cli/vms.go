@@ -93,7 +93,7 @@ func (app *application) newVMDeleteCommand() *cobra.Command {
 		Args:              expectArguments("NAME..."),
 		ValidArgsFunction: completeNames(app, listVMs),
 		RunE: app.runAdmin(func(ctx context.Context, names []string) error {
-			var ids []string
+			var selected []*ovgatev1.VM
 			for _, name := range names {
 				vms, err := app.findVMs(ctx, &ovgatev1.ListVMsRequest{Name: name})
 				switch {
@@ -104,9 +104,9 @@ func (app *application) newVMDeleteCommand() *cobra.Command {
 				case len(vms) > 1:
 					return newFailure(codeInvalidArgument, "select one with --tenant", "%d tenants have a VM %q", len(vms), name)
 				}
-				ids = append(ids, vms[0].Id)
+				selected = append(selected, vms[0])
 			}
-			return app.deleteVMs(ctx, ids)
+			return app.deleteVMs(ctx, selected)
 		}),
 	}
 }
@@ -131,15 +131,56 @@ after it has migrated away, and a name may already belong to the VM's replacemen
 				}
 				ids = strings.Fields(string(input))
 			}
-			return app.deleteVMs(ctx, ids)
+			var lost []*ovgatev1.VM
+			for _, id := range ids {
+				lost = append(lost, &ovgatev1.VM{Id: id})
+			}
+			return app.deleteVMs(ctx, lost)
 		}),
 	}
 }
 
-func (app *application) deleteVMs(ctx context.Context, ids []string) error {
-	response, err := callAdmin(ctx, app, adminClient.DeleteVMs, &ovgatev1.DeleteVMsRequest{Ids: ids})
-	if err != nil {
-		return err
+// deleteVMs follows a VM with a provider ID to its next ID, which a libvirt domain gets when it starts or stops.
+func (app *application) deleteVMs(ctx context.Context, vms []*ovgatev1.VM) error {
+	total := &ovgatev1.DeleteVMsResponse{}
+	for pending := vms; ; {
+		request := &ovgatev1.DeleteVMsRequest{}
+		for _, vm := range pending {
+			request.Ids = append(request.Ids, vm.Id)
+		}
+		response, err := callAdmin(ctx, app, adminClient.DeleteVMs, request)
+		if err != nil {
+			return err
+		}
+		total.DeletedCount += response.DeletedCount
+		if int(response.DeletedCount) == len(pending) {
+			break
+		}
+		if pending, err = app.findRenumberedVMs(ctx, pending); err != nil {
+			return err
+		}
+		if len(pending) == 0 {
+			break
+		}
 	}
-	return app.printResult(response, "deleted %d of %d VMs", response.DeletedCount, len(ids))
+	return app.printResult(total, "deleted %d of %d VMs", total.DeletedCount, len(vms))
+}
+
+// findRenumberedVMs returns the current records of those of previous that have another ID now.
+func (app *application) findRenumberedVMs(ctx context.Context, previous []*ovgatev1.VM) (renumbered []*ovgatev1.VM, err error) {
+	for _, vm := range previous {
+		if vm.ProviderId == "" {
+			continue
+		}
+		current, err := app.findVMs(ctx, &ovgatev1.ListVMsRequest{Name: vm.Name})
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range current {
+			if candidate.Tenant == vm.Tenant && candidate.ProviderId == vm.ProviderId && candidate.Id != vm.Id {
+				renumbered = append(renumbered, candidate)
+			}
+		}
+	}
+	return renumbered, nil
 }
