@@ -14,6 +14,8 @@
 
 **Hosts that do not report.** An older agent reports neither value, and a host that is cut off reports late. The lost allocations took the next free values, so a restored store now skips a quarter to three quarters of the free ones (of at most 1,024 addresses). The fraction follows from the restore's time, so two restores of one backup differ. Its VNIs are therefore large, and its addresses not consecutive. Refusing allocations until every host has reported was rejected: one dead host would stop them, and the backup lacks the hosts that joined later.
 
-**Limits.** The skip is no guarantee for an address that was named, a nearly full overlay, or the addresses that an earlier restore allocated. A store on an old disk does not know that it should skip.
+**Limits.** The skip is no guarantee for an address that was named, a nearly full overlay, or the addresses that an earlier restore allocated. No rule closes that: the store receives the same messages whether or not the silent host has such a VM, so it could only refuse every allocation while any host is down.
+
+**Old disks.** A single member, or a node with an external etcd, cannot tell a restart from a rollback. It skips in the same way while a registered host has sent nothing since the listing, with a fraction from that time. Several members that all have old disks do not skip, and neither does a disk that lacks the host. `TestOldDiskAllocatesNothingThatAVMOfACutOffHostUses` shows it.
 
 **Tests.** `TestRollbackAllocatesNothingThatARunningVMUses`, `TestRestoreAllocatesNothingThatAVMOfACutOffHostUses`, `TestRestoredStoreSkipsTheNextAllocationsAndCanFillAnOverlay`, `TestUnregisteredVMsAreBoundedAndExpire`.

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type storeListing struct {
 	mayLackWrites bool
 	// hasVerdicts is set once adoptDeadGateways is complete.
 	hasVerdicts atomic.Bool
+	// subscribers is the set of the names of the nodes that have had the feed since.
+	subscribers sync.Map
 }
 
 func (n *node) recordListing() {
@@ -45,10 +48,20 @@ func (n *node) recordListing() {
 }
 
 // waitForHostReports returns once the hosts have had the time to report the VMs that the store may lack, or ctx has ended.
-func (n *node) waitForHostReports(ctx context.Context) {
-	if listing := n.lastListing.Load(); listing.mayLackWrites {
-		wait.Sleep(ctx, hostReportDelay-time.Since(listing.listedAt))
+// The result is for directory.Transaction.SilentSinceUnixUs.
+func (n *node) waitForHostReports(ctx context.Context) (silentSinceUnixUs int64) {
+	listing := n.lastListing.Load()
+	if !listing.mayLackWrites {
+		return 0
 	}
+	wait.Sleep(ctx, hostReportDelay-time.Since(listing.listedAt))
+	for _, host := range n.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
+		// A host that is only heard may report to another control node.
+		if _, hasSubscribed := listing.subscribers.Load(host.Name); !hasSubscribed && !n.mesh.IsHeardWithin(host, time.Since(listing.listedAt)) {
+			return listing.listedAt.UnixMicro()
+		}
+	}
+	return 0
 }
 
 // runDiscovery asks other nodes for the gateways that they hear, until ctx ends.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -201,7 +202,7 @@ func (service nodeService) ReportVerdict(ctx context.Context, request *ovgatev1.
 }
 
 func (service nodeService) Subscribe(ctx context.Context, stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) error {
-	return service.hub.Serve(ctx, getPeer(ctx).Role, subscriberQuorum{service.mirror, service.credentials, getPeerCertificate(ctx)}, stream)
+	return service.hub.Serve(ctx, getPeer(ctx).Role, subscriberQuorum{service.mirror, service.credentials, getPeerCertificate(ctx), &service.lastListing}, stream)
 }
 
 // subscriberQuorum also ends a stream at the first heartbeat at which its subscriber's certificate is not valid.
@@ -209,6 +210,15 @@ type subscriberQuorum struct {
 	feed.Quorum
 	credentials *pki.Credentials
 	certificate *x509.Certificate
+	lastListing *atomic.Pointer[storeListing]
+}
+
+func (quorum subscriberQuorum) Synchronize(ctx context.Context) error {
+	err := quorum.Quorum.Synchronize(ctx)
+	if err == nil {
+		quorum.lastListing.Load().subscribers.Store(quorum.certificate.Subject.CommonName, true)
+	}
+	return err
 }
 
 func (quorum subscriberQuorum) CheckQuorum() (time.Duration, error) {

@@ -197,8 +197,13 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 
 // IsHeard reports whether a message from the peer arrived within HeardThreshold.
 func (monitor *Monitor) IsHeard(id model.IncarnationID, now time.Duration) bool {
+	return monitor.IsHeardWithin(id, HeardThreshold, now)
+}
+
+// IsHeardWithin is IsHeard for another period.
+func (monitor *Monitor) IsHeardWithin(id model.IncarnationID, period, now time.Duration) bool {
 	found := monitor.peers[id]
-	return found != nil && found.isHeardWithin(HeardThreshold, monitor.clock.Read(now))
+	return found != nil && found.isHeardWithin(period, monitor.clock.Read(now))
 }
 
 // GetSilence returns the running time since the peer's last message, or 0 if it has sent none.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/pki"
 )
@@ -206,10 +208,13 @@ func (mesh *Mesh) ListPeers(roles ...ovgatev1.Role) []*Peer {
 }
 
 // IsHeard reports whether a message from peer, which may be nil, arrived within liveness.HeardThreshold.
-func (mesh *Mesh) IsHeard(peer *Peer) bool {
+func (mesh *Mesh) IsHeard(peer *Peer) bool { return mesh.IsHeardWithin(peer, liveness.HeardThreshold) }
+
+// IsHeardWithin is IsHeard for another period.
+func (mesh *Mesh) IsHeardWithin(peer *Peer, period time.Duration) bool {
 	mesh.mutex.RLock()
 	defer mesh.mutex.RUnlock()
-	return peer != nil && mesh.monitor.IsHeard(peer.Incarnation, mesh.getTime())
+	return peer != nil && mesh.monitor.IsHeardWithin(peer.Incarnation, period, mesh.getTime())
 }
 
 // IsIsolated reports whether no peer at all was heard within liveness.IsolationThreshold.

@@ -38,8 +38,16 @@ func TestRollbackAllocatesNothingThatARunningVMUses(t *testing.T) {
 }
 
 func TestRestoreAllocatesNothingThatAVMOfACutOffHostUses(t *testing.T) {
+	checkAllocationsWithACutOffHost(t, webTest.takeBackup)
+}
+
+func TestOldDiskAllocatesNothingThatAVMOfACutOffHostUses(t *testing.T) {
+	checkAllocationsWithACutOffHost(t, webTest.copyDisk)
+}
+
+func checkAllocationsWithACutOffHost(t *testing.T, saveStore func(webTest) (rollBack func())) {
 	test := startWebTest(t, "--hosts=3")
-	rollBack := test.takeBackup()
+	rollBack := saveStore(test)
 	test.RunOvgate("overlay", "create", "later", "--tenant=demo", "--cidr=10.8.0.0/24")
 	test.RunSim("vm", "create", "cache", "--host=host-2")
 	test.RunSim("vm", "create", "db", "--overlay=later", "--host=host-2")

@@ -59,18 +59,18 @@ func (state *State) checkIngressOverlap(prefix netip.Prefix, ingressRanges []net
 }
 
 // selectVNI validates requested, or finds a free VNI if it is zero.
-func (state *State) selectVNI(requested uint32) (uint32, error) {
+func (transaction *Transaction) selectVNI(requested uint32) (uint32, error) {
 	switch {
 	case requested > uint32(model.MaxVNI):
 		return 0, NewError(connect.CodeInvalidArgument, "vni is %d, expected at most %d", requested, model.MaxVNI)
-	case state.Overlays[requested] != nil:
+	case transaction.Overlays[requested] != nil:
 		return 0, NewError(connect.CodeAlreadyExists, "vni %d is in use", requested)
 	case requested != 0:
 		return requested, nil
 	}
-	startIndex := len(state.Overlays) + state.getSkipCount(int(model.MaxVNI))
+	startIndex := len(transaction.Overlays) + transaction.getSkipCount(int(model.MaxVNI))
 	for offset := range int(model.MaxVNI) {
-		if vni := uint32((startIndex+offset)%int(model.MaxVNI) + 1); state.Overlays[vni] == nil && state.unregistered.countByVNI[vni] == 0 {
+		if vni := uint32((startIndex+offset)%int(model.MaxVNI) + 1); transaction.Overlays[vni] == nil && transaction.unregistered.countByVNI[vni] == 0 {
 			return vni, nil
 		}
 	}

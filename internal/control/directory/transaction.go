@@ -24,6 +24,8 @@ type Transaction struct {
 	*State
 	// MayLackWrites is set by the caller if the store may have rolled back without a restore.
 	MayLackWrites bool
+	// SilentSinceUnixUs is set by the caller to the time of a possible rollback, if some host has been silent since.
+	SilentSinceUnixUs int64
 
 	log          []Change
 	byteCount    int
