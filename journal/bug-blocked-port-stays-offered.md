@@ -16,4 +16,6 @@
 
 Both were undone: sessions work without that port, and loaded hosts are more common than such a firewall. Neither would find one blocked data port sooner.
 
+**Bound.** A block between one host and one idle port shows only in an exchange on that port. Finding it within 2.5 s on each of nine ports takes at least 3.6 exchanges a second, and 1.5 already break the verdict's limits. A data port takes one second for each event loop, so more than 9.5 s with over eight.
+
 **Test.** `reports/blocked_control_port.py` in `test/knownbugs`.

@@ -28,6 +28,8 @@ They also count if half of the earlier hosts confirm, as after the loss of one o
 
 Counting a stopped g2 on both sides would give up 1 instead of 2. A missing verdict delays resets, while two verdicts end every session, so 2 yields.
 
+The store cannot decide between the sides. Only B can write to it, but A's verdict in 1 is promised without it, so A never asks. For the same reason, storing the joins so that they outlast a restart of B's observers was not built: it would also withhold the verdict after a power failure that restarts those observers and leaves A down, which is more common than such a partition.
+
 **Not covered.** A gateway that lacked most hosts and regains them only on the other side of the partition, a host that joins while every observer of its side restarts, a new gateway node that also crashes and restarts while every other observer does, and `node remove --force` of nodes on the other side.
 
 **Tests.** `TestJoiningNodesMakeNoQuorum`, `TestJoiningGatewayCountsIfTheSuspectHadNoHosts`, `TestJoiningNodesEndNoSuspicion` and `TestHostWithoutObjectionsPreventsAVerdict`. In `TestQuorums`, the observer now hears the suspect once, since it would otherwise be a new node.

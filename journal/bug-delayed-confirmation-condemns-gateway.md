@@ -10,6 +10,6 @@
 
 **Rejected.** Ordering each witness's answers. A host outside the sample is not asked again, and so sends no objection.
 
-**Cost.** Hosts that answer 3 s late prevent the verdict on a gateway that some host still hears.
+**Cost.** Hosts that answer 3 s late prevent the verdict on a gateway that some host still hears. An observer cannot tell their answers from those of hosts that have heard the gateway again for seconds. Confirmations that state the length of their silence could prove an earlier quorum. That was not built: it would end a living gateway on old evidence, and still miss the 5 s.
 
 **Test.** `TestOutdatedConfirmationMakesNoVerdict` in `internal/liveness`.

@@ -10,6 +10,6 @@
 
 **Cost.** A stolen control key of a token's CA, together with a backup, can now pass the login proof after its expiry too. Released clients keep their two limits.
 
-**No fix is possible** for the login proof of a token of 0.1.0. Such a token names no CA, and the cluster has only its hash, so whatever a broker can prove, the holder of a backup can. Refusing those tokens would lock out their users.
+**No fix is possible** for the login proof of a token of 0.1.0. Such a token names no CA, and the cluster has only its hash, so whatever a broker can prove, the holder of a backup can. Refusing those tokens would lock out their users. A backup with only a hash of that hash would leave the restored brokers without a proof too, and earlier versions could not restore it. Control nodes share no other secret that could encrypt it.
 
 **Test.** `pki.TestPinFollowsManyRotationsWhoseSignersHaveExpired` and `controlplane.TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA`.
