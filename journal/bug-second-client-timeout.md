@@ -6,10 +6,13 @@
 
 **Cause.** A guest gets one client timeout from its first write that nobody reads. The session counted only the writes after it had given up the client.
 
-**First fix.** Writes during the client's outage counted too. That left an idle guest, and one that the outage had blocked, without the promised reset.
+**Fix.** Writes during the client's outage count too. A guest that has read nothing for the timeout is then reset within 1 s of its next write.
 
-**Fix.** The client timeout resets the guest in every state, as in 4926c63. The rules for writes during the outage are gone. An upload still waits without limit after a client's EOF or RST.
+**Conflicts.** Two guests still outlast the timeout, because a reset would discard an acknowledged upload that they may yet read:
 
-**Conflict.** An ovgate client that times out is told so, and never has a success. A published client that has closed behind a firewall that drops keepalives sends the same packets as one that half-closed and vanished: its upload, a FIN, and nothing. The first is promised a late read, the second its guest's reset, and a guest's closed window takes no byte before that reset. The documented outcome of the client timeout decides, as it does for an incomplete upload or a complete download. By default that is after 12 h, or 10 min if the guest has sent a byte or its FIN. `stream/closed_client_behind_firewall.py` shows it.
+- An idle guest sends the same packets as one that reads late. It keeps the connection until it has the upload, closes its socket or its gateway drains.
+- The outage blocks a guest that writes much, such as an echo server, and so keeps it from reading. Its timeout starts when the gateway begins to discard its bytes.
 
-**Tests.** `scenarios.TestClientTimeoutResetsAGuestWithAnUnreadUpload`, `scenarios.TestGuestThatOnlyWritesIsResetAfterOneClientTimeout` and `session.TestScripts`.
+**Failed attempt.** ab4d57a reset both at the timeout. A published client that has closed behind a firewall that drops keepalives sends the same packets as one that half-closed and vanished, so its acknowledged upload was lost. No gateway can keep both promises there, and confirmed data ranks above timely resets.
+
+**Tests.** `scenarios.TestGuestThatOnlyWritesIsResetAfterOneClientTimeout` and `session.TestScripts`.

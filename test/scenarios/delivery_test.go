@@ -234,29 +234,6 @@ func TestGuestThatOnlyWritesIsResetAfterOneClientTimeout(t *testing.T) {
 	}
 }
 
-func TestClientTimeoutResetsAGuestWithAnUnreadUpload(t *testing.T) {
-	testenv.RequireRoot(t)
-	t.Parallel()
-	const clientTimeout = 10 * time.Second
-	c := startCluster(t, "--publish", "--client-timeout", clientTimeout.String())
-	g := createGuest(t, c, "box")
-	controlSocket(t, g.listener, limitReceiveBuffer)
-	dial, servers := publishGuest(t, c, g.name), []*net.TCPConn(nil)
-	for _, outputSize := range []int64{0, gibibyte} {
-		user, server := dial(), g.accept(t)
-		_, err := user.Write(make([]byte, 30_000))
-		require(t, errors.Join(err, user.CloseWrite()))
-		waitUntilAcknowledged(t, user)
-		dropInput(t, user)
-		servers = append(servers, server)
-		runAsync(func() error { return (&transfer{sender: server}).send(outputSize) })
-	}
-	deadline := time.Now().Add(2*clientTimeout - time.Second)
-	for _, server := range servers {
-		waitUntilReset(t, server, time.Until(deadline))
-	}
-}
-
 // waitUntilReset neither reads from socket nor writes to it.
 func waitUntilReset(t *testing.T, socket *net.TCPConn, timeout time.Duration) {
 	t.Helper()

@@ -14,12 +14,13 @@
 //	Failed         the client's close, after a failure      30 s of no progress  close
 //
 // A stream whose FIN has arrived is complete, and the loss of its sender does not discard it: Orphaned
-// delivers the client's, and Flushing the guest's. The client timeout ends a session in any case.
+// delivers the client's, and Flushing the guest's.
 //
 // Only reportSuccess tells the client that the session has succeeded, and only checkCompletion calls it.
 package session
 
 import (
+	"cmp"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -75,6 +76,8 @@ type Session struct {
 	isClientUnreachable bool
 	isEvicted           bool
 	hasRequestedCredit  bool
+	// hasWrittenInOutage is set if the guest wrote without being blocked while the client timeout ran.
+	hasWrittenInOutage bool
 	// hasSilentTarget is set if a backend of a published session's present round has not answered.
 	hasSilentTarget bool
 	// isOverdue is set while Account.overdueCount includes the session.
@@ -288,7 +291,8 @@ func (s *Session) OnClientClose(now time.Duration) {
 
 // OnClientLoss takes the end of the client's connection.
 func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
-	isInputKept := loss != LossTimeout && s.state < Orphaned && !s.isDelivered && s.client.CloseAfterFin()
+	isUndelivered := s.state < Orphaned && !s.isDelivered
+	isInputKept := isUndelivered && s.client.CloseAfterFin()
 	isPublishedReset, unreadSize := loss == LossReset && s.state <= Open && s.isPublished() && !s.ToGuest.HasEnded, 0
 	switch {
 	case isInputKept:
@@ -305,6 +309,14 @@ func (s *Session) OnClientLoss(loss Loss, now time.Duration) {
 	case s.state == Closed || s.state == GuestClosing || s.state == Orphaned || s.state == ClientReset:
 	case s.state == Failed:
 		s.release()
+	case loss == LossTimeout && (isInputKept || (isUndelivered && s.ToGuest.HasEnded)):
+		s.reason = reasonClientTimeout
+		// A guest whose writes have been blocked may read as soon as they are discarded.
+		s.hasWrittenInOutage = s.hasGuestWrittenSince(now-s.account.limits.ClientTimeout) && !s.mayBlockGuest()
+		s.continueWithoutClient(now)
+		if s.state == Orphaned && (s.hasWrittenInOutage || s.account.limits.IsDraining()) {
+			s.setDeadline(now) // The outage counts toward the timeout of checkProgress.
+		}
 	case loss == LossTimeout:
 		s.abandon(reasonClientTimeout)
 	case s.state == ClientClosing:
@@ -377,10 +389,10 @@ func (s *Session) checkCompletion(now time.Duration) {
 // reportSuccess requires that the guest has acknowledged the client's whole stream, and that the
 // client has been given the guest's whole stream or has declined the rest.
 func (s *Session) reportSuccess(now time.Duration) {
-	s.reason = reasonClosed
+	s.reason = cmp.Or(s.reason, reasonClosed)
 	s.mustLinger = s.client.End(nil)
 	// As after the close of a TCP socket, a guest whose bytes nobody reads gets a RST.
-	if s.state == Flushing || (s.hasDiscardedData && !s.ToClient.HasEnded) {
+	if s.state == Flushing || s.reason != reasonClosed || (s.hasDiscardedData && !s.ToClient.HasEnded) {
 		s.finishGuestClosing(now)
 	} else {
 		s.enterState(GuestClosing, now)

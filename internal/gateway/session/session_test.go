@@ -263,7 +263,7 @@ func TestEachEventInEachState(t *testing.T) {
 		}},
 		Delivering: {"connected data fin close", "", map[string]string{
 			"guest-fin": "fin", "ack-all": "success GuestClosing", "guest-rst": "connection_reset Failed", "data fin release violation": violated,
-			"eof": "Orphaned", "rst abort": reset, "timed-out": timedOut, "fail evict": failed, "stop": stopped,
+			"eof": "Orphaned", "rst abort": reset, "timed-out": "Orphaned", "fail evict": failed, "stop": stopped,
 		}},
 		Orphaned: {"connected data fin eof", "data fin release violation", map[string]string{
 			"ack-all": "GuestClosing", "guest-rst": "release:connection_reset Closed", "fail evict stop": "guest-rst release:vm_gone Closed",
@@ -371,20 +371,23 @@ func TestScripts(t *testing.T) {
 		"an orphan does not wait for a guest that only writes": {
 			"connected data fin eof 1h guest-data 119s => guest-data guest-fin Orphaned", "1s => guest-rst release:client_timeout Closed",
 		},
-		"the client timeout resets a guest that has not read a complete upload": {
-			"connected data fin close unreachable 119s => guest-data guest-fin Delivering", "1s => guest-rst release:client_timeout Closed",
+		"a complete upload outlasts its client's timeout": {
+			"connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
 		},
 		"a guest that only writes waits for one client timeout": {
-			"connected data fin unreachable 1m guest-data 59s => guest-data guest-fin data Open", "1s => guest-rst release:client_timeout Closed",
+			"connected data fin unreachable 1m guest-data 1m => guest-data guest-fin data Orphaned", "guest-data 1s => guest-rst release:client_timeout Closed",
 		},
-		"a guest that the outage has blocked waits for one client timeout": {
-			"connected data fin unreachable 1s blocked guest-bulk 118s => guest-data guest-fin Open", "1s => guest-rst release:client_timeout Closed",
+		"a guest that writes and reads gets the upload after the client timeout": {
+			"connected data unreachable 1m guest-data 50s ack-data data fin 10s guest-data 100s => guest-data data guest-data guest-fin Orphaned",
+		},
+		"a guest that the outage has blocked gets time to read": {
+			"connected data fin unreachable 1s blocked guest-bulk 3m => guest-data guest-fin Orphaned",
 		},
 		"a complete upload of an ovgate client holds up a drain for one client timeout": {
 			"connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",
 		},
-		"a vanished client's complete upload waits for an idle guest as long as an idle session": {
-			"plain connected data fin unreachable 59m59s => guest-data guest-fin Open", "1s => guest-rst release:client_timeout Closed",
+		"a complete upload outlasts its plain client's timeout": {
+			"plain connected data fin unreachable 24h => guest-data guest-fin Orphaned", "ack-all => guest-rst release:client_timeout Closed",
 		},
 		"a complete upload of a vanished client holds up a drain for one client timeout": {
 			"plain connected draining data fin unreachable 119s => guest-data guest-fin Open", "2s => guest-rst release:client_timeout Closed",

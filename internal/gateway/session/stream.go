@@ -67,6 +67,15 @@ func (s *stream) mayBlockClient() bool {
 	return !s.ToGuest.HasEnded && s.ToGuest.Queued() >= s.ToGuest.window.Size()/4
 }
 
+// mayBlockGuest reports whether the guest may have used up its window, of which up to a quarter has not been returned.
+func (s *stream) mayBlockGuest() bool {
+	return s.ToClient.Queued()+int(s.withheldWindow) >= s.ToClient.window.Size()/2
+}
+
+func (s *stream) hasGuestWrittenSince(start time.Duration) bool {
+	return !s.IsFlushed() || (s.ToClient.ByteCount > 0 && s.ToClient.LastProgress > start)
+}
+
 // countTakenBytes returns the wrapped number of the guest's bytes that have left the client leg's queue.
 func (s *stream) countTakenBytes() uint32 {
 	return uint32(s.ToClient.ByteCount) - uint32(s.client.GetQueuedSize())

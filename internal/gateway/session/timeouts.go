@@ -239,7 +239,7 @@ func (s *Session) checkClient(now time.Duration) {
 	isIdle := s.state == Open && s.IsFlushed() && !s.ToClient.HasEnded && s.ToClient.LastProgress <= now-silence
 	mayWait := isIdle && silence < limits.IdleClientTimeout && !limits.IsDraining()
 	if isUnreachable && !mayWait {
-		s.abandon(reasonClientTimeout)
+		s.OnClientLoss(LossTimeout, now)
 	}
 }
 
@@ -248,7 +248,7 @@ func (s *Session) checkClient(now time.Duration) {
 func (s *Session) checkProgress(now time.Duration) {
 	limits := s.account.limits
 	s.deadline = s.ToGuest.LastProgress + limits.ClientTimeout
-	if now >= s.deadline && !limits.IsDraining() {
+	if now >= s.deadline && !limits.IsDraining() && !s.hasWrittenInOutage {
 		// A late guest may write a greeting before it reads.
 		s.deadline = s.ToClient.LastProgress + limits.ClientTimeout
 	}
