@@ -14,7 +14,7 @@ The independent test of streams still lost 170 of 300 kB at a steady 8 kB/s, bec
 
 **Attempts for remote clients.**
 
-- 437d772 gave a client that does not write the client timeout instead of 10 s. That weakened a promise of 4926c63, and was undone. A direct connection also loses the bytes beyond its window at an abort, but does not acknowledge them.
+- A client that does not write gets the client timeout instead of 10 s. If it does not read either, that breaks the promise of a reset after 10 s, which it sees only with `poll`. d515d92 restored the 10 s, and so lost a slow reader's acknowledged bytes again. Confirmed data ranks higher, so the longer wait stays. A client with undeliverable bytes keeps the 10 s, because it may never read.
 - Granting the guest only the client's free window would leave no such bytes. No event reports that window, so a prototype polled `TCP_INFO`. In three runs, a client with `SO_RCVBUF` of 64 KiB then got 2 Mbit/s instead of 5,900 to 6,700. It was not tuned, because it also leaves the end of a download in a guest that has closed its socket, which a late reader can outlast.
 
 **Cost.** `Read` reports such a reset only after the buffered bytes, and `connect` with a blocked stdout after up to 10 s.

@@ -113,15 +113,15 @@ func (leg *plainLeg) getUnreadSize() int {
 	return int(size)
 }
 
-func (leg *plainLeg) GetPeerUnreadSize() int {
+func (leg *plainLeg) GetPeerUnreadSize() (size int, isLocal bool) {
 	if leg.isPeerRemote {
-		return 0
+		return 0, false
 	}
-	size, isLocal := rawsocket.GetPeerUnreadSize(leg.Descriptor())
+	size, isLocal = rawsocket.GetPeerUnreadSize(leg.Descriptor())
 	if leg.isPeerRemote = !isLocal; leg.isPeerRemote {
-		return 0
+		return 0, false
 	}
-	return size
+	return size, true
 }
 
 // CloseAfterFin relies on Linux, which keeps the received bytes of a socket that was reset.

@@ -258,7 +258,7 @@ func (leg *tlsLeg) End(failure *ovgatev1.Failure) bool {
 	return leg.isOpen()
 }
 
-func (*tlsLeg) GetPeerUnreadSize() int { return 0 }
+func (*tlsLeg) GetPeerUnreadSize() (size int, isLocal bool) { return 0, false }
 
 func (*tlsLeg) IsStreamEmpty() bool { return false }
 

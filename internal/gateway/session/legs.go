@@ -20,7 +20,7 @@ type Client interface {
 	GetQueuedSize() int
 	// GetPeerUnreadSize returns the number of bytes in the receive queue of a plain client on this machine, and otherwise 0.
 	// A TCP window opens only in large steps, so it hides slow reads.
-	GetPeerUnreadSize() int
+	GetPeerUnreadSize() (size int, isLocal bool)
 	// GetSilence returns the time for which an answer of the client's machine has been overdue.
 	// isUnreachable reports that several transmissions in that time were not acknowledged.
 	GetSilence() (silence time.Duration, isUnreachable bool)

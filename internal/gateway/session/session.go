@@ -8,7 +8,7 @@
 //	Orphaned       the same, without a client               see checkProgress    client_timeout
 //	ClientReset    the same, before the client's RST        2 s of no progress   RST to the guest
 //	Flushing       the client to finish, without a guest    client unreachable   client_timeout
-//	GuestReset     the client to take the last bytes        10 s of no progress  connection_reset
+//	GuestReset     the client to take the last bytes        see getResetTimeout  connection_reset
 //	GuestClosing   the guest's FIN, after the success       1 min                RST to the guest
 //	ClientClosing  the client's close, after the success    client timeout       close
 //	Failed         the client's close, after a failure      30 s of no progress  close
@@ -226,6 +226,9 @@ func (s *Session) OnGuestClosed(isReset bool, now time.Duration) {
 // OnClientData relays data to the guest. It does not retain data.
 func (s *Session) OnClientData(data []byte, now time.Duration) {
 	if s.admitStreamEvent(now) {
+		if s.state == GuestReset {
+			s.setDeadline(min(s.deadline, now+guestResetTimeout))
+		}
 		s.OnClientError(s.relayToGuest(data), now)
 		s.checkCompletion(now)
 	}

@@ -57,15 +57,15 @@ func (s *script) recordUnless(isClosed bool, action string) {
 	}
 }
 
-func (s *script) SendData([]byte)      { s.recordUnless(s.isClientClosed, "data") }
-func (s *script) SendFin()             { s.recordUnless(s.isClientClosed, "fin") }
-func (*script) SendCredit(int, int)    {}
-func (s *script) RequestCredit(int)    { s.requestCount++ }
-func (*script) ReclaimCredit(int) bool { return false }
-func (s *script) GetQueuedSize() int   { return s.queuedSize }
-func (*script) GetPeerUnreadSize() int { return 0 }
-func (s *script) IsStreamEmpty() bool  { return s.isStreamEmpty }
-func (s *script) CanEnd() bool         { return !s.isPlain || s.queuedSize == 0 }
+func (s *script) SendData([]byte)              { s.recordUnless(s.isClientClosed, "data") }
+func (s *script) SendFin()                     { s.recordUnless(s.isClientClosed, "fin") }
+func (*script) SendCredit(int, int)            {}
+func (s *script) RequestCredit(int)            { s.requestCount++ }
+func (*script) ReclaimCredit(int) bool         { return false }
+func (s *script) GetQueuedSize() int           { return s.queuedSize }
+func (*script) GetPeerUnreadSize() (int, bool) { return 0, false }
+func (s *script) IsStreamEmpty() bool          { return s.isStreamEmpty }
+func (s *script) CanEnd() bool                 { return !s.isPlain || s.queuedSize == 0 }
 
 func (s *script) GetSilence() (time.Duration, bool) {
 	if s.unreachableSince == 0 {
@@ -437,8 +437,11 @@ func TestScripts(t *testing.T) {
 		"a guest's RST waits 10 s for a published client with undeliverable bytes": {
 			"plain published connected data guest-data queued guest-rst 9900ms => guest-data data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
-		"a guest's RST waits 10 s for a published client's ACK": {
-			"plain published connected guest-data queued guest-rst 9900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
+		"a guest's RST follows 10 s after a published client's first write": {
+			"plain published connected guest-data queued guest-rst 1m data 5s data 4900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
+		},
+		"a guest's RST waits for any other remote published client until the client timeout": {
+			"plain published connected guest-data queued guest-rst 119s => data GuestReset", "1s => connection_reset release:connection_reset Closed",
 		},
 		"a RST after both FINs follows the whole stream": {
 			"connected blocked guest-data guest-fin data fin guest-rst 24h => guest-data guest-fin Flushing", "credit => data fin connection_reset Failed",

@@ -83,7 +83,8 @@ func (s *stream) countTakenBytes() uint32 {
 
 // countReadBytes is countTakenBytes without the bytes that are known to wait in the client's own socket.
 func (s *stream) countReadBytes() uint32 {
-	return s.countTakenBytes() - uint32(s.client.GetPeerUnreadSize())
+	unreadSize, _ := s.client.GetPeerUnreadSize()
+	return s.countTakenBytes() - uint32(unreadSize)
 }
 
 func (s *stream) relayToGuest(data []byte) error {

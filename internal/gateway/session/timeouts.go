@@ -33,7 +33,7 @@ func (s *Session) enterState(state State, now time.Duration) {
 	timeout := s.account.limits.ClientTimeout
 	switch state {
 	case GuestReset:
-		timeout, s.takenCount = guestResetTimeout, s.countReadBytes()
+		timeout, s.takenCount = s.getResetTimeout(), s.countReadBytes()
 		s.schedulePoll(now)
 	case ClientReset:
 		timeout = clientResetTimeout
@@ -47,6 +47,15 @@ func (s *Session) enterState(state State, now time.Duration) {
 	}
 	s.state = state
 	s.setDeadline(now + timeout)
+}
+
+// getResetTimeout returns the time without progress that ends GuestReset. A remote published client's window
+// opens only in large steps, so it gets the short timeout only if it writes and may never read.
+func (s *Session) getResetTimeout() time.Duration {
+	if _, isLocal := s.client.GetPeerUnreadSize(); !isLocal && s.isPublished() && (s.ToGuest.Queued() == 0 || s.ToGuest.HasEnded) {
+		return max(guestResetTimeout, s.account.limits.ClientTimeout)
+	}
+	return guestResetTimeout
 }
 
 func (s *Session) setDeadline(deadline time.Duration) {

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""A guest sends 300 kB, sees all of it acknowledged, and resets. A published client on another machine reads 2 kB/s for 15 s.
+"""A guest sends 300 kB, sees all of it acknowledged, and resets. A published client on another machine reads 2 kB/s for 15 s, and writes.
 
-CONTROL=1: the client reads 16 kB/s.
+CONTROL=1: the client does not write.
 """
+import contextlib
 import fcntl
 import struct
 import termios
 from testbed import *
 
-SIZE, READ_SIZE, SLOW_READ_COUNT = 300_000, 1600 if IS_CONTROL else 200, 150
+SIZE, READ_SIZE, SLOW_READ_COUNT = 300_000, 200, 150
 
 
 def send_and_reset(connection):
@@ -28,6 +29,9 @@ def check_download(directory):
     for _ in range(SLOW_READ_COUNT):
         size += len(connection.recv(READ_SIZE))
         time.sleep(0.1)
+        if not IS_CONTROL:
+            with contextlib.suppress(OSError):
+                connection.send(b"x")
     size += len(read_to_end(connection)[0])
     return size < SIZE, f"a client that never stalled read {size} of {SIZE} acknowledged bytes"
 
