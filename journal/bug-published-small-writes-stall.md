@@ -23,10 +23,12 @@
 
 **With a spent account.** With `--memory-mib 256` and 400 such clients, two pauses of 7 s gave 42, 9 and 0 stalls of over 2 s in three runs. The default budget gave none. Raising a locked buffer to just above an estimate of its compacted queue gave none either, but on a bare socket it only moved the drop to its limit, so it was not kept.
 
-The drop moved because the kernel advertises what compaction frees. The leg now also clamps the window to two segments, and unlocks the buffer once the client has used up the larger window, so the last segments can exceed it. Each of the two steps takes up to a sixth of the buffer without a reservation: 24 KiB in all at the initial size, or 96 KiB of a session's 160 KiB. A client that takes more is locked again. The script's drops fell from 102 to 105 in a run to 0 to 2, and its stalls from 1 to 7 to none. The cause of the remaining drops was not found. The clamp needs `tcpi_rcv_wnd` of Linux 6.2.
+The drop moved because the kernel advertises what compaction frees. The leg now also clamps the window to two segments, and unlocks the buffer once the client has used up the larger window, so the last segments can exceed it. Each of the two steps takes up to a sixth of the buffer without a reservation: 24 KiB in all at the initial size, or 96 KiB of a session's 160 KiB. A client that takes more is locked again. The script's drops fell from 102 to 105 in a run to 0 to 2, and its stalls from 1 to 7 to none. The clamp needs `tcpi_rcv_wnd` of Linux 6.2.
 
 Some kernels set `rcv_ssthresh` to the present window at each `TCP_WINDOW_CLAMP`, so a closed window would stay closed. The leg now restores the clamp only with an empty buffer. That comes from reading the kernel's patches, and was not run.
 
-**Test.** `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix. `TestPauseWithASpentBudgetDropsFewAdvertisedBytes` had 67 to 112 in four runs without the clamp, and 0 or 1 in sixteen with it.
+**The remaining drops.** A trace showed `tcpi_rcv_wnd` near 350,000 at the drops in locked buffers. The kernel raises the clamp with an unlocked buffer, and without a window scale it limits only the header's field. It then keeps advertising 65,535 bytes until the larger window is used up. The leg now lowers the clamp again at each event, for one more system call. The test with 400 clients had 8 drops in nine runs before, and 1 in twenty after. An upload had 5.7 to 6.2 Gbit/s before and 5.9 to 6.2 after. The kernel can still open one larger window within the read that raises the clamp. A buffer for all of that window would exceed the memory budget.
+
+**Test.** `clientleg.TestUploadLeavesNoLargeWindowOpen`, and `published.TestPauseDropsNoAdvertisedBytes`, which had 13 drops without the fix. `TestPauseWithASpentBudgetDropsFewAdvertisedBytes` had 67 to 112 in four runs without the clamp, and 0 or 1 in sixteen with it.
 
 **Measured cost.** `make bench` with one run of each row, three times for each version in turn, on 32 idle cores: `published_bulk_upload` fell from 11.9 (11.8 to 13.7) Gbit/s per core on 4926c63 to 8.7 (8.4 to 9.3). The ranges of `round_trips`, `bulk_upload`, `bulk_download` and `published_round_trips` overlap. The version measured also had the other fixes of this release.

@@ -74,7 +74,7 @@ func (leg *plainLeg) reviewBuffer(mayShrink bool) {
 	}
 	buffer := &leg.buffer
 	usedSize, size, baseSize := int(memory[unix.SK_MEMINFO_RMEM_ALLOC]), int(memory[unix.SK_MEMINFO_RCVBUF]), receiveBufferBase+int(buffer.share)
-	if usedSize == 0 && buffer.isClamped {
+	if (usedSize == 0 && buffer.isClamped) || leg.mustLowerClamp(usedSize == 0) {
 		leg.setWindowClamp(maxReceiveWindow)
 	}
 	if usedSize == 0 && buffer.isCompacting {
@@ -108,6 +108,17 @@ func (leg *plainLeg) reviewBuffer(mayShrink bool) {
 		buffer.isLocked = false
 		resizeReceiveBuffer(leg.Descriptor(), reservedSize, false)
 	}
+}
+
+// mustLowerClamp reports whether the kernel has raised the window clamp, as it does with the buffer's size. Without a
+// window scale it would advertise only maxReceiveWindow at a time, but for all the bytes of the larger window.
+func (leg *plainLeg) mustLowerClamp(isEmpty bool) bool {
+	if clamp, _ := unix.GetsockoptInt(leg.Descriptor(), unix.SOL_TCP, unix.TCP_WINDOW_CLAMP); clamp <= maxReceiveWindow {
+		return false
+	}
+	// Some kernels limit later windows to the one that is open when the clamp is set.
+	info, err := unix.GetsockoptTCPInfo(leg.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
+	return isEmpty || (err == nil && info.Rcv_wnd > maxReceiveWindow/2)
 }
 
 // limitWindow keeps the kernel from advertising more than two segments of the space that compaction frees.
