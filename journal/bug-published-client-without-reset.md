@@ -16,4 +16,4 @@
 
 ## After a SYN flood: open
 
-A client is connected at the SYN-ACK, so a backup must have its tuple before that. During a flood this needs state and replication for every forged SYN, or else drops real ones. No fix was tried. Evicting the oldest handshakes instead of opening the gate would raise the threshold from about 1,000 SYNs a second to what the gateway can replicate, but not remove it.
+A client is connected at the SYN-ACK, so a backup must have its tuple before that. During a flood this needs state and replication for every forged SYN, or else drops real ones. A forged SYN equals a real one until it is answered, so no gateway can both serve through an unlimited flood and list every client first. Answering with an invalid SYN-ACK would make a real client prove itself with a RST, but a stateful firewall drops that answer, and its clients could not connect at all. Evicting the oldest handshakes instead of opening the gate would raise the threshold from about 1,000 SYNs a second to what the gateway can replicate, but not remove it.

@@ -8,4 +8,6 @@
 
 **Suspected cause**, without a capture. Behind the SYN gate, a local client's handshake runs on the gateway's processor, while the client wakes up and writes on another. Its segment can then look for its socket just as Linux replaces the request socket, and reach the listener. A network device delivers one connection's packets on one processor.
 
-**No fix was tried.** The gateway's process has no part in that step.
+**Reproduction.** A C program with only the gate's two filters had 3 resets in 388,000 connections, and none in 96,000 without them. With the gateway, `stream/local_client_reset_after_handshake.py` had one in 305,000.
+
+**Failed attempt.** The listener's filter dropped segments with data, so that none could draw a RST. But a new socket inherits the filter until its accept, so nearly every first write waited for a retransmission: 5 connections a second instead of 10,000. Letting local clients bypass the gate was not built, because a frozen gateway would then leave them without a reset.
