@@ -205,7 +205,7 @@ func (agent *Agent) applyAck(gateway model.IncarnationID, answer placement.Answe
 
 // answerInventoryQuery tells a control node where its directory differs from this host's VMs.
 func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.InventoryQuery) {
-	reply := &ovgatev1.InventoryReply{Round: query.Round}
+	reply := &ovgatev1.InventoryReply{Round: query.Round, Nonce: query.Nonce}
 	var absent []model.Location
 	// After a restart, the table has no location for a guest that has not run since.
 	hasProcess := func(id model.VMID) bool {
@@ -228,7 +228,7 @@ func (agent *Agent) answerInventoryQuery(control *mesh.Peer, query *ovgatev1.Inv
 	for _, location := range absent {
 		agent.domains.NoteAbsentVM(location)
 	}
-	if len(reply.DisownedVmIds) > 0 || len(reply.UnplacedVmIds) > 0 {
+	if len(reply.DisownedVmIds) > 0 || len(reply.UnplacedVmIds) > 0 || query.Nonce != 0 {
 		agent.mesh.Send(control, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_InventoryReply{InventoryReply: reply}})
 	}
 }

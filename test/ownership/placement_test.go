@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
@@ -99,5 +100,31 @@ func TestVMOfARemovedHostIsPlacedElsewhere(t *testing.T) {
 		t.Fatalf("the grant of a removed host has moved the VM to %s", recorded)
 	}
 	f.RunOvgate("vm", "place", "web", "--host=host-1")
+	f.requireExchange()
+}
+
+// A host that has missed two placements would give its next destination a void grant.
+func TestPlacementWaitsForItsHost(t *testing.T) {
+	const deliveryTimeout = 2 * time.Second
+	f := startFleet(t, "--standalone-agents=false")
+	arguments := []string{"vm", "place", "web", "--host=host-0"}
+	f.RunSim("fault", "partition", "host-0", "controls")
+	f.RunOvgate(arguments...)
+	expected := f.ListVMs()[0].Epoch + 1
+	command, start := f.NewOvgateCommand(arguments...), time.Now()
+	requireSuccess(t, command.Start())
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if vm := f.ListVMs()[0]; vm.Epoch != expected {
+			return fmt.Errorf("the directory has %+v, expected epoch %d", vm, expected)
+		}
+		return nil
+	})
+	f.RunSim("fault", "heal")
+	requireSuccess(t, command.Wait())
+	if time.Since(start) >= deliveryTimeout {
+		// The partition may have outlasted the command.
+		f.RunOvgate(arguments...)
+	}
+	f.migrateTo("host-1")
 	f.requireExchange()
 }

@@ -1201,7 +1201,9 @@ type InventoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
 	// They omit host and endpoint.
-	Locations     []*Location `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	Locations []*Location `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	// If it is not 0, the host replies in any case.
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (x *InventoryQuery) GetLocations() []*Location {
 	return nil
 }
 
+func (x *InventoryQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // InventoryReply answers an InventoryQuery, unless both lists would be empty.
 type InventoryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1258,6 +1267,8 @@ type InventoryReply struct {
 	DisownedVmIds [][]byte `protobuf:"bytes,2,rep,name=disowned_vm_ids,json=disownedVmIds,proto3" json:"disowned_vm_ids,omitempty"`
 	// VMs that are attached on the host and belong to another.
 	UnplacedVmIds [][]byte `protobuf:"bytes,3,rep,name=unplaced_vm_ids,json=unplacedVmIds,proto3" json:"unplaced_vm_ids,omitempty"`
+	// That of the query.
+	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1322,13 @@ func (x *InventoryReply) GetUnplacedVmIds() [][]byte {
 		return x.UnplacedVmIds
 	}
 	return nil
+}
+
+func (x *InventoryReply) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // IncomingDomain goes from the destination of a libvirt migration to the source, until the guest has moved.
@@ -2121,14 +2139,16 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"Y\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"o\n" +
 	"\x0eInventoryQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x121\n" +
-	"\tlocations\x18\x02 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"v\n" +
+	"\tlocations\x18\x02 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x8c\x01\n" +
 	"\x0eInventoryReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12&\n" +
 	"\x0fdisowned_vm_ids\x18\x02 \x03(\fR\rdisownedVmIds\x12&\n" +
-	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\"9\n" +
+	"\x0funplaced_vm_ids\x18\x03 \x03(\fR\runplacedVmIds\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"9\n" +
 	"\x0eIncomingDomain\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"L\n" +
 	"\x0fAbandonedDomain\x12\x12\n" +

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	inventoryQueueSize = 1024
 	// findingRoundCount is the number of rounds that a finding outlasts, so that one lost datagram does not end it.
 	findingRoundCount = 2
+	// placementRepeatInterval separates the queries that tell a host of its placement.
+	placementRepeatInterval = 50 * time.Millisecond
 )
 
 // Inventory compares the directory with the VMs that the hosts have. It is safe for concurrent use.
@@ -38,6 +41,8 @@ type Inventory struct {
 	round uint64
 	// disowned names the recorded host of a VM, and unplaced another one.
 	disowned, unplaced findings
+	// placements ends each call of deliverPlacement, by its nonce.
+	placements map[uint64]context.CancelFunc
 }
 
 type inventoryReply struct {
@@ -72,7 +77,7 @@ func (set findings) getHost(id model.VMID) string {
 
 // NewInventory returns an Inventory of the records in source. The caller passes it the messages of peers.
 func NewInventory(source *mirror.Mirror, peers *mesh.Mesh) *Inventory {
-	return &Inventory{mirror: source, mesh: peers, replies: make(chan inventoryReply, inventoryQueueSize), disowned: findings{}, unplaced: findings{}}
+	return &Inventory{mirror: source, mesh: peers, replies: make(chan inventoryReply, inventoryQueueSize), disowned: findings{}, unplaced: findings{}, placements: map[uint64]context.CancelFunc{}}
 }
 
 // Run asks the hosts until ctx ends.
@@ -82,7 +87,7 @@ func (inventory *Inventory) Run(ctx context.Context) {
 		hosts := slices.Sorted(maps.Keys(locations))
 		for step := range inventoryStepCount {
 			for index := step; index < len(hosts); index += inventoryStepCount {
-				inventory.askHost(hosts[index], locations[hosts[index]])
+				inventory.askHost(hosts[index], locations[hosts[index]], 0)
 			}
 			wait.Sleep(ctx, inventoryInterval/inventoryStepCount)
 			for range len(inventory.replies) {
@@ -118,7 +123,7 @@ func (inventory *Inventory) startRound() map[string][]*ovgatev1.Location {
 }
 
 // askHost sends at least one query, since a host without a recorded VM may have an unplaced one.
-func (inventory *Inventory) askHost(name string, locations []*ovgatev1.Location) {
+func (inventory *Inventory) askHost(name string, locations []*ovgatev1.Location, nonce uint64) {
 	host := inventory.mesh.GetHost(name)
 	if host == nil || !host.Registration.SupportsGrants {
 		return
@@ -127,11 +132,33 @@ func (inventory *Inventory) askHost(name string, locations []*ovgatev1.Location)
 	round := inventory.round
 	inventory.mutex.Unlock()
 	for first := 0; first < max(len(locations), 1); first += inventoryQuerySize {
-		query := &ovgatev1.InventoryQuery{Round: round}
+		query := &ovgatev1.InventoryQuery{Round: round, Nonce: nonce}
 		for _, location := range locations[first:min(first+inventoryQuerySize, len(locations))] {
 			query.Locations = append(query.Locations, &ovgatev1.Location{VmId: location.VmId, Generation: location.Generation, Epoch: location.Epoch, State: location.State})
 		}
 		inventory.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_InventoryQuery{InventoryQuery: query}})
+	}
+}
+
+// deliverPlacement returns once the host of location has learned it, or after inventoryInterval. The rounds then repeat it.
+func (inventory *Inventory) deliverPlacement(ctx context.Context, location *ovgatev1.Location) {
+	ctx, cancel := context.WithTimeout(ctx, inventoryInterval)
+	nonce := rand.Uint64()
+	inventory.mutex.Lock()
+	inventory.placements[nonce] = cancel
+	inventory.mutex.Unlock()
+	defer inventory.endDelivery(nonce)
+	for isPending := true; isPending; isPending = wait.Sleep(ctx, placementRepeatInterval) {
+		inventory.askHost(location.Host, []*ovgatev1.Location{location}, nonce)
+	}
+}
+
+func (inventory *Inventory) endDelivery(nonce uint64) {
+	inventory.mutex.Lock()
+	defer inventory.mutex.Unlock()
+	if cancel := inventory.placements[nonce]; cancel != nil {
+		cancel()
+		delete(inventory.placements, nonce)
 	}
 }
 
@@ -140,6 +167,9 @@ func (inventory *Inventory) HandleMessage(sender *mesh.Peer, message *ovgatev1.M
 	reply := message.GetInventoryReply()
 	if reply == nil || sender.Role != ovgatev1.Role_ROLE_HOST {
 		return
+	}
+	if reply.Nonce != 0 {
+		inventory.endDelivery(reply.Nonce)
 	}
 	select {
 	case inventory.replies <- inventoryReply{reply, sender.Name}:

@@ -30,8 +30,8 @@ func (server *Server) PlaceVM(ctx context.Context, request *ovgatev1.PlaceVMRequ
 	if err != nil {
 		return nil, err
 	}
-	// The host's next grant needs the new generation. If this message is lost, the next round repeats it.
-	server.Inventory.askHost(request.Host, []*ovgatev1.Location{placed.Location})
+	// The host's next grant needs the new generation.
+	server.Inventory.deliverPlacement(ctx, placed.Location)
 	return response, nil
 }
 
