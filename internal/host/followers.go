@@ -139,6 +139,10 @@ func (agent followerAgent) SendConnections(id model.VMID, destination model.Host
 	})
 }
 
+func (agent followerAgent) TakeSavedConnections(id model.VMID) []byte {
+	return agent.state.TakeConnections(id)
+}
+
 func (agent followerAgent) AddConnections(id model.VMID, connections []byte) error {
 	if _, attached := agent.getVM(id); attached != nil {
 		return attached.AddConnections(connections)

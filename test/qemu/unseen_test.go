@@ -3,6 +3,7 @@ package qemu
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -75,4 +76,38 @@ func (v *hypervisor) waitForDeparture(t *testing.T, id string) {
 		}
 		return nil
 	})
+}
+
+// TestGatewayLossInAnUnseenMigration checks promise P3 for connections that one agent could not pass on or receive in time.
+func TestGatewayLossInAnUnseenMigration(t *testing.T) {
+	t.Parallel()
+	for index, name := range []string{"source", "destination"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startLibvirtScenario(t)
+			v := []*hypervisor{s.current, s.other}[index]
+			endProcess(t, v.agentPID, syscall.SIGTERM)
+			// The gateways fail while the guest is on the host without an agent.
+			if v != s.current {
+				s.migrateDomain(t, "--live")
+			}
+			for _, pid := range s.gatewayPIDs {
+				killProcess(t, pid)
+			}
+			s.startGateways(t)
+			if count := s.countGatewayConnections(t); count != "1" {
+				t.Fatalf("the guest has %s connections from gateways, expected 1", count)
+			}
+			if name == "source" {
+				s.migrateDomain(t, "--live")
+			}
+			v.startAgent(t)
+			harness.WaitUntil(t, maxRepairDelay, func() error {
+				if count := s.countGatewayConnections(t); count != "0" {
+					return fmt.Errorf("the guest has %s connections from gateways that were killed", count)
+				}
+				return nil
+			})
+		})
+	}
 }

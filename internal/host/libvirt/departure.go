@@ -2,9 +2,11 @@ package libvirt
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/wait"
 )
 
@@ -15,9 +17,13 @@ func (d *domain) watchDeparture(ended exit) (unclaimed context.Context, stop con
 	// The agent's exit is no claim.
 	unclaimed, stop = context.WithCancel(context.WithoutCancel(manager.ctx))
 	manager.goroutines.Go(func() {
-		for delay := minReportDelay; wait.Sleep(manager.ctx, delay) && unclaimed.Err() == nil; delay = min(2*delay, maxReportDelay) {
+		for isFirst := true; wait.Sleep(manager.ctx, ended.getWatchInterval()) && unclaimed.Err() == nil; isFirst = false {
 			known, err := manager.Agent.FindLocation(manager.ctx, ended.vm)
 			if err == nil && known.GetOwner() != manager.Agent.Host().Name {
+				// Otherwise both agents have run during the migration, and the destination has the connections.
+				if !isFirst || ended.connections == nil || ended.record.Destination == nil {
+					manager.sendFinalConnections(ended, known)
+				}
 				stop()
 				d.signal.Notify()
 				return
@@ -29,4 +35,19 @@ func (d *domain) watchDeparture(ended exit) (unclaimed context.Context, stop con
 		}
 	})
 	return unclaimed, stop
+}
+
+// getWatchInterval is short for as long as the VM's sessions wait.
+func (ended exit) getWatchInterval() time.Duration {
+	if time.Since(ended.time) < unknownExitTimeout {
+		return minReportDelay
+	}
+	return maxReportDelay
+}
+
+// sendFinalConnections lets the VM's new host reset the connections of a gateway that has died.
+func (manager *Manager) sendFinalConnections(ended exit, known model.Location) {
+	if known.Host.Endpoint.IsValid() {
+		manager.Agent.SendConnections(ended.vm, known.Host, slices.Concat(manager.Agent.TakeSavedConnections(ended.vm), ended.connections))
+	}
 }

@@ -65,6 +65,8 @@ type exit struct {
 	cause  exitCause
 	// isAbandoned is set if the record's destination has stated that it has no copy of the guest.
 	isAbandoned bool
+	// connections is nil unless this agent has followed the process.
+	connections []byte
 	// unclaimed and stopWatching are the results of watchDeparture, or nil unless the guest may have migrated.
 	unclaimed    context.Context
 	stopWatching context.CancelFunc
@@ -162,6 +164,7 @@ func (d *domain) releaseFollower(follower *qemu.Follower, cause exitCause) error
 	d.follower.Store(nil)
 	d.reporter = reporter{}
 	d.addExit(record, cause)
+	d.exits[len(d.exits)-1].connections = follower.GetFinalConnections()
 	d.markChanged()
 	return nil
 }

@@ -221,7 +221,8 @@ func (manager *Manager) addConnections(source *mesh.Peer, answer *ovgatev1.Domai
 	if err := proto.Unmarshal(follower.GetRecord().ReceivedOffer, offer); err != nil {
 		return err
 	}
-	if offer.Source.GetName() != source.Name {
+	// A domain's spare grant outlasts its received offer.
+	if spare, _ := wire.DecodeGrant(follower.GetRecord().Domain.GetSpareGrant()); offer.Source.GetName() != source.Name && spare.From != source.Name {
 		return fmt.Errorf("VM %s is not arriving from the sender", id)
 	}
 	return follower.AddConnections(answer.Connections, answer.First)

@@ -57,6 +57,8 @@ type Agent interface {
 	GetGuestMAC(id model.VMID) net.HardwareAddr
 	// GetClaim returns this host's location of the VM with its grants. The location is zero if the host has none.
 	GetClaim(id model.VMID) model.Claim
+	// TakeSavedConnections returns, once, the connections that an earlier agent has saved for a VM that has not been connected since.
+	TakeSavedConnections(id model.VMID) []byte
 	// StopVM ends a VM ID whose process has exited. placement.ErrConflict and placement.ErrNotFound are refusals.
 	StopVM(ctx context.Context, id model.VMID) error
 }

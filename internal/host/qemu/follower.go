@@ -66,6 +66,8 @@ type Follower struct {
 	connections conntrack.Table
 	// lastConnectionList holds the arguments of AddConnections since the last first part.
 	lastConnectionList []byte
+	// finalConnections holds the encoded connections at the end of the follower.
+	finalConnections []byte
 	// stopWatching is not nil while the follower waits for the guest's first frame.
 	stopWatching context.CancelFunc
 	state        State
@@ -172,6 +174,13 @@ func (f *Follower) GetState() State {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.state
+}
+
+// GetFinalConnections returns the encoded connections with which a removed follower has ended.
+func (f *Follower) GetFinalConnections() []byte {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.finalConnections
 }
 
 // HasEnded reports whether the process has exited or the follower was removed.
@@ -318,6 +327,7 @@ func (f *Follower) release() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.stop()
+	f.finalConnections = f.encodeConnectionsLocked()
 	if f.record.Destination != nil {
 		// There are connections only if the agent has missed the guest's stop.
 		f.agent.SendConnections(f.ID, wire.DecodeHost(f.record.Destination), f.agent.EncodeConnections(f.ID))
