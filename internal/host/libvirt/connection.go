@@ -43,6 +43,7 @@ func openConnection(ctx context.Context, socketPath string, handleEvent func(eve
 	subscriptionCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c := &connection{ended: make(chan struct{}, len(subscribedEventIDs)), cancelSubscriptions: cancel}
 	_, err := c.openClient(ctx, socketPath, func(client *golibvirt.Libvirt) error {
+		defer holdSocket(c.sockets[0])()
 		return c.subscribeToEvents(subscriptionCtx, client, handleEvent)
 	})
 	if err == nil {
