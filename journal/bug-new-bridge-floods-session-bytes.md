@@ -8,7 +8,7 @@
 
 **Fix.** The agent also adds an nftables rule of the bridge family, which applies to every Linux bridge of the namespace and compares only the destination address. The FDB entries stay, for a kernel without that family and for `nft flush ruleset`. VLAN filtering is not tested, since the test machine's kernel lacks it.
 
-**What remains.** Open vSwitch, and a host on which no agent has run since its boot. Only the guest's frames could protect those. The options below are reasoned, not tried.
+**What remains.** Open vSwitch, and a host on which no agent has run since its boot. Only the guest's frames could protect those. In an experiment, a plain Linux bridge flooded a frame for the agent's address, and none for the two below. That is also why neither can be used: the frame's content cannot tell such a bridge on the host from one inside the guest, as before a container or a nested VM with the VM's address. A guest with only a default route sends to its router's address in any case.
 
 | Address in the agent's ARP replies | Objection |
 | --- | --- |
