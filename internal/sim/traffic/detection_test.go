@@ -124,7 +124,8 @@ func TestCorrectPathPasses(t *testing.T) {
 	slowClient.Name, slowClient.StallClass, slowClient.ReadBytesPerS = "slow_client", workload.StallBackpressure, workload.NewConstant(30000)
 	slowGuest := slowClient
 	slowGuest.Name, slowGuest.Sender = "slow_guest", workload.SenderClient
-	run := newTestRun(t, 2, requestKind, silentKind, shortLived, download, slowClient, slowGuest)
+	// Both short sessions may be connecting when the checker counts the open ones, so they must be at most 5%.
+	run := newTestRun(t, 2, append([]workload.Kind{requestKind, silentKind, shortLived, download, slowClient, slowGuest}, slices.Repeat([]workload.Kind{silentKind}, 14)...)...)
 	run.beginAndWaitUntilOpen()
 	run.StartBurst(traffic.Burst{SessionCount: 5, Start: monotime.Now(), Duration: 50 * time.Millisecond, LifetimeS: workload.NewConstant(0.1)})
 	for _, mode := range []workload.ProbeMode{workload.ProbeClientOnly, workload.ProbeGuestOnly, workload.ProbeBoth, workload.ProbeDeferred} {
@@ -136,13 +137,13 @@ func TestCorrectPathPasses(t *testing.T) {
 	if !report.Passed() || phase.MigrationCount != 4 || len(phase.ProbeModes) != 4 || phase.StallMaxMs == checker.Infinite {
 		t.Error("expected a pass with finite samples for 4 pauses in 4 probe modes")
 	}
-	// The sessions of three kinds have no lifetime and are measured in each pause and direction.
-	if minimum := 3 * 2 * 4 * 2; phase.SampleCount < minimum {
+	// The sessions of 17 kinds have no lifetime and are measured in each pause and direction.
+	if minimum := 17 * 2 * 4 * 2; phase.SampleCount < minimum {
 		t.Errorf("sample count is %d, expected at least %d", phase.SampleCount, minimum)
 	}
-	// 12 initial sessions, 10 or 11 replacements in each of 2 slots, the burst and 2 overlays.
-	if count := report.Traffic.SessionCount; count < 12+2*10+5+2 || count > 12+2*11+5+2 {
-		t.Errorf("session count is %d, expected 39 to 41", count)
+	// 40 initial sessions, 10 or 11 replacements in each of 2 slots, the burst and 2 overlays.
+	if count := report.Traffic.SessionCount; count < 40+2*10+5+2 || count > 40+2*11+5+2 {
+		t.Errorf("session count is %d, expected 67 to 69", count)
 	}
 }
 
