@@ -6,7 +6,7 @@
 
 **Cause.** Allocation knew only the store, and a host's report of an unknown VM had neither value.
 
-**Fix.** A report carries both. For an unknown VM the store keeps them under the VM's key, until its import, its deletion, or 24 h without a report. No allocation takes them, and an import with that ID gets that address. An operator may still name them. Allocations wait for 4 s after a control node has listed a store that may have rolled back.
+**Fix.** A report carries both. For an unknown VM, also a paused one, the store keeps them under the VM's key, until its import, its deletion, or 24 h without a report. No allocation takes them, and an import with that ID gets that address. An operator may still name them. Allocations wait for 4 s after a control node has listed a store that may have rolled back.
 
 **Rejected.** Random VNIs, or allocating downwards after a restore: neither protects a small overlay, or a second restore.
 

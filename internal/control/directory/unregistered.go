@@ -59,7 +59,7 @@ func (transaction *Transaction) RecordUnregisteredVM(claim model.Claim, now time
 	switch {
 	case claim.Location.State == model.StateDeleted && isOwn:
 		transaction.setRecord(vmKey+id, nil)
-	case claim.Location.State != model.StateRunning, !claim.Address.Is4():
+	case claim.Location.State == model.StateDeleted, !claim.Address.Is4():
 	case isOwn && now.Sub(time.UnixMilli(stored.ReportedUnixMs)).Abs() < unregisteredRenewalAge:
 	case isOwn || transaction.unregistered.countByHost[claim.Sender] < maxUnregisteredCount:
 		transaction.setRecord(vmKey+id, &ovgatev1.Record{Body: &ovgatev1.Record_UnregisteredVm{UnregisteredVm: &ovgatev1.UnregisteredVM{

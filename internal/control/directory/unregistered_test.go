@@ -35,3 +35,12 @@ func TestUnregisteredVMsAreBoundedAndExpire(t *testing.T) {
 	}
 	requireCount(1)
 }
+
+func TestSuspendedUnregisteredVMKeepsItsAddress(t *testing.T) {
+	transaction, address := NewState().Begin(), netip.MustParseAddr("10.0.0.2")
+	location := model.Location{VM: model.NewVMID(), State: model.StatePaused, Host: model.Host{Name: "host-0"}}
+	transaction.RecordUnregisteredVM(model.Claim{Sender: "host-0", VNI: 1, Address: address, Location: location}, time.Now())
+	if !transaction.unregistered.hasAddress(1, address) {
+		t.Errorf("the address %s is free", address)
+	}
+}
