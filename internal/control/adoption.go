@@ -143,7 +143,7 @@ func (n *node) adoptDecisions(ctx context.Context) error {
 			}
 		}
 		for _, use := range lastUses {
-			mutations = append(mutations, directory.NewPortQuarantine(use))
+			mutations = append(mutations, directory.NewPortQuarantine(use, n.config.PublicQuarantine))
 		}
 	})
 	return n.writeAdoptions(ctx, mutations)

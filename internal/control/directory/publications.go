@@ -252,14 +252,22 @@ func (state *State) HasLostPortUse(use *ovgatev1.ReleasedPort) bool {
 
 // NewPortQuarantine returns a mutation that starts the quarantine of a port whose use the store has
 // lost, and unpublishes any other service on it. It makes at most two writes.
-func NewPortQuarantine(use *ovgatev1.ReleasedPort) Mutation {
+func NewPortQuarantine(use *ovgatev1.ReleasedPort, quarantine time.Duration) Mutation {
 	return func(transaction *Transaction) error {
 		if !transaction.HasLostPortUse(use) {
 			return nil
 		}
 		if service := proto.CloneOf(transaction.publications.byPort[use.Port]); service != nil {
-			service.Publication = nil
+			// An older version publishes without the time of the previous use, also after a full quarantine.
+			if service.Publication.PreviousUseUnixMs == 0 && time.Since(time.UnixMilli(use.LastUseUnixMs)) >= quarantine {
+				service.Publication.PreviousUseUnixMs = use.LastUseUnixMs
+			} else {
+				service.Publication = nil
+			}
 			transaction.setRecord(formatServiceKey(service), &ovgatev1.Record{Body: &ovgatev1.Record_Service{Service: service}})
+			if service.Publication != nil {
+				return nil
+			}
 		}
 		released := proto.CloneOf(use)
 		released.LastUseUnixMs = max(use.LastUseUnixMs, time.Now().UnixMilli())

@@ -73,3 +73,16 @@ func TestGatewayThatMissedTheEndOfAQuarantineDoesNotRepeatIt(t *testing.T) {
 		t.Error("beside the new service, expected only the later use to count as lost")
 	}
 }
+
+func TestExpiredUseUnpublishesNoServiceOfAnOlderVersion(t *testing.T) {
+	for age, expectsPublication := range map[time.Duration]bool{time.Minute: false, 2 * time.Hour: true} {
+		transaction := newTenantTransaction(t, "10.0.0.0/24")
+		_, err := transaction.setPublication(&ovgatev1.Service{Name: "new", Tenant: "red", Overlay: "net"}, &ovgatev1.Publication{PublicPort: 100})
+		requireCode(t, "publish", err, success)
+		use := &ovgatev1.ReleasedPort{Port: 100, Tenant: "red", Service: "old", LastUseUnixMs: time.Now().Add(-age).UnixMilli()}
+		requireCode(t, "report", transaction.Apply(NewPortQuarantine(use, time.Hour)), success)
+		if isPublished := transaction.publications.byPort[100] != nil; isPublished != expectsPublication || transaction.HasLostPortUse(use) {
+			t.Errorf("after a use of age %v, published is %t and lost is %t, expected %t and false", age, isPublished, transaction.HasLostPortUse(use), expectsPublication)
+		}
+	}
+}
