@@ -12,6 +12,6 @@
 
 **Fix.** Each of the four tickles has its own pass over the connections, and a socket that has answered gets no further one. Its answer also gives the later rounds their numbers. The last resets came after 3.6 and 3.8 s, against 5.0 s before and 3.7 s with 4926c63 (one run each). With a restart of the agent in place of the migration, they came after 4.6 s.
 
-**Limit.** A guest whose firewall passes only one of the four needs more passes, so the time per connection is higher there. That was not measured with 18,000 sessions.
+**Limit.** A guest whose firewall passes only one of the four needs more passes. Behind `ct state invalid drop`, the last resets came after 4.4 s, against 5.0 s before and 4.7 s with 4926c63.
 
 **Test.** `datapath.TestOnlyASocketsAnswerSparesTheOtherTickles`.

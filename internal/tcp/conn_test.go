@@ -275,14 +275,14 @@ func TestRetransmissionIntoARetractedWindowUpdatesAtTheHighestSequence(t *testin
 
 func TestBlindSegmentsAreChallenged(t *testing.T) {
 	s := connect(t, encodeTimestamp(100)...)
-	s.inject(ack, 0, 0, []byte("a"), encodeTimestamp(200))
+	s.inject(ack, 0, 0, []byte("a"), encodeTimestamp(60_100))
 	s.expect("A 0+0 ack 1")
 	for _, send := range []func(){
 		func() { s.inject(rst, 50, 0, nil, nil) },
 		func() { s.inject(syn, 1, 0, nil, nil) },
 		func() { s.inject(ack, 1, 1, []byte("unsent"), nil) },
 		func() { s.inject(ack, 1, -70000, []byte("ancient"), nil) },
-		func() { s.inject(ack, 1, 0, []byte("wrapped"), encodeTimestamp(199)) },
+		func() { s.inject(ack, 1, 0, []byte("wrapped"), encodeTimestamp(60_099)) },
 	} {
 		send()
 		s.expect("A 0+0 ack 1")

@@ -1,6 +1,8 @@
 package tcp
 
 import (
+	"time"
+
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
@@ -19,6 +21,8 @@ type guestWrite struct {
 	// acknowledgment and timestamp are those of the guest's last segment with new data.
 	acknowledgment seqnum.Value
 	timestamp      uint32
+	// pausedTime is the length of the announced pauses since that segment, in which the guest's clock may have stopped.
+	pausedTime time.Duration
 	// hasPartialAck means that the write has continued after an ACK for a part of it.
 	hasPartialAck bool
 	// hasFilledWindow means that the last segment left no room for a full one.
@@ -51,7 +55,7 @@ func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Val
 	}
 	w.hasPartialAck = w.start.LessThan(receive.acknowledged)
 	w.acknowledgment = in.acknowledgment
-	w.timestamp = in.timestamp
+	w.timestamp, w.pausedTime = in.timestamp, 0
 
 	end := in.getPayloadEnd()
 	w.hasFilledWindow = int32(edge-end) < int32(w.mss)

@@ -27,6 +27,8 @@ const (
 	// maxUnprobedPause is the longest pause after which an idle connection needs no probe. A guest can run unheard
 	// in a pause, and its next retransmission is then up to the pause's length and one timeout away.
 	maxUnprobedPause = 1500 * time.Millisecond
+	// maxSampledDelay is the longest wait in a host's queue that may be a guest's RTT sample. Its timeout is then about as long.
+	maxSampledDelay = time.Second
 	// maxHeldAckDistance bounds the distance from the held ACK to the window's edge. Netfilter passes a
 	// packet with an older ACK without tracking its data, and may then take all later packets for invalid.
 	maxHeldAckDistance = 66000
@@ -307,11 +309,14 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 }
 
 // showsUnannouncedPause reports whether in is the middle of a write that has timed out, or has waited in the host's queue.
+// The start of a write counts only after maxSampledDelay.
 func (c *Conn) showsUnannouncedPause(in *incoming, isNew bool, now time.Duration) bool {
 	next := c.receive.next
 	guestInterval := subtractTimestamps(in.timestamp, c.write.timestamp)
 	if isNew {
-		return c.timestamps.isEnabled && now-c.receive.lastData-guestInterval >= minGuestTimeout && c.write.isContinuedBy(next, in.acknowledgment)
+		delay := now - c.receive.lastData - guestInterval
+		interruptsWrite := delay >= minGuestTimeout && c.write.isContinuedBy(next, in.acknowledgment)
+		return c.timestamps.isEnabled && (interruptsWrite || delay-c.write.pausedTime > maxSampledDelay)
 	}
 	return max(guestInterval, now-c.receive.lastData) >= minGuestTimeout && c.write.start.LessThan(in.sequence)
 }
