@@ -10,8 +10,8 @@
 
 **Rejected.** A connection for each domain would fill libvirtd's pool of workers instead.
 
-**Second fix.** A call still waited if the monitor became occupied between the two, or if the hung domain was itself a paused arrival. Arrivals now read the monitor's state too. At most three calls that can wait are in progress, and an arrival with another host's offer is followed without one.
+**Second fix.** A call still waited if the monitor became occupied between the two, or if the hung domain was itself a paused arrival. Arrivals now read the monitor's state too. The calls that can wait have a socket of their own, and an arrival with another host's offer is followed without one. A limit of three such calls on the shared socket was tried first. Its independent test showed that three hung outgoing migrations then stopped every offer.
 
-**Cost.** One more call for each renewal. While three calls wait, no offer is renewed.
+**Cost.** One more call for each renewal. While five calls wait, no offer is written.
 
 **Test.** `TestHungNeighbors` in `test/qemu`; `TestHungDomainsLeaveCallsForAnArrival` in `internal/host/libvirt`.

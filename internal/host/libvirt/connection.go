@@ -22,7 +22,7 @@ var subscribedEventIDs = []golibvirt.DomainEventID{
 	golibvirt.DomainEventIDMigrationIteration,
 }
 
-// connection is a pair of sockets to the daemon: one for events and one for calls.
+// connection holds the sockets to the daemon: one for events and two for calls.
 //
 // If a client with subscriptions disconnects during a call, libvirtd 9.0 may free them on two threads
 // and crash. An agent can be killed at any time, so the socket for events carries no call after its
@@ -30,6 +30,8 @@ var subscribedEventIDs = []golibvirt.DomainEventID{
 type connection struct {
 	// client is for calls, and must not subscribe to events.
 	client *golibvirt.Libvirt
+	// jobClient is for the calls that wait for a domain's job or monitor, so that they hold up no other call.
+	jobClient *golibvirt.Libvirt
 	// ended receives a value from each subscription that has ended. It is never closed.
 	ended chan struct{}
 
@@ -46,8 +48,10 @@ func openConnection(ctx context.Context, socketPath string, handleEvent func(eve
 		defer holdSocket(c.sockets[0])()
 		return c.subscribeToEvents(subscriptionCtx, client, handleEvent)
 	})
-	if err == nil {
-		c.client, err = c.openClient(ctx, socketPath, func(*golibvirt.Libvirt) error { return nil })
+	for _, client := range []**golibvirt.Libvirt{&c.client, &c.jobClient} {
+		if err == nil {
+			*client, err = c.openClient(ctx, socketPath, func(*golibvirt.Libvirt) error { return nil })
+		}
 	}
 	if err != nil {
 		c.close()
@@ -90,11 +94,12 @@ func (c *connection) subscribeToEvents(ctx context.Context, client *golibvirt.Li
 	return nil
 }
 
-// waitForEnd returns when the daemon has closed either socket, or ctx ends.
+// waitForEnd returns when the daemon has closed any socket, or ctx ends.
 func (c *connection) waitForEnd(ctx context.Context) {
 	select {
 	case <-c.ended:
 	case <-c.client.Disconnected():
+	case <-c.jobClient.Disconnected():
 	case <-ctx.Done():
 	}
 }

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// maxJobCallCount bounds the calls that wait for a domain's job, which takes 30 s if its QEMU hangs. libvirtd
-	// serves five calls of a client at a time, and an arrival needs only calls that do not wait.
-	maxJobCallCount = 3
+	// maxJobCallCount is the number of calls that libvirtd serves for a client at a time.
+	maxJobCallCount = 5
 	// hungMonitorTimeout is far above the duration of a monitor command.
 	hungMonitorTimeout = time.Second
 )
@@ -38,18 +37,29 @@ func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {
 	if err := d.requireIdleMonitor(client, 0); err != nil {
 		return err
 	}
+	return d.manager.runJobCall(func(jobClient *golibvirt.Libvirt) error {
+		jobType, _, err := jobClient.DomainGetJobStats(newReference(d.uuid), 0)
+		if err != nil {
+			return fmt.Errorf("read its job: %w", err)
+		}
+		if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {
+			return errJobActive
+		}
+		return nil
+	})
+}
+
+// runJobCall runs call, which may wait for as long as a QEMU process hangs. It returns errJobUnknown if call would wait for other domains.
+func (manager *Manager) runJobCall(call func(jobClient *golibvirt.Libvirt) error) error {
+	opened, err := manager.getConnection()
+	if err != nil {
+		return err
+	}
 	select {
-	case d.manager.jobCalls <- struct{}{}:
-		defer func() { <-d.manager.jobCalls }()
+	case manager.jobCalls <- struct{}{}:
+		defer func() { <-manager.jobCalls }()
+		return call(opened.jobClient)
 	default:
 		return errJobUnknown
 	}
-	jobType, _, err := client.DomainGetJobStats(newReference(d.uuid), 0)
-	if err != nil {
-		return fmt.Errorf("read its job: %w", err)
-	}
-	if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {
-		return errJobActive
-	}
-	return nil
 }

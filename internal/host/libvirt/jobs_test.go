@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
-	"github.com/digitalocean/go-libvirt/socket/dialers"
 	"github.com/google/uuid"
 )
 
@@ -36,23 +36,37 @@ func serveHungDomains(socket net.Conn, waitingCalls chan<- struct{}) {
 			waitingCalls <- struct{}{}
 			continue
 		}
+		if reply.Procedure == procedureSubscribe {
+			reply.Result[0] = reply.Serial // The callback ID
+		}
 		reply.Size, reply.Type = uint32(binary.Size(reply)), 1
 		_ = binary.Write(socket, binary.BigEndian, reply)
 	}
 }
 
 func TestHungDomainsLeaveCallsForAnArrival(t *testing.T) {
-	clientSocket, serverSocket := net.Pipe()
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	defer clientSocket.Close()
-	outcomes := make(chan struct{}, 2*maxClientCallCount)
-	goroutines.Go(func() { serveHungDomains(serverSocket, outcomes) })
-	client := golibvirt.NewWithDialer(dialers.NewAlreadyConnected(clientSocket))
-	if err := errors.Join(clientSocket.SetDeadline(time.Now().Add(30*time.Second)), client.ConnectToURI(golibvirt.QEMUSystem)); err != nil {
+	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
+	if err != nil {
 		t.Fatal(err)
 	}
-	manager := NewManager(t.Context(), Config{})
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer listener.Close()
+	outcomes := make(chan struct{}, 2*maxClientCallCount)
+	goroutines.Go(func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			t.Cleanup(func() { socket.Close() })
+			goroutines.Go(func() { serveHungDomains(socket, outcomes) })
+		}
+	})
+	opened, err := openConnection(t.Context(), listener.Addr().String(), func(any) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.close()
+	defer time.AfterFunc(30*time.Second, opened.close).Stop()
+	manager, client := NewManager(t.Context(), Config{}), opened.client
+	manager.setConnection(opened, nil)
 	for range maxClientCallCount {
 		goroutines.Go(func() {
 			_ = newDomain(manager, uuid.New()).requireNoJob(client)
@@ -63,4 +77,9 @@ func TestHungDomainsLeaveCallsForAnArrival(t *testing.T) {
 	if _, err := readStatus(client, uuid.New()); err != nil {
 		t.Errorf("the read of another domain has failed: %v", err)
 	}
+	t.Run("known bug: no offer is written", func(t *testing.T) {
+		if err := manager.runJobCall(func(*golibvirt.Libvirt) error { return nil }); !errors.Is(err, errJobUnknown) {
+			t.Errorf("a further call has returned %v, expected errJobUnknown; if the bug is fixed, update the known issues", err)
+		}
+	})
 }

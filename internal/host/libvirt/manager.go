@@ -85,8 +85,8 @@ type Manager struct {
 	jobCalls chan struct{}
 
 	mutex sync.Mutex
-	// client is nil without a connection, and connectionErr then has the reason once Run has started.
-	client        *golibvirt.Libvirt
+	// connection is nil without one, and connectionErr then has the reason once Run has started.
+	connection    *connection
 	connectionErr error
 	// isListed is set while domains has every domain of the daemon.
 	isListed bool
@@ -146,21 +146,29 @@ func (manager *Manager) restoreDomains(exited []*ovgatev1.QEMURecord) {
 }
 
 // setConnection reports whether the previous state was no error.
-func (manager *Manager) setConnection(client *golibvirt.Libvirt, err error) bool {
+func (manager *Manager) setConnection(opened *connection, err error) bool {
 	manager.mutex.Lock()
 	defer manager.mutex.Unlock()
 	hadNoError := manager.connectionErr == nil
-	manager.client, manager.connectionErr, manager.isListed = client, err, false
+	manager.connection, manager.connectionErr, manager.isListed = opened, err, false
 	return hadNoError
 }
 
 func (manager *Manager) getClient() (*golibvirt.Libvirt, error) {
+	opened, err := manager.getConnection()
+	if err != nil {
+		return nil, err
+	}
+	return opened.client, nil
+}
+
+func (manager *Manager) getConnection() (*connection, error) {
 	manager.mutex.Lock()
 	defer manager.mutex.Unlock()
-	if manager.client == nil {
+	if manager.connection == nil {
 		return nil, errDisconnected
 	}
-	return manager.client, nil
+	return manager.connection, nil
 }
 
 // followConnection handles the events of one connection, and returns the error that ends it.
@@ -170,7 +178,7 @@ func (manager *Manager) followConnection() error {
 		return err
 	}
 	defer opened.close()
-	manager.setConnection(opened.client, nil)
+	manager.setConnection(opened, nil)
 	// The listing follows the subscriptions, so that no change falls between them.
 	listed, _, err := opened.client.ConnectListAllDomains(1, 0)
 	if err != nil {

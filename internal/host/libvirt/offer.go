@@ -98,7 +98,7 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	if err := d.signOffer(offer, content); err != nil {
 		return err
 	}
-	if err := d.writeOffer(client, offer); err != nil {
+	if err := d.manager.runJobCall(func(jobClient *golibvirt.Libvirt) error { return d.writeOffer(jobClient, offer) }); err != nil {
 		return err
 	}
 	// A failed migration may leave the guest paused here and running on the destination.
@@ -136,8 +136,6 @@ func (d *domain) writeOffer(client *golibvirt.Libvirt, offer *ovgatev1.DomainOff
 	if err != nil {
 		return err
 	}
-	d.manager.jobCalls <- struct{}{}
-	defer func() { <-d.manager.jobCalls }()
 	d.isChanged.Store(true)
 	if err := client.DomainSetMetadata(newReference(d.uuid), int32(golibvirt.DomainMetadataElement),
 		golibvirt.OptString{element}, golibvirt.OptString{"ovgate"}, golibvirt.OptString{metadataNamespace}, golibvirt.DomainAffectLive); err != nil {
