@@ -8,10 +8,10 @@
 
 **Fix.** The answer to the report of a shut-off domain names a VM that the directory has on that host. The agent stops it if the gateways agree and libvirt's reason says that a guest has ended. It does not after a placement, which may name a host with an old definition.
 
-The source tells the directory of a migration that no destination claims. The directory then accepts a new run from any host, if its process has started after that migration. A copy that ran before stays refused.
+The source tells the directory of a migration that no destination claims. The directory then accepts a new run from any host, if its process has started after that migration. A copy that ran before stays refused. The independent test of this fix started a leftover definition, which ended the living guest's run. So the control node first asks every other host, and needs a denial from each agent that has read all its domains.
 
 **What remains.** After an unseen arrival, the VM stays `running` until that start. A shut-off definition on the destination equals one on a former host: libvirt gives both the same reasons, and no time. Believing it would end a living guest's sessions whenever its destination's agent is down.
 
-**Cost.** While a migration is unclaimed, a host that knows the domain's UUID can begin a run. It learns that only from the XML, and a former host could [request a grant](bug-revoked-offer-needs-source.md) already. One store write for each such migration.
+**Cost.** Once such a guest has ended, a host that knows the domain's UUID can begin a run. It learns that only from the XML, and a former host could [request a grant](bug-revoked-offer-needs-source.md) already. One store write for each such migration.
 
-**Tests.** `TestEndOfAnUnrecordedRun` in `test/qemu`; `TestOnlyALaterStartFollowsAnUnclaimedMigration` in `internal/control/directory`. `hosts/stop_after_unseen_arrival.py` in `test/knownbugs` shows what remains.
+**Tests.** `TestEndOfAnUnrecordedRun` and `TestStaleCopyLeavesAnUnseenGuestAlone` in `test/qemu`; `TestOnlyALaterStartFollowsAnUnclaimedMigration` in `internal/control/directory`. `hosts/stop_after_unseen_arrival.py` in `test/knownbugs` shows what remains.

@@ -19,6 +19,12 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 	}
 	host := getPeer(ctx).Name
 	var claim model.Claim
+	var departed model.VMID
+	var hasDeparted bool
+	service.mirror.Read(func(state *directory.State) { departed, hasDeparted = state.FindDepartedVM(request) })
+	if !hasDeparted || !service.inventory.IsGuestAbsent(ctx, departed, host) {
+		request.ProcessAgeMs = 0
+	}
 	if request.Claim != nil {
 		var err error
 		if claim, err = wire.DecodeClaim(host, request.Claim); err != nil {

@@ -115,6 +115,13 @@ func (agent *Agent) answerGuestQuery(sender *mesh.Peer, id model.VMID, query *ov
 	agent.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestReply{GuestReply: reply}})
 }
 
+// answerGuestSearch tells a control node whether a guest that has left its owner may be here.
+func (agent *Agent) answerGuestSearch(control *mesh.Peer, query *ovgatev1.GuestQuery) {
+	id, _ := model.DecodeVMID(query.VmId) // No VM has the zero ID.
+	reply := &ovgatev1.GuestReply{Nonce: query.Nonce, MayHaveGuest: (agent.usesLibvirt && agent.domains.MayHaveUnseenArrival()) || agent.followers.GetFollower(id) != nil}
+	agent.mesh.Send(control, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_GuestReply{GuestReply: reply}})
+}
+
 // mayHaveGuest also counts a guest that has moved on, without running here, under an offer above epoch to another host than asker.
 func (agent *Agent) mayHaveGuest(id model.VMID, epoch model.Epoch, asker string) bool {
 	if agent.followers.GetFollower(id) != nil || slices.Contains(agent.followers.ListUnfollowed(), id) {

@@ -63,6 +63,10 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		agent.answerInventoryQuery(sender, query)
 		return
 	}
+	if query := message.GetGuestQuery(); query != nil && sender.Role == ovgatev1.Role_ROLE_CONTROL {
+		agent.answerGuestSearch(sender, query)
+		return
+	}
 	if sender.Role == ovgatev1.Role_ROLE_HOST && (agent.handleGrantMessage(sender, message) || agent.handleGuestMessage(sender, message) || agent.domains.HandleMessage(sender, message)) {
 		return
 	}

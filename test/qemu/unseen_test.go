@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -110,4 +112,27 @@ func TestGatewayLossInAnUnseenMigration(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestStaleCopyLeavesAnUnseenGuestAlone starts a leftover definition on a third host while the destination's agent is down.
+func TestStaleCopyLeavesAnUnseenGuestAlone(t *testing.T) {
+	t.Parallel()
+	s := startLibvirtHosts(t)
+	s.current.defineDomain(t)
+	s.current.runVirsh(t, "start", domainName)
+	s.importVM(t, s.current.host)
+	s.waitForOffer(t)
+	s.vmID = s.getVM(t).ID
+	killProcess(t, s.other.agentPID)
+	s.migrateDomain(t, "--live")
+	s.other.waitForDeparture(t, s.vmID)
+	time.Sleep(3 * time.Second) // The source reports the departure after 1 s.
+	killProcess(t, s.other.agentPID)
+	s.other.runVirsh(t, "start", domainName, "--paused")
+	s.other.startAgentAs(t, 2)
+	waitForSuccess(t, func() *exec.Cmd { return s.other.newAgentCommand("status") })
+	s.other.waitForProblem(t, "ovgate vm place")
+	s.current.startAgent(t)
+	s.current.waitForListing(t, "running")
+	s.waitForVMID(t)
 }

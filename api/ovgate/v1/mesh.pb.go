@@ -1602,6 +1602,7 @@ func (x *FallbackAck) GetSignature() []byte {
 }
 
 // GuestQuery goes from the source of a QEMU migration to its destination, before the source deletes the VM.
+// A control node sends it to every host before it ends the run of a domain that has left its owner.
 type GuestQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`

@@ -43,6 +43,8 @@ type Inventory struct {
 	disowned, unplaced findings
 	// placements ends each call of deliverPlacement, by its nonce.
 	placements map[uint64]context.CancelFunc
+	// searches holds the hosts that have yet to deny each query of IsGuestAbsent, by its nonce.
+	searches map[uint64]map[string]bool
 }
 
 type inventoryReply struct {
@@ -77,7 +79,10 @@ func (set findings) getHost(id model.VMID) string {
 
 // NewInventory returns an Inventory of the records in source. The caller passes it the messages of peers.
 func NewInventory(source *mirror.Mirror, peers *mesh.Mesh) *Inventory {
-	return &Inventory{mirror: source, mesh: peers, replies: make(chan inventoryReply, inventoryQueueSize), disowned: findings{}, unplaced: findings{}, placements: map[uint64]context.CancelFunc{}}
+	return &Inventory{
+		mirror: source, mesh: peers, replies: make(chan inventoryReply, inventoryQueueSize), disowned: findings{}, unplaced: findings{},
+		placements: map[uint64]context.CancelFunc{}, searches: map[uint64]map[string]bool{},
+	}
 }
 
 // Run asks the hosts until ctx ends.
@@ -162,8 +167,11 @@ func (inventory *Inventory) endDelivery(nonce uint64) {
 	}
 }
 
-// HandleMessage takes a host's InventoryReply, and ignores every other message.
+// HandleMessage takes a host's InventoryReply or GuestReply, and ignores every other message.
 func (inventory *Inventory) HandleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessage) {
+	if denial := message.GetGuestReply(); denial != nil && !denial.MayHaveGuest && sender.Role == ovgatev1.Role_ROLE_HOST {
+		inventory.recordDenial(sender.Name, denial.Nonce)
+	}
 	reply := message.GetInventoryReply()
 	if reply == nil || sender.Role != ovgatev1.Role_ROLE_HOST {
 		return

@@ -107,6 +107,16 @@ func followsDeparture(vm *ovgatev1.StoredVM, report *ovgatev1.ReportDomainReques
 	return vm.DepartedUnixMs != 0 && isNewRun && time.Now().UnixMilli()-report.ProcessAgeMs > vm.DepartedUnixMs
 }
 
+// FindDepartedVM returns the ID that ReportDomain would end only because report follows its unclaimed migration.
+// Unless the caller shows that no host has that guest, it must clear process_age_ms.
+func (state *State) FindDepartedVM(report *ovgatev1.ReportDomainRequest) (id model.VMID, isFound bool) {
+	vm := state.findProviderVM(report.ProviderId)
+	if vm == nil || !followsDeparture(vm, report) {
+		return id, false
+	}
+	return GetVMID(vm.Location), true
+}
+
 // normalizeProviderID returns a UUID as libvirt prints it, and any other providerID unchanged.
 func normalizeProviderID(providerID string) string {
 	if parsed, err := uuid.Parse(providerID); err == nil {

@@ -32,6 +32,8 @@ type domain struct {
 
 	// isChanged is set while description may be outdated.
 	isChanged atomic.Bool
+	// isReconciling is set from before isChanged is cleared until the description has been applied.
+	isReconciling atomic.Bool
 	// isInactive is set while the last read has found no process. It is cleared before isChanged is.
 	isInactive atomic.Bool
 	// isOfferDisclosed is set once a migration has copied the offer to another host.
@@ -129,6 +131,8 @@ func (d *domain) recordProblem(err error) {
 
 // reconcile takes every step that is due. It is idempotent.
 func (d *domain) reconcile() error {
+	d.isReconciling.Store(true)
+	defer d.isReconciling.Store(false)
 	if err := d.releaseEndedFollower(); err != nil {
 		return err
 	}

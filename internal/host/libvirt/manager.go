@@ -282,6 +282,18 @@ func (manager *Manager) CountActiveDomains() (count int, isComplete bool) {
 	return count, manager.isListed
 }
 
+// MayHaveUnseenArrival reports whether a domain with an offer may lack its follower.
+func (manager *Manager) MayHaveUnseenArrival() bool {
+	manager.mutex.Lock()
+	defer manager.mutex.Unlock()
+	for _, d := range manager.domains {
+		if (d.isChanged.Load() || d.isReconciling.Load()) && d.follower.Load() == nil {
+			return true
+		}
+	}
+	return !manager.isListed
+}
+
 // ListProblems describes why libvirt or a domain is not followed.
 func (manager *Manager) ListProblems() (problems []string) {
 	manager.mutex.Lock()
