@@ -22,7 +22,7 @@ var initialPosition = logPosition{Term: 1, Index: 1}
 // writeMembers stores the names and addresses of members in the database file
 // at path. Addresses are local routing information and need no consensus.
 func writeMembers(path string, members []Member) (err error) {
-	defer convertPanic(&err)
+	defer convertPanic(&err, "malformed file")
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true, Timeout: databaseLockTimeout})
 	if err != nil {
 		return err
@@ -48,7 +48,8 @@ func writeMembers(path string, members []Member) (err error) {
 
 // createDatabase creates a database file at initialPosition. Revisions up to
 // baseRevision count as compacted, and records get the revisions after it.
-func createDatabase(path string, logger *zap.Logger, baseRevision int64, records []backupRecord) error {
+func createDatabase(path string, logger *zap.Logger, baseRevision int64, records []backupRecord) (err error) {
+	defer convertPanic(&err, "write the database")
 	database := backend.NewDefaultBackend(logger, path)
 	schema.NewMembershipBackend(logger, database).MustCreateBackendBuckets()
 	tx := database.BatchTx()

@@ -42,7 +42,7 @@ func inspectDatabase(path string, checksums []revisionChecksum) (summary databas
 			err = fmt.Errorf("read database %s: %w", path, err)
 		}
 	}()
-	defer convertPanic(&err)
+	defer convertPanic(&err, "malformed file")
 	// Reading the mapping of a truncated file raises SIGBUS.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
@@ -58,7 +58,7 @@ func inspectDatabase(path string, checksums []revisionChecksum) (summary databas
 func inspectBackend(database backend.Backend, checksums []revisionChecksum) (summary databaseSummary, err error) {
 	snapshot := database.Snapshot()
 	defer snapshot.Close()
-	defer convertPanic(&err)
+	defer convertPanic(&err, "malformed file")
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	tx := snapshot.(interface{ Cursor() *bbolt.Cursor }).Cursor().Bucket().Tx() // A snapshot embeds its transaction.
 	err = summary.readTransaction(tx, checksums)

@@ -66,7 +66,7 @@ func readRaftLog(replicaPath string) (log raftLog, err error) {
 			err = fmt.Errorf("read write-ahead log %s: %w", walPath, err)
 		}
 	}()
-	defer convertPanic(&err)
+	defer convertPanic(&err, "malformed file")
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walPath)
 	if err != nil {
 		return raftLog{}, err
@@ -127,9 +127,9 @@ func writeRaftLog(replicaPath string, config Config, log raftLog) error {
 }
 
 // convertPanic, when deferred, stores a panic in *err. etcd's WAL reader and
-// bbolt report malformed files by panicking.
-func convertPanic(err *error) {
+// bbolt report malformed files and failed writes by panicking.
+func convertPanic(err *error, description string) {
 	if value := recover(); value != nil {
-		*err = fmt.Errorf("malformed file: %v", value)
+		*err = fmt.Errorf("%s: %v", description, value)
 	}
 }
