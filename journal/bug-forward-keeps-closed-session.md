@@ -1,4 +1,4 @@
-# `forward` kept the session of a closed program
+# `forward` keeps the session of a closed program
 
 **Found by** the independent test of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A close and a half-close send the same FIN, and only a failed write told them apart.
 
-**Fix.** The local socket's keepalive fails once the kernel has forgotten the closed one. The command now notices that, and closes the session. The tester's drain returns after 137 s, of which 60 s are the gateway's wait for the guest's FIN.
+**Failed attempt.** e93c01a closed the session when the local socket's keepalive failed, and the drain returned after 137 s. The independent test of that fix showed that it reset a busy server which accepted a job 150 s late, and that `connect` then exited with 0. A late guest and an idle one send the same packets. The attempt was undone, since a drain's deadline can end the session.
 
-**Test.** `scenarios.TestForwardEndsTheSessionOfAClosedProgramWithAnIdleGuest`.
+**Test.** `scenarios.TestKnownBugForwardKeepsTheSessionOfAClosedProgram`.

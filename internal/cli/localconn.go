@@ -161,7 +161,7 @@ func (local *localConn) CloseWrite() error {
 func (local *localConn) newEnd() localEnd {
 	return localEnd{
 		reader: local, writer: local.socket, closeWrite: local.CloseWrite, isInputComplete: local.checkComplete,
-		isConnected:       func() bool { return isConnected(local.raw) },
+		isOneSocket:       true,
 		flushOutput:       func() { waitUntilAcknowledged(local.raw) },
 		getOutputProgress: newProgressClock(local.raw),
 	}

@@ -19,9 +19,7 @@ const (
 	stalledOutputTimeout = 10 * time.Second
 	// maxDiscardedSize is the input that a failed session takes while it delivers the guest's complete stream.
 	maxDiscardedSize = 16 << 10
-	// closePollInterval separates the checks for the close of a program that has sent its FIN.
-	closePollInterval = time.Second
-	idlePollInterval  = 50 * time.Millisecond
+	idlePollInterval = 50 * time.Millisecond
 )
 
 // localEnd is the user's side of a session.
@@ -40,8 +38,8 @@ type localEnd struct {
 	getOutputProgress func() time.Time
 	// isInputComplete reports whether the source of reader has ended its stream in order. It may be nil.
 	isInputComplete func() bool
-	// isConnected is set if reader and writer are one localConn, which also ends a blocked upload after a reset.
-	isConnected func() bool
+	// isOneSocket is set if reader and writer are one localConn, which also ends a blocked upload after a reset.
+	isOneSocket bool
 	// halfCloseTimeout, if not zero, ends the session once the guest's stream has ended and reader
 	// has delivered nothing for this long.
 	halfCloseTimeout time.Duration
@@ -97,7 +95,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 
 	// Each channel becomes nil once its event has been handled.
 	uploading, downloading, ended := uploaded, downloaded, conn.Done()
-	var idlePolls, closePolls <-chan time.Time
+	var idlePolls <-chan time.Time
 	var idleSince time.Time
 	var lastCount uint64
 	byteCountAtTimeout := int64(math.MaxInt64)
@@ -105,13 +103,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		var err error
 		select {
 		case err = <-uploading:
-			if uploading = nil; local.isConnected != nil {
-				closePolls = time.Tick(closePollInterval)
-			}
-		case now := <-closePolls:
-			if !local.isConnected() {
-				_ = conn.SetReadDeadline(now) // An idle guest causes no write that would fail. This fails only after Abort.
-			}
+			uploading = nil
 		case err = <-downloading:
 			downloading, idleSince = nil, time.Now()
 			if local.halfCloseTimeout > 0 {
@@ -129,7 +121,7 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		if err == nil {
 			continue
 		}
-		if conn.Err() == nil && local.isConnected != nil {
+		if conn.Err() == nil && local.isOneSocket {
 			// A close with unread input sends a RST right after the program's last message.
 			if uploading != nil {
 				<-uploading //nolint:errcheck // It repeats the reset.
@@ -146,9 +138,6 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 	if lateByteCount := input.byteCount.Load() - byteCountAtTimeout; lateByteCount > 0 {
 		return newFailure(codeLocal, "connect again with --half-close-timeout 0",
 			"%d bytes of stdin arrived after the half-close timeout of %v, and may not have reached the guest", lateByteCount, local.halfCloseTimeout)
-	}
-	if errors.Is(outputErr, os.ErrDeadlineExceeded) {
-		return nil
 	}
 	return outputErr
 }

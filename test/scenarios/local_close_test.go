@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -50,29 +49,19 @@ func TestMessageBeforeALocalResetSurvivesAMigration(t *testing.T) {
 	}
 }
 
-// The local socket's keepalive finds the close after 15 s.
-func TestForwardEndsTheSessionOfAClosedProgramWithAnIdleGuest(t *testing.T) {
+// A late guest looks like an idle one, so the session of a closed program stays, and would hold up a drain.
+func TestKnownBugForwardKeepsTheSessionOfAClosedProgram(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
 	c := startCluster(t)
 	g := createGuest(t, c, "box")
-	address := c.StartForward(g.name, guestPort)
-	halfClosed := dialLoopback(t, address)
-	halfClosedServer := g.accept(t)
-	closed := dialLoopback(t, address)
-	g.accept(t)
-	require(t, errors.Join(halfClosed.CloseWrite(), closeSender(closed.endpoint)))
-	// The gateway then waits a minute for the guest's FIN.
-	harness.WaitUntil(t, 110*time.Second, func() error {
-		if count := len(c.ListSessions()); count != 1 {
-			time.Sleep(time.Second)
-			return fmt.Errorf("the gateways have %d sessions, expected 1", count)
-		}
-		return nil
-	})
-	_, err := io.WriteString(halfClosedServer, "reply")
-	require(t, errors.Join(err, halfClosedServer.Close()))
-	if reply, err := io.ReadAll(halfClosed); err != nil || string(reply) != "reply" {
-		t.Errorf("the half-closed client read %q with error %v, expected the reply", reply, err)
+	user, server := dialLoopback(t, c.StartForward(g.name, guestPort)), g.accept(t)
+	require(t, closeSender(user.endpoint))
+	// The local socket's keepalive fails after 15 s, and the gateway waits a minute for a closed session's guest.
+	time.Sleep(80 * time.Second)
+	if count := len(c.ListSessions()); count != 1 {
+		t.Errorf("the gateways have %d sessions, expected 1; if the bug is fixed, update the known issues", count)
 	}
+	_, err := io.WriteString(server, "late greeting")
+	require(t, err)
 }
