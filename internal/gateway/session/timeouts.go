@@ -85,7 +85,8 @@ func (s *Session) OnTimer(now time.Duration) {
 			s.owner.ScheduleTimer(now + pauseCheckInterval)
 		}
 	}
-	if s.state == GuestReset && int32(s.countReadBytes()-s.takenCount) > 0 {
+	// The two queues are not read at one instant, so takenCount may be too high.
+	if s.state == GuestReset && s.countReadBytes() != s.takenCount {
 		s.enterState(GuestReset, now)
 	}
 	if now >= s.deadline {
