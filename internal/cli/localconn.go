@@ -11,6 +11,9 @@ import (
 // resetPollInterval separates the checks of a local connection that is not being read.
 const resetPollInterval = 250 * time.Millisecond
 
+// blockedUploadTimeout is the time for which the bytes before a reset may wait for a slow uplink or a migration.
+const blockedUploadTimeout = 4 * time.Second
+
 // localSocket is a connection that forward has accepted, or a standard stream of connect.
 type localSocket interface {
 	io.ReadWriter
@@ -33,11 +36,10 @@ type localConn struct {
 	readMutex sync.Mutex
 	mutex     sync.Mutex
 	timer     *time.Timer
+	readAt    time.Time // of the last successful Read
 	isPolling bool
 	isReading bool
-	// hasRead means that a read has succeeded since the last poll.
-	hasRead bool
-	isReset bool
+	isReset   bool
 	// isComplete means that the peer has ended its stream in order, so its bytes must be delivered.
 	isComplete    bool
 	isWriteClosed bool
@@ -67,9 +69,7 @@ func (local *localConn) pollReset() bool {
 	if local.isReading || local.isComplete {
 		return false
 	}
-	if local.hasRead {
-		// The session still takes the bytes that precede a reset.
-		local.hasRead = false
+	if time.Since(local.readAt) < blockedUploadTimeout {
 		local.startPolling()
 		return false
 	}
@@ -121,7 +121,7 @@ func (local *localConn) Read(buffer []byte) (int, error) {
 	defer local.mutex.Unlock()
 	local.isReading = false
 	if err == nil {
-		local.hasRead = true
+		local.readAt = time.Now()
 		local.startPolling()
 	} else if errors.Is(err, io.EOF) && !local.checkOrderlyEnd() {
 		err = syscall.ECONNRESET

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program writes 100 kB to `forward` in a migration's pause, and closes with an unread greeting.
+"""A program writes 100 kB to `forward` in a long pause, and closes with an unread greeting.
 
 CONTROL=1: the message fits the session's credit.
 """
@@ -24,7 +24,7 @@ def check_message(_):
     guest, size = start_guest_program("web", SERVER), 30_000 if IS_CONTROL else 100_000
     with open_connection("127.0.0.1", start_forward("web", 9000)) as connection:
         connection.recv(1, socket.MSG_PEEK)
-        start_thread(run_shell, "ovgate-sim vm migrate web --blackout 6s")
+        start_thread(run_shell, "ovgate-sim vm migrate web --blackout 9s")
         run_shell("timeout 20 sh -c 'until ovgate session list --stalled | grep -q paused; do sleep 0.1; done'")
         connection.sendall(bytes(size))
         time.sleep(0.5)
