@@ -10,7 +10,7 @@
 
 **Rejected.** A connection for each domain would fill libvirtd's pool of workers instead.
 
-**Second fix.** A call still waited if the monitor became occupied between the two, or if the hung domain was itself a paused arrival. Arrivals now read the monitor's state too. The calls that can wait have a socket of their own, and an arrival with another host's offer is followed without one. A limit of three such calls on the shared socket was tried first. Its independent test showed that three hung outgoing migrations then stopped every offer.
+**Second fix.** A call still waited if the monitor became occupied between the two, or if the hung domain was itself a paused arrival. The calls that can wait have a socket of their own, and an arrival with another host's offer is followed without one. A limit of three such calls on the shared socket was tried first. Its independent test showed that three hung outgoing migrations then stopped every offer. Reading the monitor's state before an arrival's first write was undone too: it reports the age of the whole migration, so the write came 250 ms later and lost the race against the next migration in `TestLibvirt`.
 
 **Cost.** One more call for each renewal. While five calls wait, no offer is written.
 

@@ -3,17 +3,12 @@ package libvirt
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 )
 
-const (
-	// maxJobCallCount is the number of calls that libvirtd serves for a client at a time.
-	maxJobCallCount = 5
-	// hungMonitorTimeout is far above the duration of a monitor command.
-	hungMonitorTimeout = time.Second
-)
+// maxJobCallCount is the number of calls that libvirtd serves for a client at a time.
+const maxJobCallCount = 5
 
 var (
 	errJobActive = errors.New("a migration or another job of the domain is in progress")
@@ -21,20 +16,20 @@ var (
 	errJobUnknown = fmt.Errorf("the domain's job was not read: %w", errJobActive)
 )
 
-// requireIdleMonitor fails if the domain's monitor has been in use for maxDuration or longer. It does not wait.
-func (d *domain) requireIdleMonitor(client *golibvirt.Libvirt, maxDuration time.Duration) error {
-	state, _, durationMS, err := client.DomainGetControlInfo(newReference(d.uuid), 0)
+// requireIdleMonitor fails if the domain's monitor is in use. It does not wait.
+func (d *domain) requireIdleMonitor(client *golibvirt.Libvirt) error {
+	state, _, _, err := client.DomainGetControlInfo(newReference(d.uuid), 0)
 	if err != nil {
 		return fmt.Errorf("read the state of its monitor: %w", err)
 	}
-	if golibvirt.DomainControlState(state) != golibvirt.DomainControlOk && durationMS >= uint64(maxDuration.Milliseconds()) {
+	if golibvirt.DomainControlState(state) != golibvirt.DomainControlOk {
 		return errJobUnknown
 	}
 	return nil
 }
 
 func (d *domain) requireNoJob(client *golibvirt.Libvirt) error {
-	if err := d.requireIdleMonitor(client, 0); err != nil {
+	if err := d.requireIdleMonitor(client); err != nil {
 		return err
 	}
 	return d.manager.runJobCall(func(jobClient *golibvirt.Libvirt) error {

@@ -88,12 +88,9 @@ func (d *domain) renewOffer(follower *qemu.Follower) error {
 	// A write would wait for the job, and occupy one of the few calls that libvirt allows a client. The job of an
 	// incoming migration is about to end, and a write that waits for it precedes the next migration.
 	if follower.GetRecord().ReceivedOffer == nil {
-		err = d.requireNoJob(client)
-	} else {
-		err = d.requireIdleMonitor(client, hungMonitorTimeout)
-	}
-	if err != nil {
-		return err
+		if err := d.requireNoJob(client); err != nil {
+			return err
+		}
 	}
 	if err := d.signOffer(offer, content); err != nil {
 		return err
