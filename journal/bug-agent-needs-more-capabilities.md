@@ -10,6 +10,6 @@
 
 **Not changed.** A `--pid` that is seen not to hold the device stays refused. 4926c63 documents it as the QEMU process, which "keeps its TAP device".
 
-**Cost.** Only without those capabilities: one netlink request for each batch on a persistent device. The first start after the upgrade believes the name in an old file, as every start of 4926c63 did. An unplug is not noticed while an orchestrator keeps the device open.
+**Cost.** Only without those capabilities: one netlink request for each batch on a persistent device. The first start after the upgrade believes the name or index in an old file, as every start of 4926c63 did. An unplug is not noticed while an orchestrator keeps the device open.
 
 **Test.** `TestReusedDeviceWithOnlyNetworkCapabilities` in `test/qemu`.

@@ -176,6 +176,13 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		setAttachedInterface(record)
 		_ = set.saveRecord(record)
 	}
+	for _, guest := range record.Domain.GetInterfaces() {
+		if guest.OpeningCount == 0 {
+			// The file of an older agent has only the index, and libvirtd may be down.
+			guest.OpeningCount = DescribeInterface(int(guest.DeviceIndex), guest.Mac).OpeningCount
+			_ = set.saveRecord(record)
+		}
+	}
 	held, err := findHeldDevices(record, running, nil)
 	if err != nil {
 		return nil, err
