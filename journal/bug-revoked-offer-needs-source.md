@@ -12,6 +12,6 @@
 
 **Why a former host keeps some right.** With `--xml`, libvirt gives the destination only the file and the guest's state. A former host has had the same file and an earlier state, and no other node knows a later one. So it can send every message that the destination can. Only the source can contradict it: not while its agent is down, and not after the guest has left, because libvirt does not name the destination. Every design that carries such a migration therefore accepts the former host in those two cases. `hosts/former_host_takes_vm.py` in `test/knownbugs` shows the first 30 s.
 
-**Cost.** Two mesh messages, and one grant in each gateway's memory for each migrated domain. The previous host can take the VM while the owner's agent is down or cut off from one gateway, as in 4926c63. Beside an older gateway, nothing is revoked.
+**Cost.** Two mesh messages, and one grant in each gateway's memory for each migrated domain. The previous host can take the VM while the owner's agent is down or cut off from one gateway, as in 4926c63. Beside an older gateway or agent, nothing is revoked: the independent test of this fix found that an older destination never asks.
 
 **Tests.** `TestRevokedOfferWithoutSourceAgent` in `test/qemu`; `TestFallbackGrantNeedsAnOwnerThatMissesItsProbes` in `internal/gateway/locator`.

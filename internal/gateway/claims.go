@@ -84,7 +84,9 @@ func (inc *incarnation) keepFallbackGrant(host *mesh.Peer, signed *ovgatev1.Sign
 	}
 	var isKept bool
 	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { isKept = table.SetFallbackGrant(grant) })
-	if isKept {
+	// The acknowledgment lets the owner revoke the previous offer, which an older destination still needs.
+	isOlder := func(other *mesh.Peer) bool { return !other.Registration.SupportsFallbackGrants }
+	if isKept && !slices.ContainsFunc(inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST), isOlder) {
 		inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_FallbackAck{FallbackAck: &ovgatev1.FallbackAck{VmId: grant.VM[:], Signature: signed.Signature}}})
 	}
 }

@@ -34,14 +34,15 @@ func NewIdentity() (*Identity, error) {
 // role's fields, and then signs it or, for a gateway, has a control node sign it.
 func (identity *Identity) NewRegistration(node pki.Identity, endpoint netip.AddrPort) *ovgatev1.Registration {
 	return &ovgatev1.Registration{
-		Role:           node.Role,
-		Name:           node.Name,
-		Incarnation:    uint64(identity.Incarnation),
-		Endpoint:       endpoint.String(),
-		PublicKey:      identity.key.PublicKey().Bytes(),
-		Version:        version.Get(),
-		SupportsGrants: true,
-		SendsReceipts:  node.Role == ovgatev1.Role_ROLE_HOST,
+		Role:                   node.Role,
+		Name:                   node.Name,
+		Incarnation:            uint64(identity.Incarnation),
+		Endpoint:               endpoint.String(),
+		PublicKey:              identity.key.PublicKey().Bytes(),
+		Version:                version.Get(),
+		SupportsGrants:         true,
+		SupportsFallbackGrants: true,
+		SendsReceipts:          node.Role == ovgatev1.Role_ROLE_HOST,
 	}
 }
 

@@ -609,8 +609,10 @@ type Registration struct {
 	SupportsGrants bool `protobuf:"varint,21,opt,name=supports_grants,json=supportsGrants,proto3" json:"supports_grants,omitempty"`
 	// Gateways: the issue time of the certificate with which the incarnation registered. The control node sets it.
 	CertificateIssuedUnix int64 `protobuf:"varint,30,opt,name=certificate_issued_unix,json=certificateIssuedUnix,proto3" json:"certificate_issued_unix,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A host asks the gateways for a fallback_grant.
+	SupportsFallbackGrants bool `protobuf:"varint,35,opt,name=supports_fallback_grants,json=supportsFallbackGrants,proto3" json:"supports_fallback_grants,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -739,6 +741,13 @@ func (x *Registration) GetCertificateIssuedUnix() int64 {
 		return x.CertificateIssuedUnix
 	}
 	return 0
+}
+
+func (x *Registration) GetSupportsFallbackGrants() bool {
+	if x != nil {
+		return x.SupportsFallbackGrants
+	}
+	return false
 }
 
 // Verdict states that a gateway incarnation is dead. It is final. A gateway or control node signs it.
@@ -1035,7 +1044,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x81\x04\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xbb\x04\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1053,7 +1062,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +
-	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\"\xa9\x01\n" +
+	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\x128\n" +
+	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +
