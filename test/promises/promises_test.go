@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,6 +188,36 @@ func TestRestoredStoresKeepPromises(t *testing.T) {
 	}
 	s.schedules[0].faults = append(s.schedules[0].faults, newMaintenanceRestore(), newMaintenanceRestore(), newUnknownGatewayFault())
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleDrain, ruleDrainWait, ruleUndrain, ruleEmptyStore, ruleAPI)
+}
+
+// TestLatePausesKeepPromises repeats one fault, because the VM's next migration or its removal can hide the effect.
+func TestLatePausesKeepPromises(t *testing.T) {
+	requireExtendedRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
+	s := newAgentScenario("pauses")
+	latePause := addBreakpoint(getFault(hostAgentFreeze), "Pause", phaseLateRequest)
+	s.schedules = []faultSchedule{{slices.Repeat([]fault{latePause}, 5), 3 * time.Second}}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall, ruleMigration)
+}
+
+// TestRolledBackDeadlinesKeepPromises has no concurrent drain, which would excuse or prevent the resets.
+func TestRolledBackDeadlinesKeepPromises(t *testing.T) {
+	requireExtendedRun(t)
+	if !runInOwnProcess(t) {
+		return
+	}
+	s := newScenario("deadlines")
+	s.keepsVMs = true
+	s.schedules = []faultSchedule{{[]fault{newDeadlineRollback()}, time.Second}}
+	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleSurvival, ruleStall)
+}
+
+func requireExtendedRun(t *testing.T) {
+	if !*isExtended {
+		t.Skip("needs -extended")
+	}
 }
 
 // TestGuestsKeepPromises has a client timeout below the slow readers' delay, faults inside the guests, and the commands as clients.

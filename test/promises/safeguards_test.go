@@ -30,7 +30,8 @@ type safeguard struct {
 var testNames = map[string]string{
 	"published":  "TestPublishedServicesKeepPromises",
 	"agents":     "TestRestartedAgentsKeepPromises",
-	"migrations": "TestInterruptedMigrationsKeepPromises",
+	"pauses":     "TestLatePausesKeepPromises",
+	"deadlines":  "TestRolledBackDeadlinesKeepPromises",
 	"partitions": "TestPartitionsKeepPromises",
 	"restores":   "TestRestoredStoresKeepPromises",
 	"guests":     "TestGuestsKeepPromises",
@@ -82,12 +83,12 @@ var safeguards = map[string]safeguard{
 			attached.answerWithReset(&outbound)
 		}
 		return "no_gateway"`}}},
-	"migrations_expected_epoch": {ruleMigration, []edit{{"host/placement/table.go", `record.checkEpoch("pause", cmp.Or(expectedEpoch, record.offeredEpoch))`, "nil"}}},
+	"pauses_expected_epoch": {ruleMigration, []edit{{"host/placement/table.go", `record.checkEpoch("pause", cmp.Or(expectedEpoch, record.offeredEpoch))`, "nil"}}},
 	// A majority of the hosts is a quorum by itself.
 	"partitions_host_quorum":     {ruleSurvival, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() || votes.gateways.isAtLeastHalf()", "return true"}}},
 	"partitions_observer_quorum": {ruleClientReset, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() && votes.gateways.isMajority()", "return false"}}},
 	// A gateway applies whatever drain the store has.
-	"restores_drain_order":    {ruleSurvival, []edit{{"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"}}},
+	"deadlines_drain_order":   {ruleSurvival, []edit{{"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"}}},
 	"restores_creation_guard": {ruleEmptyStore, []edit{{"control/creation.go", "checkCreation() error {", "checkCreation() error {\n\treturn nil"}}},
 	// A gateway reports success when the client closes.
 	"guests_delivery_check": {ruleUpload, []edit{

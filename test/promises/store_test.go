@@ -48,6 +48,19 @@ func newMaintenanceRestore() fault {
 	return restore
 }
 
+// newDeadlineRollback returns to disks that hold a drain's deadline, which an undrain has canceled since.
+func newDeadlineRollback() fault {
+	drain, rollback := getFault(gatewayDeadlineDrain), getFault(controlRollback)
+	drain.extend = copyControlDisks
+	rollback.prepare = func(r *run, random *rand.Rand, _ *faultRecord) {
+		r.runFault(random, drain)
+		waitUntilOutdated(random)
+	}
+	// A repeated undrain could reach the gateway before the old drain.
+	rollback.finish = func(*run, *faultRecord) { time.Sleep(admissionLimit) }
+	return rollback
+}
+
 func (r *run) takeBackup() {
 	start := time.Now()
 	r.reportError(os.RemoveAll(r.getBackupPath()))
