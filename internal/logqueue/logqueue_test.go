@@ -4,6 +4,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func waitForOutput(writer *Writer) {
@@ -44,4 +46,28 @@ func TestBlockedOutputLosesOnlyTheExcess(t *testing.T) {
 	if count := writer.GetLostCount(); count != 3 {
 		t.Errorf("%d records are lost, expected 2 beyond the limit and 1 after the output was closed", count)
 	}
+}
+
+// slowOutput takes delay for each record.
+type slowOutput struct{ delay time.Duration }
+
+func (output slowOutput) Write(record []byte) (int, error) {
+	time.Sleep(output.delay)
+	return len(record), nil
+}
+
+func TestFlushWaitsWhileTheOutputMakesProgress(t *testing.T) {
+	const recordCount, delay = 10, flushTimeout * 9 / 10
+	writer := New(slowOutput{delay})
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		for range recordCount {
+			_, _ = io.WriteString(writer, "record\n")
+		}
+		writer.Flush()
+		if elapsed := time.Since(start); elapsed != recordCount*delay {
+			t.Errorf("Flush returned after %s, expected %s", elapsed, recordCount*delay)
+		}
+		waitForOutput(writer)
+	})
 }
