@@ -14,4 +14,4 @@
 
 **Left.** A NAT that moves every new socket but keeps old mappings looks like a change until the session's own socket sends. No unprivileged call that we know of makes a socket in backoff do that: its congestion window is full, and keepalives need an empty queue. Behind a NAT with an address for each socket, a real change looks like an outage of the session's path alone, which the session must survive.
 
-**Test.** `client.TestAddressChangeNeedsUnansweredRetransmissions` and `failures.TestOnlyAChangedNATAddressResetsASession`.
+**Test.** `client.TestAddressChangeNeedsUnansweredRetransmissions` and `failures.TestOnlyAChangedNATAddressResetsASession`. `client.TestChangedNATAddressResetsASessionInBackoff` has the released case without further retransmissions, and `client.TestKnownBugOlderGatewayDelaysTheResetForAChangedNATAddress` the same with an earlier gateway.
