@@ -6,7 +6,7 @@
 
 **Cause.** The list moved only during the migration. A live gateway repairs that with its ACKs at the resume.
 
-**Fix.** The source already watches for the destination's claim. It then sends the list again, from its memory or its state file, unless both agents took part and the claim was prompt. The destination accepts it from the signer of its spare grant.
+**Fix.** The source already watches for the destination's claim. It then sends the list again, from its memory or its state file, unless both agents took part and the claim was prompt. The destination accepts it from the signer of its spare grant. A domain that returns first gets the list that its source has in memory.
 
 **Cost.** One lookup a second for each unclaimed migration, for 5 minutes. The list is not accepted after a migration with an older host's `--xml` file, or a second migration.
 

@@ -83,11 +83,11 @@ func (v *hypervisor) waitForDeparture(t *testing.T, id string) {
 // TestGatewayLossInAnUnseenMigration checks promise P3 for connections that one agent could not pass on or receive in time.
 func TestGatewayLossInAnUnseenMigration(t *testing.T) {
 	t.Parallel()
-	for index, name := range []string{"source", "destination"} {
+	for index, name := range []string{"source", "destination", "return"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startLibvirtScenario(t)
-			v := []*hypervisor{s.current, s.other}[index]
+			v := []*hypervisor{s.current, s.other, s.other}[index]
 			endProcess(t, v.agentPID, syscall.SIGTERM)
 			// The gateways fail while the guest is on the host without an agent.
 			if v != s.current {
@@ -100,7 +100,7 @@ func TestGatewayLossInAnUnseenMigration(t *testing.T) {
 			if count := s.countGatewayConnections(t); count != "1" {
 				t.Fatalf("the guest has %s connections from gateways, expected 1", count)
 			}
-			if name == "source" {
+			if name != "destination" {
 				s.migrateDomain(t, "--live")
 			}
 			v.startAgent(t)

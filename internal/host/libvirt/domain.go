@@ -202,6 +202,12 @@ func (d *domain) followProcess(record *ovgatev1.QEMURecord) error {
 	d.reporter.mayHaveStartedRun = false
 	d.eventCause.Store(int32(causeUnknown))
 	d.isOfferDisclosed.Store(false)
+	for _, ended := range d.exits {
+		if ended.vm == follower.ID {
+			// The guest may return from a host whose agent has never had them. Only a follower that has ended refuses them.
+			_ = follower.AddConnections(ended.connections, false)
+		}
+	}
 	d.removeExits(follower.ID)
 	d.manager.Logger.Info("following a libvirt domain", "domain", d.description.name, "vm", follower.ID)
 	return nil
