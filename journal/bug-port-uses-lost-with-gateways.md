@@ -12,7 +12,7 @@
 
 **Cost.** One synced file in the background, and one more kind of feed record.
 
-**After a rollback of the version.** By reading, the independent test of the operator's tools found that an old file would unpublish a service that the released version had published after the port's quarantine. Such a service now stays if the use is older than the quarantine (`TestExpiredUseUnpublishesNoServiceOfAnOlderVersion`).
+**After a rollback of the version.** By reading, the independent test of the operator's tools found that an old file would unpublish a service that the released version had published after the port's quarantine. Such a service now stays if the use is older than the quarantine (`TestExpiredUseUnpublishesNoServiceOfAnOlderVersion`). The independent test of the control plane showed that a second gateway's later use still unpublished it, so the first report now covers every use that is that old (`TestExpiredUsesOfTwoGatewaysUnpublishNoServiceOfAnOlderVersion`).
 
 **Left.** If no gateway's file survives, nothing distinguishes the restored store from one that lost nothing. A gateway on a new machine serves what the store has until another reports. It cannot wait for that report, since the other gateways may be gone for good. Ports that are reserved for the time after a restore would not help, because a tenant may name any port. An unnamed one is chosen at random.
 

@@ -260,7 +260,7 @@ func NewPortQuarantine(use *ovgatev1.ReleasedPort, quarantine time.Duration) Mut
 		if service := proto.CloneOf(transaction.publications.byPort[use.Port]); service != nil {
 			// An older version publishes without the time of the previous use, also after a full quarantine.
 			if service.Publication.PreviousUseUnixMs == 0 && time.Since(time.UnixMilli(use.LastUseUnixMs)) >= quarantine {
-				service.Publication.PreviousUseUnixMs = use.LastUseUnixMs
+				service.Publication.PreviousUseUnixMs = time.Now().Add(-quarantine).UnixMilli() // Another gateway may have a later use.
 			} else {
 				service.Publication = nil
 			}

@@ -86,3 +86,16 @@ func TestExpiredUseUnpublishesNoServiceOfAnOlderVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredUsesOfTwoGatewaysUnpublishNoServiceOfAnOlderVersion(t *testing.T) {
+	transaction := newTenantTransaction(t, "10.0.0.0/24")
+	_, err := transaction.setPublication(&ovgatev1.Service{Name: "new", Tenant: "red", Overlay: "net"}, &ovgatev1.Publication{PublicPort: 100})
+	requireCode(t, "publish", err, success)
+	for _, age := range []time.Duration{3 * time.Hour, 2 * time.Hour, time.Minute} {
+		use := &ovgatev1.ReleasedPort{Port: 100, Tenant: "red", Service: "old", LastUseUnixMs: time.Now().Add(-age).UnixMilli()}
+		requireCode(t, "report", transaction.Apply(NewPortQuarantine(use, time.Hour)), success)
+		if isPublished, expected := transaction.publications.byPort[100] != nil, age > time.Hour; isPublished != expected {
+			t.Errorf("after a use of age %v, published is %t, expected %t", age, isPublished, expected)
+		}
+	}
+}
