@@ -16,6 +16,8 @@ A node with an external etcd has no data directory, and keeps `pending-audit` be
 
 **Queued records** of tickets, sessions and `DeleteSession` were all lost at a kill or an exit behind a blocked reader. A goroutine now copies the queue to a locked file beside the credentials once a record has waited 100 ms, and the node's next process logs it. A reader that keeps up causes no disk write. A kill can repeat the records of the last 100 ms.
 
+The independent test of the control plane found that a write's record was then replayed from both files, and once more after each restart. Its file in `pending-audit` is now removed as soon as the spool has the record (`TestSpooledRecordNeedsNoOtherCopy`).
+
 **Left.** The records of the last 200 ms. Saving them first would let a slow disk stop new sessions, which the log promises not to do. A file on tmpfs would not block, but no daemon has a directory there that outlasts it.
 
 **Tests.** `TestAuditRecordsBehindABlockedLogOutlastAKill`, `TestSpoolHasExactlyTheQueuedRecords`, `TestWriteOfADisconnectedClientIsAudited`, `TestWriteOfAKilledControlNodeIsAudited`, `TestWriteOfAKilledNodeWithAnExternalStoreIsAudited`.

@@ -98,19 +98,24 @@ func (writer *Writer) writeRecords() {
 		if err != nil {
 			writer.lostCount++
 		}
-		for len(writer.callbacks) > 0 && writer.callbacks[0].dueCount <= writer.handledCount {
-			run := writer.callbacks[0].run
-			writer.callbacks = writer.callbacks[1:]
-			writer.mutex.Unlock()
-			run()
-			writer.mutex.Lock()
-		}
+		writer.runCallbacks(writer.handledCount)
 	}
 	close(writer.drained)
 	writer.drained = nil
 }
 
-// RunAfterOutput calls run when the records so far have left the queue. Flush waits for that too.
+// runCallbacks runs those that wait for at most the first recordCount records. The caller holds the mutex, which is released during each call.
+func (writer *Writer) runCallbacks(recordCount uint64) {
+	for len(writer.callbacks) > 0 && writer.callbacks[0].dueCount <= recordCount {
+		run := writer.callbacks[0].run
+		writer.callbacks = writer.callbacks[1:]
+		writer.mutex.Unlock()
+		run()
+		writer.mutex.Lock()
+	}
+}
+
+// RunAfterOutput calls run when the records so far have left the queue or are in the spool. Flush waits for that too.
 func (writer *Writer) RunAfterOutput(run func()) {
 	writer.mutex.Lock()
 	isQueued := writer.handledCount < writer.addedCount

@@ -131,6 +131,9 @@ func (saved *spool) updateFile() {
 	}
 	saved.size, saved.addedCount = size, addedCount
 	saved.writeHeader(size - queuedSize)
+	saved.writer.mutex.Lock()
+	defer saved.writer.mutex.Unlock()
+	saved.writer.runCallbacks(addedCount)
 }
 
 func (saved *spool) createFile() bool {

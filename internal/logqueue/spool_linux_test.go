@@ -60,3 +60,15 @@ func TestSpoolHasExactlyTheQueuedRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestSpooledRecordNeedsNoOtherCopy(t *testing.T) {
+	for directory, isWritable := range map[string]bool{t.TempDir(): true, t.TempDir() + "/missing": false} {
+		saved := &spool{writer: New(make(blockingOutput)), directory: directory}
+		_, _ = io.WriteString(saved.writer, "record\n")
+		hasRun := false
+		saved.writer.RunAfterOutput(func() { hasRun = true })
+		if saved.updateFile(); hasRun != isWritable {
+			t.Errorf("with the spool in %s, the callback has run: %t, expected %t", directory, hasRun, isWritable)
+		}
+	}
+}

@@ -32,7 +32,7 @@ type Log struct {
 	Logger *slog.Logger
 	// Directory holds the records that may be committed and have not reached the output.
 	Directory string
-	// RunAfterOutput calls its argument when the records of Logger so far have reached the output.
+	// RunAfterOutput calls its argument when the records of Logger so far have reached the output or its spool.
 	RunAfterOutput func(func())
 
 	// hasSaveFailed limits a read-only Directory to one warning.
