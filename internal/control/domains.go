@@ -38,6 +38,7 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 		if replaced = transaction.DeleteReplacedVM(claim); replaced != nil {
 			return describeLostRun(transaction, host, replaced), nil
 		}
+		transaction.RecordRunTime(host, request)
 		previousCount, _ := transaction.Size()
 		vm, err = transaction.ReportDomain(host, request)
 		if writeCount, _ := transaction.Size(); vm == nil || writeCount == previousCount {

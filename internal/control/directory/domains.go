@@ -80,8 +80,7 @@ func (transaction *Transaction) ReportDomain(host string, report *ovgatev1.Repor
 		vm = transaction.replaceVMID(vm, id)
 	}
 	vm = proto.CloneOf(vm)
-	// The time orders the runs of a VM, also if the clocks of the control nodes differ.
-	setRun(vm, report.RunId, max(time.Now().UnixMilli(), vm.RunAcceptedUnixMs+1))
+	setCurrentRun(vm, report.RunId)
 	if vm.Location.State != ovgatev1.State_STATE_UNSPECIFIED {
 		transaction.setVM(vm)
 		return vm, nil

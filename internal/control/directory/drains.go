@@ -54,7 +54,6 @@ func (transaction *Transaction) ReconcileDrain(name string, report *ovgatev1.Rep
 // was meant for the sessions of an earlier time.
 func (transaction *Transaction) RecordRestore(now time.Time) error {
 	transaction.setRecord(restoreKey, &ovgatev1.Record{Body: &ovgatev1.Record_RestoredUnixUs{RestoredUnixUs: now.UnixMicro()}})
-	transaction.setRestoredRunTimes()
 	for name, drain := range maps.Clone(transaction.Drains) {
 		if err := transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: drain.Draining, DecidedUnixUs: now.UnixMicro()}); err != nil {
 			return err

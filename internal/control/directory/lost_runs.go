@@ -52,7 +52,10 @@ func (transaction *Transaction) StopLostRun(claim model.Claim) *ovgatev1.StoredV
 func (transaction *Transaction) applyStop(vm *ovgatev1.StoredVM, receipt *ovgatev1.StopReceipt) {
 	if !transaction.deleteIfReplaced(vm, receipt.DomainHash) {
 		stopped := proto.CloneOf(vm)
-		setRun(stopped, receipt.RunId, receipt.RunAcceptedUnixMs)
+		// Otherwise receipt names the run of vm, and may have the time of an earlier one.
+		if hasRunTime(vm) {
+			setRun(stopped, receipt.RunId, receipt.RunAcceptedUnixMs)
+		}
 		transaction.stopVM(stopped, receipt.StoppedOn)
 	}
 }

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"bytes"
-	"maps"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +11,7 @@ import (
 
 // The time of a run's acceptance tells whether a signed statement about a domain is newer than its
 // record, as after a rollback of the store. An older control node accepts runs without that time.
+// Such a run may follow any receipt or placement, so it never counts as lost.
 
 // setRun modifies vm, which must be a copy. The time never decreases.
 func setRun(vm *ovgatev1.StoredVM, runID []byte, acceptedUnixMs int64) {
@@ -21,19 +22,19 @@ func hasRunTime(vm *ovgatev1.StoredVM) bool {
 	return vm.RunAcceptedUnixMs != 0 && bytes.Equal(vm.TimedRunId, vm.RunId)
 }
 
-// setRunTime gives the run of vm a lower bound as its time.
-func (transaction *Transaction) setRunTime(vm *ovgatev1.StoredVM, acceptedUnixMs int64) {
-	vm = proto.CloneOf(vm)
-	setRun(vm, vm.RunId, acceptedUnixMs)
-	transaction.setVM(vm)
+// setCurrentRun is setRun with the current time. It orders the runs of vm also if the clocks of the control nodes differ.
+func setCurrentRun(vm *ovgatev1.StoredVM, runID []byte) {
+	setRun(vm, runID, max(time.Now().UnixMilli(), vm.RunAcceptedUnixMs+1))
 }
 
-// setRestoredRunTimes lets the runs of a backup that have no time precede every later one.
-func (transaction *Transaction) setRestoredRunTimes() {
-	for _, vm := range maps.Clone(transaction.vmsByProviderID) {
-		if !hasRunTime(vm) {
-			transaction.setRunTime(vm, 1)
-		}
+// RecordRunTime gives the current time to a run that has none, if report shows that it is still active on its
+// owner. It makes at most one write, after which ReportDomain makes none.
+func (transaction *Transaction) RecordRunTime(host string, report *ovgatev1.ReportDomainRequest) {
+	vm := transaction.findProviderVM(report.ProviderId)
+	if vm.GetRunId() != nil && !hasRunTime(vm) && bytes.Equal(vm.RunId, report.RunId) && vm.Location.Host == host {
+		vm = proto.CloneOf(vm)
+		setCurrentRun(vm, vm.RunId)
+		transaction.setVM(vm)
 	}
 }
 

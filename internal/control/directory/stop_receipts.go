@@ -35,9 +35,6 @@ func (transaction *Transaction) RepeatStop(receipt *ovgatev1.StopReceipt) (*ovga
 	}
 	hasSameRun := bytes.Equal(vm.RunId, receipt.RunId) && bytes.Equal(vm.Location.VmId, receipt.VmId)
 	if !hasSameRun && !transaction.hasLostRun(vm, receipt.RunAcceptedUnixMs) {
-		if vm.RunId != nil && !hasRunTime(vm) {
-			transaction.setRunTime(vm, receipt.RunAcceptedUnixMs) // A backup must keep this order.
-		}
 		return nil, nil
 	}
 	transaction.applyStop(vm, receipt)
