@@ -17,6 +17,13 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 	if err := requirePeerRole(ctx, ovgatev1.Role_ROLE_HOST); err != nil {
 		return nil, err
 	}
+	if request.StopReceipt != nil {
+		// Once the run is accepted, the receipt no longer shows that the record is outdated.
+		_, err := service.RepeatStop(ctx, &ovgatev1.RepeatStopRequest{Receipt: request.StopReceipt})
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeInvalidArgument && code != connect.CodeFailedPrecondition {
+			return nil, err
+		}
+	}
 	host := getPeer(ctx).Name
 	var claim model.Claim
 	var departed model.VMID

@@ -58,7 +58,7 @@ func (receipts *stopReceipts) scheduleRepeat() {
 	receipts.signal.Notify()
 }
 
-// run saves and repeats receipts until ctx ends. No other goroutine uses the files.
+// run saves and repeats receipts until ctx ends. No other goroutine modifies the files.
 func (receipts *stopReceipts) run(ctx context.Context, controls *feed.Client) {
 	defer receipts.saveReceipts()
 	for retryAt := (time.Time{}); receipts.signal.WaitUntil(ctx, retryAt); {
@@ -93,7 +93,26 @@ func (receipts *stopReceipts) saveReceipt(signed *ovgatev1.Signed) error {
 	if err := errors.Join(err, proto.Unmarshal(signed.Payload, receipt)); err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(filepath.Join(receipts.directory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(receipt.ProviderId)))), content, 0o600)
+	return atomicfile.WriteBytes(receipts.getPath(receipt.ProviderId), content, 0o600)
+}
+
+func (receipts *stopReceipts) getPath(providerID string) string {
+	return filepath.Join(receipts.directory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(providerID))))
+}
+
+func readReceipt(path string) (*ovgatev1.Signed, error) {
+	signed := &ovgatev1.Signed{}
+	content, err := os.ReadFile(path)
+	if err := errors.Join(err, proto.Unmarshal(content, signed)); err != nil {
+		return nil, err
+	}
+	return signed, nil
+}
+
+// findReceipt returns the saved receipt of the domain with providerID, or nil.
+func (receipts *stopReceipts) findReceipt(providerID string) *ovgatev1.Signed {
+	signed, _ := readReceipt(receipts.getPath(providerID)) // repeatStops logs an unreadable file.
+	return signed
 }
 
 // repeatStops sends every receipt, and removes those that are invalid or whose VM is not registered.
@@ -103,9 +122,9 @@ func (receipts *stopReceipts) repeatStops(ctx context.Context, controls *feed.Cl
 		receipts.logger.Warn("stop receipts not listed", "error", err)
 	}
 	for _, entry := range entries {
-		path, signed := filepath.Join(receipts.directory, entry.Name()), &ovgatev1.Signed{}
-		content, err := os.ReadFile(path)
-		if err := errors.Join(err, proto.Unmarshal(content, signed)); err != nil {
+		path := filepath.Join(receipts.directory, entry.Name())
+		signed, err := readReceipt(path)
+		if err != nil {
 			receipts.logger.Warn("stop receipt ignored", "path", path, "error", err)
 			continue
 		}

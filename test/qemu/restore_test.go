@@ -2,7 +2,10 @@ package qemu
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +22,7 @@ func TestLibvirtRestores(t *testing.T) {
 		{"repeated import", s.testRepeatedImport},
 		{"lost stop", s.testLostStop},
 		{"lost import for another tenant", s.testLostTenantChange},
+		{"start while a later import is lost", s.testStartDuringLostTenantChange},
 	})
 }
 
@@ -101,9 +105,44 @@ func (s *libvirtScenario) testLostTenantChange(t *testing.T) {
 	s.current.runVirsh(t, "destroy", domainName)
 	s.current.waitForListing(t, "stopped")
 	s.runOvgate(t, "vm", "delete", "web-1")
+	s.current.runVirsh(t, "start", domainName)
+	s.importForSecondTenant(t)
+	s.restoreStore(t, "acme.backup")
+	s.requireNoFormerTenant(t)
+}
+
+// testStartDuringLostTenantChange follows testLostTenantChange, whose backup it uses.
+func (s *libvirtScenario) testStartDuringLostTenantChange(t *testing.T) {
+	s.importForSecondTenant(t)
+	receiptDirectory := filepath.Join(s.current.getPath(""), "stops.v1")
+	receiptPattern := filepath.Join(receiptDirectory, strings.Repeat("[0-9a-f]", 32))
+	paths, err := filepath.Glob(receiptPattern)
+	requireNoError(t, err)
+	for _, path := range paths {
+		requireNoError(t, os.Remove(path))
+	}
+	s.current.runVirsh(t, "destroy", domainName)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if paths, _ := filepath.Glob(receiptPattern); len(paths) == 0 {
+			return fmt.Errorf("no receipt matches %s", receiptPattern)
+		}
+		return nil
+	})
+	// A FIFO that sorts first blocks the repetition of the receipts, so the report of the start precedes it.
+	fifoPath := filepath.Join(receiptDirectory, "0")
+	requireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	fifo, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
+	requireNoError(t, err)
+	defer fifo.Close()
+	defer os.Remove(fifoPath)
+	s.restoreStore(t, "acme.backup")
+	s.current.runVirsh(t, "start", domainName)
+	s.requireNoFormerTenant(t)
+}
+
+func (s *libvirtScenario) importForSecondTenant(t *testing.T) {
 	s.runOvgate(t, "tenant", "create", "beta")
 	s.runOvgate(t, "overlay", "create", "other", "--tenant", "beta", "--cidr", "10.1.0.0/24")
-	s.current.runVirsh(t, "start", domainName)
 	command := s.newOvgateCommand("vm", "import", "-", "--tenant", "beta")
 	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host\n%s,web-1,other,%s,%s\n", domainUUID, guestAddress, s.current.name))
 	requireSuccess(t, command)
@@ -117,7 +156,9 @@ func (s *libvirtScenario) testLostTenantChange(t *testing.T) {
 			return nil
 		})
 	}
-	s.restoreStore(t, "acme.backup")
+}
+
+func (s *libvirtScenario) requireNoFormerTenant(t *testing.T) {
 	s.current.waitForProblem(t, "ovgate vm import")
 	if listing := s.runOvgate(t, "vm", "list"); strings.Contains(listing, "acme") {
 		t.Fatalf("the domain belongs to its former tenant:\n%s", listing)

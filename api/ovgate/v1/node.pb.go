@@ -864,7 +864,9 @@ type ReportDomainRequest struct {
 	// Set, with only provider_id and confirms_stop, by the source of a migration that no destination has claimed.
 	Departure *DomainDeparture `protobuf:"bytes,7,opt,name=departure,proto3" json:"departure,omitempty"`
 	// The time since the start of the domain's QEMU process, or 0 if it is not known.
-	ProcessAgeMs  int64 `protobuf:"varint,8,opt,name=process_age_ms,json=processAgeMs,proto3" json:"process_age_ms,omitempty"`
+	ProcessAgeMs int64 `protobuf:"varint,8,opt,name=process_age_ms,json=processAgeMs,proto3" json:"process_age_ms,omitempty"`
+	// For a run without vm_id: the domain's last ReportStopResponse.receipt on this host, which is applied first.
+	StopReceipt   *Signed `protobuf:"bytes,9,opt,name=stop_receipt,json=stopReceipt,proto3" json:"stop_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *ReportDomainRequest) GetProcessAgeMs() int64 {
 		return x.ProcessAgeMs
 	}
 	return 0
+}
+
+func (x *ReportDomainRequest) GetStopReceipt() *Signed {
+	if x != nil {
+		return x.StopReceipt
+	}
+	return nil
 }
 
 // DomainDeparture is an owner's statement that the guest has left for a host that it cannot name.
@@ -1731,7 +1740,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xb0\x02\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xe6\x02\n" +
 	"\x13ReportDomainRequest\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x15\n" +
@@ -1741,7 +1750,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\x12#\n" +
 	"\rconfirms_stop\x18\x06 \x01(\bR\fconfirmsStop\x128\n" +
 	"\tdeparture\x18\a \x01(\v2\x1a.ovgate.v1.DomainDepartureR\tdeparture\x12$\n" +
-	"\x0eprocess_age_ms\x18\b \x01(\x03R\fprocessAgeMs\"d\n" +
+	"\x0eprocess_age_ms\x18\b \x01(\x03R\fprocessAgeMs\x124\n" +
+	"\fstop_receipt\x18\t \x01(\v2\x11.ovgate.v1.SignedR\vstopReceipt\"d\n" +
 	"\x0fDomainDeparture\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12%\n" +
 	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\x12\x15\n" +
@@ -1862,45 +1872,46 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	29, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
 	30, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
 	13, // 11: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	31, // 12: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	30, // 13: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	11, // 14: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	29, // 15: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
-	29, // 16: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
-	30, // 17: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	29, // 18: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	29, // 19: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 20: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 21: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 22: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	10, // 23: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	12, // 24: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	15, // 25: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	18, // 26: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
-	20, // 27: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	22, // 28: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	24, // 29: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	32, // 30: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	33, // 31: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	26, // 32: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 33: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 34: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 35: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	11, // 36: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	14, // 37: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	16, // 38: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	19, // 39: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
-	21, // 40: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	23, // 41: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	25, // 42: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	34, // 43: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	35, // 44: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	27, // 45: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	29, // 12: ovgate.v1.ReportDomainRequest.stop_receipt:type_name -> ovgate.v1.Signed
+	31, // 13: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	30, // 14: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	11, // 15: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	29, // 16: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
+	29, // 17: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
+	30, // 18: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	29, // 19: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	29, // 20: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 21: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 22: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 23: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	10, // 24: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	12, // 25: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	15, // 26: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	18, // 27: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
+	20, // 28: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	22, // 29: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	24, // 30: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	32, // 31: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	33, // 32: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	26, // 33: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 34: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 35: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 36: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	11, // 37: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	14, // 38: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	16, // 39: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	19, // 40: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
+	21, // 41: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	23, // 42: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	25, // 43: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	34, // 44: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	35, // 45: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	27, // 46: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }

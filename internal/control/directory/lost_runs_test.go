@@ -85,3 +85,15 @@ func TestKnownBugRestoreReturnsAnUnstartedDomainToItsFormerTenant(t *testing.T) 
 		t.Errorf("the domain starts for tenant %q: remove this test and the known issue", tenant)
 	}
 }
+
+// A fix refuses the start or makes the receipt delete the record. Update the known issue then.
+func TestKnownBugStartBeforeAnotherHostsReceiptKeepsTheFormerTenant(t *testing.T) {
+	test, run := newLostRunTest(t)
+	run.record.Tenant = "other"
+	later := domainTest{t, test.transaction.Begin()}
+	later.transaction.setVM(run.record)
+	receipt := later.runAndStop("b", 2)
+	later.transaction.Rollback()
+	test.reportDomain("a", newRunReport(3))
+	test.repeatStop(receipt, false)
+}

@@ -20,7 +20,7 @@ func (state *State) FindStopReceipt(host string, id model.VMID) *ovgatev1.StopRe
 	if vm.GetRunId() == nil || vm.StoppedOn != host {
 		return nil
 	}
-	return &ovgatev1.StopReceipt{ProviderId: vm.ProviderId, VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host, DomainHash: hashDomain(vm)}
+	return &ovgatev1.StopReceipt{ProviderId: normalizeProviderID(vm.ProviderId), VmId: id[:], RunId: vm.RunId, RunAcceptedUnixMs: vm.RunAcceptedUnixMs, StoppedOn: host, DomainHash: hashDomain(vm)}
 }
 
 // RepeatStop stops the VM of a verified receipt if the store has that run as the current one, or
