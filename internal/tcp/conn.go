@@ -117,7 +117,7 @@ func (c *Conn) Pause(now time.Duration) {
 func (c *Conn) Resume(now time.Duration) {
 	c.Pause(now)
 	c.isPaused = false
-	c.write.pausedTime += now - c.pausedAt
+	c.write.baseDelay += now - c.pausedAt
 	isPreloaded := now < c.preloadEnd && len(c.send.flights) > 0
 	if isPreloaded {
 		c.send.handlePreloadDelivery(now)

@@ -21,8 +21,9 @@ type guestWrite struct {
 	// acknowledgment and timestamp are those of the guest's last segment with new data.
 	acknowledgment seqnum.Value
 	timestamp      uint32
-	// pausedTime is the length of the announced pauses since that segment, in which the guest's clock may have stopped.
-	pausedTime time.Duration
+	// baseDelay is the result of getRelativeDelay for a segment that has not waited. A probe's answer measures it.
+	// Each announced pause adds its length, because the guest's clock may have stopped.
+	baseDelay time.Duration
 	// hasPartialAck means that the write has continued after an ACK for a part of it.
 	hasPartialAck bool
 	// hasFilledWindow means that the last segment left no room for a full one.
@@ -55,7 +56,7 @@ func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Val
 	}
 	w.hasPartialAck = w.start.LessThan(receive.acknowledged)
 	w.acknowledgment = in.acknowledgment
-	w.timestamp, w.pausedTime = in.timestamp, 0
+	w.timestamp, w.baseDelay = in.timestamp, 0
 
 	end := in.getPayloadEnd()
 	w.hasFilledWindow = int32(edge-end) < int32(w.mss)

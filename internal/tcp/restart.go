@@ -72,6 +72,8 @@ const (
 type restart struct {
 	phase        restartPhase
 	attemptCount uint8
+	// isEchoOnly means that the ACK only waits for a current timestamp. No repair follows, and so no ICMP error.
+	isEchoOnly bool
 	// isDue asks for advanceRestart. RunTimers sets it at deadline, unless that is 0.
 	isDue    bool
 	deadline time.Duration
@@ -215,7 +217,7 @@ func (c *Conn) beginRestart() *restart {
 	} else {
 		r.requestCount = 0
 	}
-	c.restart.hasRecentFragment = false
+	c.restart.hasRecentFragment, c.restart.isEchoOnly = false, false
 	c.restart.enterPhase(restartProbing)
 	return c.restart
 }
@@ -288,12 +290,7 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	case len(in.payload) > 0 && r.phase != restartProbing:
 		r.hasRecentFragment = true
 	}
-	// During a repair, a duplicate is its own effect on a guest that has missed an ACK.
-	showsPause := (isNew || isDuplicate && c.restart == nil) && !c.isHoldingAck() && c.showsUnannouncedPause(in, isNew, now) && c.owner.GetMinTimeout() == 0
-	if showsPause {
-		c.beginRestart()
-		c.receive.isAckDue = true
-	}
+	showsPause := (isNew || isDuplicate) && c.detectOutage(in, isNew, now)
 	if c.isHoldingAck() {
 		// In an open run, new data may instead be the tail loss probe for earlier data whose ACK was lost.
 		mayBeLossProbe := c.write.isRunOpen(next) && !c.write.hasFilledWindow && c.restart.idleTime < minGuestTimeout
@@ -308,16 +305,31 @@ func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	}
 }
 
-// showsUnannouncedPause reports whether in is the middle of a write that has timed out, or has waited in the host's queue.
-// The start of a write counts only after maxSampledDelay.
-func (c *Conn) showsUnannouncedPause(in *incoming, isNew bool, now time.Duration) bool {
-	next := c.receive.next
-	guestInterval := subtractTimestamps(in.timestamp, c.write.timestamp)
-	if isNew {
-		delay := now - c.receive.lastData - guestInterval
-		interruptsWrite := delay >= minGuestTimeout && c.write.isContinuedBy(next, in.acknowledgment)
-		return c.timestamps.isEnabled && (interruptsWrite || delay-c.write.pausedTime > maxSampledDelay)
+// detectOutage begins a restart if in, which is new data or else a duplicate, shows an outage. It reports whether it has.
+func (c *Conn) detectOutage(in *incoming, isNew bool, now time.Duration) bool {
+	// During a repair, a duplicate is its own effect on a guest that has missed an ACK.
+	mayBeginRepair := c.restart == nil || c.restart.isEchoOnly || (isNew && !c.isHoldingAck())
+	needsRepair := mayBeginRepair && c.showsUnannouncedPause(in, isNew, now)
+	needsEcho := isNew && c.restart == nil && c.timestamps.isEnabled && c.getRelativeDelay(in, now)-c.write.baseDelay > maxSampledDelay
+	if (!needsRepair && !needsEcho) || c.owner.GetMinTimeout() != 0 {
+		return false
 	}
+	c.beginRestart().isEchoOnly = !needsRepair
+	c.receive.isAckDue = true
+	return true
+}
+
+// getRelativeDelay returns how much longer in was in transit than the guest's last new data, according to its timestamp.
+func (c *Conn) getRelativeDelay(in *incoming, now time.Duration) time.Duration {
+	return now - c.receive.lastData - subtractTimestamps(in.timestamp, c.write.timestamp)
+}
+
+// showsUnannouncedPause reports whether in is the middle of a write that has timed out, or has waited in the host's queue.
+func (c *Conn) showsUnannouncedPause(in *incoming, isNew bool, now time.Duration) bool {
+	if isNew {
+		return c.timestamps.isEnabled && c.getRelativeDelay(in, now) >= minGuestTimeout && c.write.isContinuedBy(c.receive.next, in.acknowledgment)
+	}
+	guestInterval := subtractTimestamps(in.timestamp, c.write.timestamp)
 	return max(guestInterval, now-c.receive.lastData) >= minGuestTimeout && c.write.start.LessThan(in.sequence)
 }
 
@@ -400,6 +412,7 @@ func (c *Conn) checkAnswer(in *incoming, now time.Duration) {
 	r.isRevertDue = !c.timestamps.isEnabled
 	if c.timestamps.isEnabled {
 		r.elapsed = min(r.elapsed, subtractTimestamps(in.timestamp, r.dataTimestamp))
+		c.write.baseDelay = c.getRelativeDelay(in, now)
 	}
 }
 

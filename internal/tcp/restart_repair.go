@@ -19,6 +19,10 @@ func (c *Conn) advanceRestart(hasAllowance bool, now time.Duration) {
 	}
 	r.isDue = false
 	switch {
+	case r.phase == restartAnswered && r.isEchoOnly:
+		// The ACK covers new data, so it ends the guest's backoff, and the guest retransmits any lost data by itself.
+		r.guestNext = c.receive.next
+		c.releaseAck(0, now)
 	case r.phase == restartAnswered:
 		if window, isChosen := c.chooseWindow(now); isChosen {
 			c.releaseAck(window, now)
