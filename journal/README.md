@@ -98,6 +98,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-abort-of-a-return-migration.md](bug-abort-of-a-return-migration.md) | An aborted migration to the previous host hung without a control plane |
 | [bug-abort-refused-after-cancel.md](bug-abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
 | [bug-aborted-socket-takes-datagrams.md](bug-aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
+| [bug-agent-needs-more-capabilities.md](bug-agent-needs-more-capabilities.md) | An agent with the documented capabilities of 4926c63 attached no guest |
 | [bug-alias-check-ignores-command-line.md](bug-alias-check-ignores-command-line.md) | The alias check overrode a `HostName` that names no VM |
 | [bug-assumed-lost-member-runs.md](bug-assumed-lost-member-runs.md) | A member that was assumed lost kept running |
 | [bug-attach-ignores-its-device.md](bug-attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
@@ -121,12 +122,16 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-connection-after-qemu-offer.md](bug-connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
 | [bug-control-path-too-long.md](bug-control-path-too-long.md) | The scoped `ControlPath` could be too long |
 | [bug-cookie-request-repeats.md](bug-cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
+| [bug-copied-hint-takes-handshakes.md](bug-copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
+| [bug-cut-off-gateway-keeps-publication.md](bug-cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients (open) |
 | [bug-damaged-record-ignored.md](bug-damaged-record-ignored.md) | A record that did not decode was ignored |
 | [bug-damaged-replica-spreads.md](bug-damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
 | [bug-damaged-revision-changes-outcome.md](bug-damaged-revision-changes-outcome.md) | A damaged revision made one member skip a confirmed write |
+| [bug-dead-gateways-stored-again.md](bug-dead-gateways-stored-again.md) | Dead gateways were stored again after their retention |
 | [bug-dead-incarnation-offered.md](bug-dead-incarnation-offered.md) | Brokers offered an incarnation that had a verdict |
 | [bug-dead-name-server.md](bug-dead-name-server.md) | A slow or dead name server stopped dials and resets |
 | [bug-delayed-confirmation-condemns-gateway.md](bug-delayed-confirmation-condemns-gateway.md) | A delayed confirmation caused a verdict on a healthy gateway |
+| [bug-delete-misses-stopping-domain.md](bug-delete-misses-stopping-domain.md) | `vm delete` exited with 0 and kept the VM |
 | [bug-deleted-session-stays-open.md](bug-deleted-session-stays-open.md) | A deleted session stayed open for a slow reader |
 | [bug-deleted-token-still-writes.md](bug-deleted-token-still-writes.md) | A deleted token still wrote |
 | [bug-deletion-after-unused-offer.md](bug-deletion-after-unused-offer.md) | After an unused offer, both hosts refused to delete a VM |
@@ -144,7 +149,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-early-data-blames-gateway.md](bug-early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
 | [bug-early-host-timeout.md](bug-early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
 | [bug-empty-and-octal-flags.md](bug-empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
-| [bug-end-after-unsaved-arrival.md](bug-end-after-unsaved-arrival.md) | A domain's end is missed after an unsaved arrival |
+| [bug-end-after-unsaved-arrival.md](bug-end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [bug-ended-port-quarantine-repeats.md](bug-ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
 | [bug-external-restore-unnoticed.md](bug-external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
 | [bug-failed-start-closes-public-ports.md](bug-failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
@@ -159,6 +164,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-forward-dropped-complete-upload.md](bug-forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
 | [bug-forward-handles-ignored-sigint.md](bug-forward-handles-ignored-sigint.md) | `forward` handled an ignored SIGINT |
 | [bug-forward-keeps-brokers.md](bug-forward-keeps-brokers.md) | A running `forward` kept the previous brokers |
+| [bug-forward-keeps-closed-session.md](bug-forward-keeps-closed-session.md) | `forward` keeps the session of a closed program |
 | [bug-forward-lost-late-reply.md](bug-forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
 | [bug-freeze-before-a-write.md](bug-freeze-before-a-write.md) | An agent that was frozen before a write could give a batch to the next VM |
 | [bug-frozen-agent-and-reused-tap-device.md](bug-frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
@@ -169,11 +175,13 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-guest-flood.md](bug-guest-flood.md) | Guests without a session stalled other tenants |
 | [bug-guest-fragmentation-needed.md](bug-guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
 | [bug-handoff-without-epoch.md](bug-handoff-without-epoch.md) | Pause returned a handoff with epoch 0 |
+| [bug-handshake-after-one-way-cut.md](bug-handshake-after-one-way-cut.md) | A handshake waited for gVisor's next SYN-ACK |
 | [bug-health-checks-use-up-ports.md](bug-health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
 | [bug-held-datagrams-after-wrap.md](bug-held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
 | [bug-host-removal-test-counts-both-directions.md](bug-host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [bug-hung-neighbors-stall-migration.md](bug-hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
 | [bug-icmp-errors-reach-the-application.md](bug-icmp-errors-reach-the-application.md) | The repair's ICMP errors fail a socket with IP_RECVERR |
+| [bug-idle-domain-listed-as-running.md](bug-idle-domain-listed-as-running.md) | An idle domain was listed as running after a restore |
 | [bug-import-after-deletion.md](bug-import-after-deletion.md) | A domain that was imported again stayed unreachable for 5 minutes |
 | [bug-import-before-renumbering.md](bug-import-before-renumbering.md) | A VM was unreachable if its host's endpoint changed between its import and its start |
 | [bug-import-revives-deleted-id.md](bug-import-revives-deleted-id.md) | An import revives a deleted VM's ID after an hour |
@@ -182,7 +190,9 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-interrupted-ca-steps.md](bug-interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
 | [bug-invalid-certificate-escapes-removal.md](bug-invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
 | [bug-keepalive-after-half-close.md](bug-keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
+| [bug-kernel-ends-sessions.md](bug-kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
 | [bug-key-exchange-without-slot.md](bug-key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
+| [bug-kill-crashes-libvirtd.md](bug-kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
 | [bug-large-log-blocks-copies.md](bug-large-log-blocks-copies.md) | No member could copy a replica with a large log |
 | [bug-last-bytes-on-persistent-device.md](bug-last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
 | [bug-last-message-before-abort.md](bug-last-message-before-abort.md) | `forward` lost the last message before a local RST |
@@ -201,15 +211,20 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-longer-route-with-smaller-mtu.md](bug-longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
 | [bug-lost-external-store.md](bug-lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
 | [bug-member-blocks-token-deletion.md](bug-member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
+| [bug-message-lost-before-local-reset.md](bug-message-lost-before-local-reset.md) | `forward` lost the message before a local reset |
 | [bug-migration-after-missed-placement.md](bug-migration-after-missed-placement.md) | A migration right after a placement stranded the VM |
 | [bug-missed-end-of-a-domain.md](bug-missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
+| [bug-move-without-grants.md](bug-move-without-grants.md) | A move was unprovable after a restart of every node |
 | [bug-new-bridge-floods-session-bytes.md](bug-new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
 | [bug-offer-key-in-xml.md](bug-offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
 | [bug-offline-during-ca-replacement.md](bug-offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
 | [bug-old-definition-and-agent-outage.md](bug-old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
+| [bug-old-disk-repeats-deletion.md](bug-old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
 | [bug-one-way-cut-from-backups.md](bug-one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
 | [bug-operator-request-exhausts-memory.md](bug-operator-request-exhausts-memory.md) | An operator's request could exhaust a control node's memory |
+| [bug-operator-token-ignores-tenant.md](bug-operator-token-ignores-tenant.md) | `token create --tenant` gave a token for the whole fleet |
 | [bug-other-process-gets-grant.md](bug-other-process-gets-grant.md) | A refused attachment got a grant |
+| [bug-outage-inflates-guest-timeout.md](bug-outage-inflates-guest-timeout.md) | An agent's outage inflated a guest's timeout |
 | [bug-paced-backlog-after-migration.md](bug-paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
 | [bug-partial-tenant-deletion-unavailable.md](bug-partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
 | [bug-paused-guest-disowned.md](bug-paused-guest-disowned.md) | The status called a paused guest missing |
@@ -230,6 +245,8 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-published-upload-lost-after-close.md](bug-published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
 | [bug-reboot-safe-without-libvirt.md](bug-reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [bug-reboot-waits-for-suspended-vm.md](bug-reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
+| [bug-receipt-deletes-running-vm.md](bug-receipt-deletes-running-vm.md) | An old stop receipt deleted a running VM |
+| [bug-receipt-stops-later-run.md](bug-receipt-stops-later-run.md) | Stop receipts stopped a later run, or were not applied |
 | [bug-recorder-stalls.md](bug-recorder-stalls.md) | The independent check counted its own delays as stalls |
 | [bug-records-displace-connections.md](bug-records-displace-connections.md) | The agent's records of ended connections displaced the live ones |
 | [bug-recovery-after-missed-placement.md](bug-recovery-after-missed-placement.md) | A restated pause refused the hypervisor's recovery |
@@ -251,21 +268,25 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-repeated-syn.md](bug-repeated-syn.md) | With delay, handshakes with a busy listener hung or lost their options |
 | [bug-replaced-file-changes-owner.md](bug-replaced-file-changes-owner.md) | A replaced file changed its owner |
 | [bug-replaced-ingress-range.md](bug-replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
+| [bug-replaced-member-has-no-gateways.md](bug-replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
 | [bug-reset-after-a-local-handshake.md](bug-reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
 | [bug-reset-from-a-middlebox.md](bug-reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
 | [bug-restore-ends-first-run.md](bug-restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
 | [bug-restore-keeps-vm-deleted.md](bug-restore-keeps-vm-deleted.md) | A restore did not undo `vm delete` |
 | [bug-restore-loses-domain-changes.md](bug-restore-loses-domain-changes.md) | A restore lost a libvirt domain's stop |
 | [bug-restore-on-a-new-machine.md](bug-restore-on-a-new-machine.md) | A restored store did not start on a new machine |
+| [bug-restore-panics-on-full-disk.md](bug-restore-panics-on-full-disk.md) | `ovgated restore` panicked on a full disk |
 | [bug-restore-readmits-removed-nodes.md](bug-restore-readmits-removed-nodes.md) | A restore on new machines readmitted removed nodes |
 | [bug-restore-reallocates-addresses.md](bug-restore-reallocates-addresses.md) | A restore allocated a running VM's VNI and address again |
 | [bug-restore-reassigns-public-port.md](bug-restore-reassigns-public-port.md) | A restore gave a public port to its former tenant |
 | [bug-restore-resets-libvirt-sessions.md](bug-restore-resets-libvirt-sessions.md) | A restore reset the sessions of running libvirt domains |
+| [bug-restore-returns-domain-to-former-tenant.md](bug-restore-returns-domain-to-former-tenant.md) | A restore gave a domain to its former tenant |
 | [bug-restore-skips-ingress-quarantine.md](bug-restore-skips-ingress-quarantine.md) | A restore skipped an ingress address's quarantine |
 | [bug-resume-on-deleted-vms-device.md](bug-resume-on-deleted-vms-device.md) | Resume refused the device of a deleted VM |
 | [bug-resumed-witness-delays-reset.md](bug-resumed-witness-delays-reset.md) | One witness's freeze delayed resets beyond 5 s |
 | [bug-retired-ca-stays-trusted.md](bug-retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
 | [bug-reused-tap-device.md](bug-reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
+| [bug-revoked-offer-needs-source.md](bug-revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
 | [bug-saturated-link-stalls.md](bug-saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
 | [bug-second-client-timeout.md](bug-second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
 | [bug-second-descriptor-on-api-connection.md](bug-second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
@@ -276,10 +297,12 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-sighup-ends-daemon.md](bug-sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [bug-signal-false-eof.md](bug-signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
 | [bug-slow-disk-stalls-migration.md](bug-slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
+| [bug-slow-guest-outlasts-tickles.md](bug-slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
 | [bug-ssh-alias-shared-connection.md](bug-ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
 | [bug-ssh-alias-with-suffix.md](bug-ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [bug-ssh-block-changes-other-hosts.md](bug-ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
 | [bug-ssh-block-overrides-proxy.md](bug-ssh-block-overrides-proxy.md) | The ssh block ran a command in another tenant's VM |
+| [bug-ssh-host-name-shares-connection.md](bug-ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
 | [bug-stale-entry-drops-syns.md](bug-stale-entry-drops-syns.md) | A stale half-closed entry dropped every SYN on its port |
 | [bug-stall-after-two-agent-restarts.md](bug-stall-after-two-agent-restarts.md) | Sessions stalled once after two restarts of an agent |
 | [bug-store-connections.md](bug-store-connections.md) | The store stayed down after an outage between its members |
@@ -290,15 +313,18 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-tenant-limits-weakened.md](bug-tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
 | [bug-tickles-of-hot-vm-late.md](bug-tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
 | [bug-tickles-restart-at-handoff.md](bug-tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
+| [bug-traffic-test-counts-connecting-session.md](bug-traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
 | [bug-udp-segment-refused.md](bug-udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [bug-unanswered-sessions-throttle-a-vm.md](bug-unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
 | [bug-unreachable-public-address.md](bug-unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
 | [bug-unrepaired-tap-filters.md](bug-unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
+| [bug-unseen-migration-loses-connections.md](bug-unseen-migration-loses-connections.md) | A migration during an agent's restart lost the list of connections |
 | [bug-unused-spare-grant-lost.md](bug-unused-spare-grant-lost.md) | A domain that moved on before its spare grant was used became unreachable |
 | [bug-upload-after-guest-half-close.md](bug-upload-after-guest-half-close.md) | An upload after the guest's half-close was lost behind its firewall |
 | [bug-uuid-in-upper-case.md](bug-uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
 | [bug-void-grant-strands-guest.md](bug-void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
 | [bug-waiting-clients-take-capacity.md](bug-waiting-clients-take-capacity.md) | The clients of a filtered backend took all of a gateway's sessions |
+| [bug-watch-reads-damaged-record.md](bug-watch-reads-damaged-record.md) | A watch that was behind returned a damaged record |
 | [bug-window-probes-end-sessions.md](bug-window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
 | [bug-withheld-heartbeats.md](bug-withheld-heartbeats.md) | Withheld heartbeats ended a healthy session with a short client timeout |
 | [bug-write-without-audit-record.md](bug-write-without-audit-record.md) | A write committed without an audit record |
