@@ -193,6 +193,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-kernel-ends-sessions.md](bug-kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
 | [bug-key-exchange-without-slot.md](bug-key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
 | [bug-kill-crashes-libvirtd.md](bug-kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
+| [bug-large-listing-test-times-out.md](bug-large-listing-test-times-out.md) | The store's test of a large listing timed out |
 | [bug-large-log-blocks-copies.md](bug-large-log-blocks-copies.md) | No member could copy a replica with a large log |
 | [bug-last-bytes-on-persistent-device.md](bug-last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
 | [bug-last-message-before-abort.md](bug-last-message-before-abort.md) | `forward` lost the last message before a local RST |

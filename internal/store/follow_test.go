@@ -90,8 +90,8 @@ func putKey(t *testing.T, opened *store.Store, key, value string) (revision int6
 	return response.Header.Revision
 }
 
+// This test is not parallel: beside the clusters of the others, its large requests can exceed their timeouts.
 func TestFollowListsPagesThenWatches(t *testing.T) {
-	t.Parallel()
 	opened := storetest.Open(t)
 	for batch := range 101 {
 		operations := make([]clientv3.Op, 1000)
