@@ -426,6 +426,9 @@ func TestScripts(t *testing.T) {
 		"progress restarts the wait after a guest's RST": {
 			"plain connected guest-data queued-more guest-rst 9s queued 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
 		},
+		"a count that was too high at a guest's RST hides no progress": {
+			"plain connected guest-data queued guest-rst 9s queued-more 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
+		},
 		"a published client's RST waits 2 s for a running guest": {
 			"plain published connected data rst paused 1m running 1700ms => guest-data ClientReset", "300ms => guest-rst release:client_reset Closed",
 		},
