@@ -30,8 +30,8 @@ func (config *Config) StartLogSpool() {
 // FlushLog writes the queued log records, unless stderr is blocked.
 func FlushLog() { getLogQueue().Flush() }
 
-// RunAfterLogOutput calls run when the log records so far have left the queue.
-func RunAfterLogOutput(run func()) { getLogQueue().RunAfterOutput(run) }
+// GetLogQueue returns the queue of stderr.
+func GetLogQueue() *logqueue.Writer { return getLogQueue() }
 
 // GetLostLogRecordCount returns the number of log records that stderr did not take, as a metric's value.
 func GetLostLogRecordCount() float64 { return float64(getLogQueue().GetLostCount()) }

@@ -36,8 +36,8 @@ type Writer struct {
 	queuedSize int
 	// drained is nil unless a goroutine writes the records, which closes it when none is left.
 	drained chan struct{}
-	// unreportedCount is the part of lostCount that no record has stated yet.
-	handledCount, lostCount, unreportedCount uint64
+	// droppedCount is the part of lostCount that exceeded the queue's size. No record has stated unreportedCount of those yet.
+	handledCount, lostCount, droppedCount, unreportedCount uint64
 	// callbacks are due when the queue has handled the first addedCount records.
 	addedCount uint64
 	callbacks  []callback
@@ -62,6 +62,7 @@ func (writer *Writer) Write(record []byte) (int, error) {
 	defer writer.mutex.Unlock()
 	if writer.queuedSize+len(record) > maxQueuedSize {
 		writer.lostCount++
+		writer.droppedCount++
 		writer.unreportedCount++
 		return len(record), nil
 	}
@@ -171,4 +172,11 @@ func (writer *Writer) GetLostCount() uint64 {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	return writer.lostCount
+}
+
+// GetDroppedCount returns the number of records that exceeded the queue's size. RunAfterOutput does not wait for those.
+func (writer *Writer) GetDroppedCount() uint64 {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.droppedCount
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
+	"github.com/ovgate/ovgate/internal/logqueue"
 )
 
 // outcomeTimeout bounds the wait for a write's outcome after its caller has gone.
@@ -32,8 +33,8 @@ type Log struct {
 	Logger *slog.Logger
 	// Directory holds the records that may be committed and have not reached the output.
 	Directory string
-	// RunAfterOutput calls its argument when the records of Logger so far have reached the output or its spool.
-	RunAfterOutput func(func())
+	// Queue is the one to which Logger writes.
+	Queue *logqueue.Writer
 
 	// hasSaveFailed limits a read-only Directory to one warning.
 	hasSaveFailed atomic.Bool
@@ -49,11 +50,11 @@ func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record,
 	// After outcomeTimeout, a run of mutate can outlast writer.Write.
 	var mutex sync.Mutex
 	var records []Record
-	path, isSaved, hasReturned := log.newPendingPath(), false, false
+	path, isSaved, isDropped, hasReturned := log.newPendingPath(), false, false, false
 	defer func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if hasReturned = true; isSaved {
+		if hasReturned = true; isSaved && !isDropped {
 			log.removePending(path)
 		}
 	}()
@@ -90,7 +91,14 @@ func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record,
 		if err != nil {
 			record = append(record, UnknownOutcome)
 		}
-		log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
+		isDropped = log.queueRecord(ctx, record) || isDropped
 	}
 	return err
+}
+
+// queueRecord logs record. isDropped is also set if Queue has dropped a concurrent record, which at worst repeats this one.
+func (log *Log) queueRecord(ctx context.Context, record Record) (isDropped bool) {
+	previousCount := log.Queue.GetDroppedCount()
+	log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
+	return log.Queue.GetDroppedCount() != previousCount
 }

@@ -16,6 +16,7 @@ import (
 
 // A process can be killed between a commit and the output of its records. So they are in a file from
 // before the commit until that output. The file is not synced: the log itself is not either.
+// The file of a record that the full queue has dropped stays until the next start.
 
 // storedAttr keeps an attribute's kind, which decides its form in a JSON log.
 type storedAttr struct {
@@ -56,7 +57,7 @@ func (log *Log) savePending(path string, records []Record) {
 }
 
 func (log *Log) removePending(path string) {
-	log.RunAfterOutput(func() {
+	log.Queue.RunAfterOutput(func() {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			log.Logger.Warn("audit records will be repeated at the next start", "error", err)
 		}
@@ -72,6 +73,7 @@ func (log *Log) ReplayPending(ctx context.Context) {
 		content, readErr := os.ReadFile(path)
 		info, infoErr := entry.Info()
 		var stored [][]storedAttr
+		isDropped := false
 		// An incomplete file preceded no commit.
 		if errors.Join(readErr, infoErr, json.Unmarshal(content, &stored)) == nil {
 			for _, attrs := range stored {
@@ -79,9 +81,11 @@ func (log *Log) ReplayPending(ctx context.Context) {
 				for _, attr := range attrs {
 					record = append(record, attr.decodeAttr())
 				}
-				log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(record, UnknownOutcome, slog.Time("attempted_at", info.ModTime()))...)
+				isDropped = log.queueRecord(ctx, append(record, UnknownOutcome, slog.Time("attempted_at", info.ModTime()))) || isDropped
 			}
 		}
-		log.removePending(path)
+		if !isDropped {
+			log.removePending(path)
+		}
 	}
 }
