@@ -32,6 +32,8 @@ const (
 type backupHeader struct {
 	Format   string `json:"format"`
 	Revision int64  `json:"revision"`
+	// StartedUnixMS precedes every write that the backup lacks. It is 0 in the backup of an older version.
+	StartedUnixMS int64 `json:"started_unix_ms"`
 }
 
 type backupRecord struct {
@@ -42,9 +44,10 @@ type backupRecord struct {
 // Backup writes all keys and values at one revision to output. The backup
 // includes every write that was confirmed before the call.
 func (s *Store) Backup(ctx context.Context, output io.Writer) error {
+	startedAt := time.Now()
 	listing, err := s.listPrefix(ctx, "")
 	if err == nil {
-		err = encodeBackup(output, listing)
+		err = encodeBackup(output, listing, startedAt)
 	}
 	if err != nil {
 		return fmt.Errorf("back up store: %w", err)
@@ -52,10 +55,10 @@ func (s *Store) Backup(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-func encodeBackup(output io.Writer, listing Update) error {
+func encodeBackup(output io.Writer, listing Update, startedAt time.Time) error {
 	compressor := gzip.NewWriter(output)
 	encoder := json.NewEncoder(compressor)
-	if err := encoder.Encode(backupHeader{Format: backupFormat, Revision: listing.Revision}); err != nil {
+	if err := encoder.Encode(backupHeader{Format: backupFormat, Revision: listing.Revision, StartedUnixMS: startedAt.UnixMilli()}); err != nil {
 		return err
 	}
 	for _, change := range listing.Changes {
@@ -66,33 +69,32 @@ func encodeBackup(output io.Writer, listing Update) error {
 	return compressor.Close()
 }
 
-func decodeBackup(input io.Reader) (revision int64, records []backupRecord, err error) {
+func decodeBackup(input io.Reader) (header backupHeader, records []backupRecord, err error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
-		return 0, nil, fmt.Errorf("read backup: %w", err)
+		return header, nil, fmt.Errorf("read backup: %w", err)
 	}
 	lineInput := sizelimit.NewReader(sizelimit.NewReader(decompressor, "the uncompressed backup", maxBackupBytes), "one line", maxBackupLineBytes)
 	decoder := json.NewDecoder(lineInput)
-	var header backupHeader
 	if err := decoder.Decode(&header); err != nil {
-		return 0, nil, fmt.Errorf("read backup header: %w", err)
+		return header, nil, fmt.Errorf("read backup header: %w", err)
 	}
 	if header.Format != backupFormat {
-		return 0, nil, fmt.Errorf("backup has format %q, expected %q", header.Format, backupFormat)
+		return header, nil, fmt.Errorf("backup has format %q, expected %q", header.Format, backupFormat)
 	}
 	if header.Revision < 1 || header.Revision > math.MaxInt64/2 {
-		return 0, nil, fmt.Errorf("backup revision %d is out of range", header.Revision)
+		return header, nil, fmt.Errorf("backup revision %d is out of range", header.Revision)
 	}
 	for {
 		lineInput.ResetCount()
 		var record backupRecord
 		switch err := decoder.Decode(&record); {
 		case errors.Is(err, io.EOF):
-			return header.Revision, records, nil
+			return header, records, nil
 		case err != nil:
-			return 0, nil, fmt.Errorf("read backup record %d: %w", len(records), err)
+			return header, nil, fmt.Errorf("read backup record %d: %w", len(records), err)
 		case len(record.Key) == 0:
-			return 0, nil, fmt.Errorf("backup record %d has an empty key", len(records))
+			return header, nil, fmt.Errorf("backup record %d has an empty key", len(records))
 		}
 		records = append(records, record)
 	}
@@ -113,24 +115,24 @@ func Restore(config Config, input io.Reader) (err error) {
 	if err := config.validateEmbedded(); err != nil {
 		return err
 	}
-	revision, records, err := decodeBackup(input)
+	header, records, err := decodeBackup(input)
 	if err != nil {
 		return err
 	}
 	if config.ReviseBackup != nil {
-		if records, err = reviseRecords(records, config.ReviseBackup); err != nil {
+		if records, err = reviseRecords(records, header.StartedUnixMS, config.ReviseBackup); err != nil {
 			return err
 		}
 	}
-	return createEmbedded(config, revision, records)
+	return createEmbedded(config, header.Revision, records)
 }
 
-func reviseRecords(records []backupRecord, revise func(map[string][]byte) error) (revised []backupRecord, err error) {
+func reviseRecords(records []backupRecord, startedUnixMS int64, revise func(map[string][]byte, int64) error) (revised []backupRecord, err error) {
 	values := make(map[string][]byte, len(records))
 	for _, record := range records {
 		values[string(record.Key)] = record.Value
 	}
-	err = revise(values)
+	err = revise(values, startedUnixMS)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		revised = append(revised, backupRecord{Key: []byte(key), Value: values[key]})
 	}

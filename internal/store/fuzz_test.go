@@ -53,8 +53,8 @@ func FuzzDecodeBackup(f *testing.F) {
 		if VerifyBackup(bytes.NewReader(stream.Bytes()[:stream.Len()-1])) == nil {
 			t.Error("accepted a truncated backup")
 		}
-		revision, _, err := decodeBackup(&stream)
-		if err == nil && (revision < 1 || revision > math.MaxInt64/2) {
+		header, _, err := decodeBackup(&stream)
+		if revision := header.Revision; err == nil && (revision < 1 || revision > math.MaxInt64/2) {
 			t.Errorf("accepted revision %d, which leaves no room for later ones", revision)
 		}
 	})

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,18 @@ func (transaction *Transaction) RecordRunTime(host string, report *ovgatev1.Repo
 		vm = proto.CloneOf(vm)
 		setCurrentRun(vm, vm.RunId)
 		transaction.setVM(vm)
+	}
+}
+
+// RecordBackupTime gives backupUnixMs, unless it is 0, to each domain of a restored backup that has no time. Like
+// the time of RecordRunTime, it follows every earlier run and precedes every later one.
+func (transaction *Transaction) RecordBackupTime(backupUnixMs int64) {
+	for _, vm := range maps.Clone(transaction.vmsByProviderID) {
+		if backupUnixMs != 0 && !hasRunTime(vm) {
+			vm = proto.CloneOf(vm)
+			setRun(vm, vm.RunId, backupUnixMs)
+			transaction.setVM(vm)
+		}
 	}
 }
 

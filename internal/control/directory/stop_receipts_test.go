@@ -99,6 +99,7 @@ func TestReceiptsOfTwoHostsEndNoLaterRunOfAnOlderVersion(t *testing.T) {
 		test.transaction.setVM(imported)
 		if isRestored {
 			requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+			test.transaction.RecordBackupTime(0)
 		}
 		test.repeatStop(first, false)
 		test.repeatStop(second, false)
@@ -124,6 +125,27 @@ func (test *domainTest) loseRestartAndStop() *ovgatev1.StopReceipt {
 	test.transaction.Rollback()
 	requireCode(test.T, "restore", test.transaction.RecordRestore(time.Now()), success)
 	return receipt
+}
+
+func TestBackupTimeOrdersTheReceiptsOfAnOlderVersionsRecord(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		test := newDomainTest(t)
+		earlier := test.runAndStop("a", 1)
+		if !isStopped {
+			test.reportDomain("a", newRunReport(2))
+		}
+		test.acceptUntimedRun(3)
+		backupUnixMs := time.Now().Add(time.Hour).UnixMilli()
+		later := proto.CloneOf(earlier)
+		earlier.RunAcceptedUnixMs = backupUnixMs - 1
+		later.RunId, later.RunAcceptedUnixMs, later.StoppedOn = newRunReport(4).RunId, backupUnixMs+1, "b"
+
+		requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+		test.transaction.RecordBackupTime(backupUnixMs)
+		test.repeatStop(earlier, false)
+		test.repeatStop(later, true)
+		test.requireVM(ovgatev1.State_STATE_STOPPED, "b")
+	}
 }
 
 // A fix makes the receipt stop the VM. Remove the known issue then.
