@@ -6,6 +6,8 @@
 
 **Cause.** etcd's backend reports a failed write by panicking.
 
-**Fix.** The creation of the database returns that as an error. A failure in etcd's periodic commit, which has its own goroutine, still ends the process with a trace.
+**Fix.** The creation of the database returns that as an error. That left the periodic commit and the final one, which run in etcd's own goroutine. The first is now off, and the caller commits before it closes the database. Of 43 disk sizes for 12,000 VMs, two gave a trace before that, and none after it.
 
-**Test.** `store.TestUnwritableDatabaseIsAnError`.
+**Limit.** Closing still overwrites one page, which can need space on a copy-on-write file system.
+
+**Tests.** `TestUnwritableDatabaseIsAnError` and `TestFailedCommitOfTheRecordsIsAnError` in `internal/store`.

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -50,7 +51,8 @@ func writeMembers(path string, members []Member) (err error) {
 // baseRevision count as compacted, and records get the revisions after it.
 func createDatabase(path string, logger *zap.Logger, baseRevision int64, records []backupRecord) (err error) {
 	defer convertPanic(&err, "write the database")
-	database := backend.NewDefaultBackend(logger, path)
+	// A panic in the backend's goroutine cannot be recovered. So its periodic commit is off, and ForceCommit leaves nothing to that of Close.
+	database := backend.NewDefaultBackend(logger, path, func(config *backend.BackendConfig) { config.BatchInterval = math.MaxInt64 })
 	schema.NewMembershipBackend(logger, database).MustCreateBackendBuckets()
 	tx := database.BatchTx()
 	tx.LockOutsideApply()
@@ -63,5 +65,6 @@ func createDatabase(path string, logger *zap.Logger, baseRevision int64, records
 	for _, record := range records {
 		keyValues.Put(record.Key, record.Value, lease.NoLease)
 	}
+	database.ForceCommit()
 	return errors.Join(keyValues.Close(), database.Close())
 }

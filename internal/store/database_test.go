@@ -2,8 +2,11 @@ package store
 
 import (
 	"log/slog"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -11,6 +14,27 @@ import (
 func TestUnwritableDatabaseIsAnError(t *testing.T) {
 	err := createDatabase(filepath.Join(t.TempDir(), "missing", "db"), newEtcdLogger(slog.Default()), 1, nil)
 	if err == nil || !strings.Contains(err.Error(), "no such file or directory") {
+		t.Errorf("got error %v, expected the cause", err)
+	}
+}
+
+// The size limit applies to a whole process, so a child writes the database.
+func TestFailedCommitOfTheRecordsIsAnError(t *testing.T) {
+	const pathVariable, maxFileSize = "OVGATE_TEST_LIMITED_DATABASE", 20 << 20 // An empty database has 16 MiB.
+	path := os.Getenv(pathVariable)
+	if path == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), pathVariable+"="+filepath.Join(t.TempDir(), "db"))
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("the child process ended with %v:\n%s", err, output)
+		}
+		return
+	}
+	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileSize, Max: maxFileSize}); err != nil {
+		t.Fatal(err)
+	}
+	err := createDatabase(path, newEtcdLogger(slog.Default()), 1, []backupRecord{{Key: []byte("key"), Value: make([]byte, maxFileSize)}})
+	if err == nil || !strings.Contains(err.Error(), "file too large") {
 		t.Errorf("got error %v, expected the cause", err)
 	}
 }
