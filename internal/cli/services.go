@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/client"
 )
 
 func listServices(ctx context.Context, app *application) ([]*ovgatev1.Service, error) {
@@ -72,11 +74,42 @@ func (app *application) newBackendCommand(verb, description string, newRequest f
 		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
 			request := newRequest(arguments[1:])
 			request.Name, request.Tenant = arguments[0], app.tenant
-			response, err := callAdmin(ctx, app, adminClient.UpdateServiceBackends, request)
+			service, err := app.updateBackends(ctx, request)
 			if err != nil {
 				return err
 			}
-			return app.printResult(response.Service, "backends of service %s: %s", request.Name, formatField(response.Service, "backends"))
+			return app.printResult(service, "backends of service %s: %s", request.Name, formatField(service, "backends"))
 		}),
 	}
+}
+
+// updateBackends applies request, and then fails if it removes a name that was neither a backend nor a VM.
+// The API ignores such a name, so that a request can be repeated.
+func (app *application) updateBackends(ctx context.Context, request *ovgatev1.UpdateServiceBackendsRequest) (_ *ovgatev1.Service, err error) {
+	var previous []*ovgatev1.Service
+	if len(request.Remove) > 0 {
+		if previous, err = listServices(ctx, app); err != nil {
+			return nil, err
+		}
+	}
+	response, err := callAdmin(ctx, app, adminClient.UpdateServiceBackends, request)
+	if err != nil {
+		return nil, err
+	}
+	updated := response.Service
+	for _, name := range request.Remove {
+		if slices.ContainsFunc(previous, func(service *ovgatev1.Service) bool {
+			return service.Tenant == updated.Tenant && service.Name == updated.Name && slices.Contains(service.Backends, name)
+		}) {
+			continue
+		}
+		listing, err := callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{Tenant: updated.Tenant, Name: name})
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(listing.Vms, func(vm *ovgatev1.VM) bool { return vm.Name == name }) {
+			return nil, newFailure(string(client.CodeNotFound), "its backends are now: "+formatField(updated, "backends"), "%q is neither a VM nor a backend of service %s", name, updated.Name)
+		}
+	}
+	return updated, nil
 }

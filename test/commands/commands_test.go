@@ -208,7 +208,12 @@ func TestDirectoryCommands(t *testing.T) {
 	}
 	cluster.RunOvgate("service", "create", "pool", "--overlay", "prod", "--port", "80", "--backend", "web", "db")
 	expectText(t, cluster.RunOvgate("service", "backend", "remove", "pool", "db"), ": web\n")
+	cluster.RunOvgate("service", "backend", "remove", "pool", "db")
 	expectText(t, cluster.RunOvgate("service", "backend", "add", "pool", "db"), "db")
+	for _, name := range []string{"DB", "web,db"} {
+		_, err := runWithInput(cluster, "", "service", "backend", "remove", "pool", name)
+		expectFailure(t, err, "not_found")
+	}
 	for noun, expected := range map[string]string{
 		"tenant": "acme", "overlay": "5001", "token": "operator", "vm": "10.1.0.5", "service": "pool", "gateway": "ready", "host": "host-1", "lease": "gateway-0",
 	} {
@@ -225,6 +230,7 @@ func TestDirectoryCommands(t *testing.T) {
 	_, err := runWithInput(cluster, "", "vm", "delete", "web")
 	expectFailure(t, err, "--tenant")
 	cluster.RunOvgate("vm", "delete", "web", "--tenant", "acme")
+	expectText(t, cluster.RunOvgate("service", "backend", "remove", "pool", "web"), ": db\n")
 	lost := harness.DecodeRows[harness.VM](t, cluster.RunOvgate("vm", "list", "--name", "db", "--output", "json"))
 	output, err := runWithInput(cluster, lost[0].ID+"\r\n", "vm", "report-lost", "-")
 	check(t, err)
