@@ -39,7 +39,7 @@ func NewToken(template *ovgatev1.Token, authorityPin string) (secret string, sto
 	return secret, &ovgatev1.StoredToken{Token: token, SecretSha256: hash[:]}
 }
 
-// CreateToken adds the result of NewToken.
+// CreateToken adds the result of NewToken, and gives its names of registered VMs their spelling.
 func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error {
 	token := stored.GetToken()
 	switch {
@@ -52,9 +52,12 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 	case len(token.Vms) > maxListLength:
 		return NewError(connect.CodeInvalidArgument, "vms has %d names, expected at most %d", len(token.Vms), maxListLength)
 	}
-	for _, name := range token.Vms {
+	for index, name := range token.Vms {
 		if err := ValidateName("VM", name); err != nil {
 			return err
+		}
+		if spellings := transaction.vmSpellings.listSpellings(token.Tenant, name); len(spellings) == 1 {
+			token.Vms[index] = spellings[0]
 		}
 	}
 	if token.Role != RoleOperator {
