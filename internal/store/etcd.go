@@ -74,11 +74,14 @@ type etcdMember struct {
 // startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
 func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(error)) (*etcdMember, error) {
 	logger := newEtcdLogger(config.Logger)
+	// No certificate has this name, so no handshake succeeds before restartRaftTransport has added its checks.
+	peerTLSInfo := newPeerTLSInfo(config)
+	peerTLSInfo.ServerName = "unconfigured.invalid"
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                        config.Name,
 		DataDir:                     replicaPath,
 		PeerURLs:                    types.MustNewURLs([]string{config.getLocalMember().formatURL()}),
-		PeerTLSInfo:                 newPeerTLSInfo(config),
+		PeerTLSInfo:                 peerTLSInfo,
 		Logger:                      logger,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(config.Name, logger),
 		TickMs:                      raftTickMilliseconds,
@@ -101,10 +104,10 @@ func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(
 	if err != nil {
 		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
 	}
-	recorder, err := newChecksumRecorder(server, replicaPath)
-	if err == nil {
-		getRaftTransport(server).Raft = fencedRaft{server, startTerm, config.getOmissionShift(config.Name), onStop}
-		err = restartRaftTransport(server, config)
+	getRaftTransport(server).Raft = fencedRaft{server, startTerm, config.getOmissionShift(config.Name), onStop}
+	var recorder *checksumRecorder
+	if err = restartRaftTransport(server, config); err == nil {
+		recorder, err = newChecksumRecorder(server, replicaPath)
 	}
 	if err != nil {
 		getRaftTransport(server).Stop()

@@ -2,11 +2,15 @@ package store_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"os"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,29 +86,66 @@ func TestChangedCAFileEndsNoStoreBesideARevokedMember(t *testing.T) {
 	waitUntil(t, "the store ends", func() bool { return errors.Is(c.store(0).Err(), store.ErrAuthoritiesChanged) })
 }
 
-func TestRaftSendsNoRequestToARevokedKey(t *testing.T) {
-	t.Parallel()
-	c := newStoppedCluster(t, storetest.NewConfigs(t, 3))
+// replaceLastMemberWithRevokedServer starts a cluster, and replaces its last member with a server that has that member's
+// revoked key. A request to the server fails the test. The result counts the server's connections.
+func (c *testCluster) replaceLastMemberWithRevokedServer(t *testing.T) *atomic.Int64 {
+	index := len(c.configs) - 1
 	var isRevoked atomic.Bool
-	c.revokeMember(2, &isRevoked)
+	c.revokeMember(index, &isRevoked)
 	c.startAndWait(c.allIndexes()...)
-	c.stop(2)
+	c.stop(index)
 	isRevoked.Store(true)
 
-	keyPair, err := tls.LoadX509KeyPair(c.configs[2].TLS.CertificateFile, c.configs[2].TLS.KeyFile)
+	config := c.configs[index]
+	keyPair, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)
 	requireSuccess(t, err)
-	listener, err := tls.Listen("tcp", c.configs[2].Members[2].Address, &tls.Config{Certificates: []tls.Certificate{keyPair}, MinVersion: tls.VersionTLS13})
+	listener, err := tls.Listen("tcp", config.Members[index].Address, &tls.Config{Certificates: []tls.Certificate{keyPair}, MinVersion: tls.VersionTLS13})
 	requireSuccess(t, err)
-	defer listener.Close()
-	for range 6 {
-		connection, err := listener.Accept()
-		requireSuccess(t, err)
-		request, _ := bufio.NewReader(connection).ReadString('\n') // The handshake is expected to fail.
-		connection.Close()
-		if request != "" {
-			t.Fatalf("the holder of a revoked key received %q", request)
+	var connectionCount atomic.Int64
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { connection.Close() })
+			goroutines.Go(func() {
+				defer connection.Close()
+				// The handshake is expected to fail.
+				if request, _ := bufio.NewReader(connection).ReadString('\n'); request != "" {
+					t.Errorf("the holder of a revoked key received %q", request)
+				}
+				connectionCount.Add(1)
+			})
 		}
+	})
+	t.Cleanup(func() {
+		listener.Close()
+		goroutines.Wait()
+	})
+	return &connectionCount
+}
+
+func TestRaftSendsNoRequestToARevokedKey(t *testing.T) {
+	t.Parallel()
+	connectionCount := newStoppedCluster(t, storetest.NewConfigs(t, 3)).replaceLastMemberWithRevokedServer(t)
+	// The leader asks for versions every 4 s, through a transport that Raft does not use.
+	time.Sleep(10 * time.Second)
+	waitUntil(t, "six connections", func() bool { return connectionCount.Load() >= 6 })
+}
+
+func TestStartingMemberSendsNoRequestToARevokedKey(t *testing.T) {
+	t.Parallel()
+	c := newStoppedCluster(t, storetest.NewConfigs(t, 5))
+	c.replaceLastMemberWithRevokedServer(t)
+	// The verification of this content takes longer than a handshake.
+	for index := range 2 {
+		waitUntil(t, "a large write succeeds", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			_, err := c.store(0).Client().Put(ctx, fmt.Sprint("/large/", index), strings.Repeat("x", 1<<20))
+			return err == nil
+		})
 	}
+	c.stop(0)
+	c.startAndWait(0)
 }
 
 func TestMemberRestartsBesideOneWithHalfWrittenCredentials(t *testing.T) {

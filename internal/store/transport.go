@@ -70,6 +70,7 @@ func configurePeerTransport(roundTripper *http.Transport, config Config) error {
 	dialer := net.Dialer{LocalAddr: source, Timeout: 2 * time.Second, KeepAliveConfig: peerKeepAlive, Control: setAcknowledgmentTimeout}
 	roundTripper.Proxy, roundTripper.DialContext = nil, dialer.DialContext
 	config.applyKeyPair(roundTripper.TLSClientConfig)
+	roundTripper.TLSClientConfig.ServerName = newPeerTLSInfo(config).ServerName
 	roundTripper.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error { return config.checkPeer(state.PeerCertificates[0]) }
 	return nil
 }
@@ -82,9 +83,12 @@ func restartRaftTransport(server *etcdserver.EtcdServer, config Config) error {
 	if err := transport.Start(); err != nil {
 		return err
 	}
-	for _, name := range []string{"streamRt", "pipelineRt"} {
-		roundTripper := readUnexportedPointer[http.Transport](reflect.ValueOf(transport).Elem().FieldByName(name))
-		if err := configurePeerTransport(roundTripper, config); err != nil {
+	for _, field := range []reflect.Value{
+		reflect.ValueOf(transport).Elem().FieldByName("streamRt"),
+		reflect.ValueOf(transport).Elem().FieldByName("pipelineRt"),
+		reflect.ValueOf(server).Elem().FieldByName("peerRt"), // requests for versions, leases and hashes
+	} {
+		if err := configurePeerTransport(readUnexportedPointer[http.Transport](field), config); err != nil {
 			return err
 		}
 	}
