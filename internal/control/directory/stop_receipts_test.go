@@ -157,6 +157,24 @@ func TestKnownBugOlderVersionsBackupIgnoresALaterRun(t *testing.T) {
 	test.repeatStop(receipt, false)
 }
 
+// A fix keeps the run. Remove the known issue then.
+func TestKnownBugRestoreEndsTheRunOfAnIdleArrival(t *testing.T) {
+	test := newDomainTest(t)
+	test.runAndStop("a", 1)
+	report := newRunReport(2)
+	test.transaction = test.transaction.Begin()
+	test.reportDomain("a", report)
+	report.Inherited = true
+	if test.reportDomain("b", report) == nil {
+		t.Fatal("the run has ended before the restore")
+	}
+	test.transaction.Rollback()
+	requireCode(t, "restore", test.transaction.RecordRestore(time.Now()), success)
+	if vm := test.reportDomain("b", report); vm != nil {
+		t.Errorf("the run continues with the VM %v", vm)
+	}
+}
+
 func TestReceiptStopsAnEarlierRunOnAnOldDisk(t *testing.T) {
 	test := newDomainTest(t)
 	test.reportDomain("a", newRunReport(1))
