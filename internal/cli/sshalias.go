@@ -18,7 +18,12 @@ const (
 	// lookupVariable is set for the ssh that checkAlias runs, which reads the managed block too.
 	lookupVariable = "OVGATE_SSH_LOOKUP"
 	// quotableHosts matches the names that no shell interprets between single quotes.
-	quotableHosts = `"*,!*'*,!*\*,!*!*"`
+	// Ruby's Net::SSH ignores every criterion except "host". It negates a whole list that starts
+	// with "!", and so matches no name with this one.
+	quotableHosts = `"!*'*,!*\*,!*!*,*"`
+	// libraryCriteria selects the VMs' names for Net::SSH and libssh, which lack "originalhost".
+	// It selects none for OpenSSH, which compares without case.
+	libraryCriteria = `host "*.ovgate,!*.OVGATE"`
 )
 
 // listCriteria returns the arguments of the Match lines that select the aliases and the VMs' own names,
