@@ -27,7 +27,16 @@ func generateBytes(size int, seed byte) []byte {
 func TestConnConformsToNetConn(t *testing.T) {
 	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
 		first, second := openSessionPair(t)
-		return first, second, func() { first.Abort(); second.Abort() }, nil
+		return first, second, func() {
+			// The suite does not wait for each Close, and an Abort would fail one that is in progress.
+			for _, conn := range []*Conn{first, second} {
+				if conn.markClosed() {
+					conn.Abort()
+				}
+			}
+			receive(t, first.Done())
+			receive(t, second.Done())
+		}, nil
 	})
 }
 
