@@ -169,8 +169,8 @@ func TestDialReportsTheBrokersReasonAtTheTimeout(t *testing.T) {
 	}
 }
 
+// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestOnlyTheContextLimitsTheWaitForTheGuest(t *testing.T) {
-	t.Parallel()
 	cluster := newFakeCluster(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	results := cluster.startDial(ctx, cluster.newClient(Options{ConnectTimeout: 2 * time.Second}))
@@ -188,8 +188,8 @@ func TestOnlyTheContextLimitsTheWaitForTheGuest(t *testing.T) {
 	}
 }
 
+// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestPauseDoesNotCountTowardTheConnectTimeout(t *testing.T) {
-	t.Parallel()
 	const connectTimeout = 2 * time.Second
 	cluster := newFakeCluster(t)
 	results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: connectTimeout}))

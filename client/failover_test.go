@@ -81,8 +81,8 @@ func TestDialOutlastsGatewayFailuresInTurn(t *testing.T) {
 	}
 }
 
+// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestConnectTimeoutRestartsAreLimited(t *testing.T) {
-	t.Parallel()
 	const connectTimeout = 2 * time.Second
 	cluster := newFakeCluster(t)
 	results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: connectTimeout}))

@@ -240,8 +240,21 @@ func TestVerdictBeforeOpenedMovesToTheNextOffer(t *testing.T) {
 	second.Incarnation++
 	cluster.broker.tickets.Witnesses = []string{witness.address}
 	cluster.broker.tickets.Offers = append(cluster.broker.tickets.Offers, second)
-	results := cluster.startDial(t.Context(), cluster.newClient(Options{ConnectTimeout: testTimeout}))
+	// A hedged handshake must not take the first ticket to the second gateway.
+	ticketReceived := make(chan struct{})
+	client := cluster.newClient(Options{ConnectTimeout: testTimeout, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == second.Endpoint {
+			select {
+			case <-ticketReceived:
+			case <-ctx.Done():
+			}
+		}
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}})
+	client.gatewayLatency.nanoseconds.Store(int64(maxHedgeDelay))
+	results := cluster.startDial(t.Context(), client)
 	cluster.acceptTicket()
+	close(ticketReceived)
 	if conn, _ := cluster.finishDial(results); conn.Info().Incarnation != second.Incarnation {
 		t.Fatalf("the session is on incarnation %d, expected %d", conn.Info().Incarnation, second.Incarnation)
 	}

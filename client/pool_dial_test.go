@@ -12,8 +12,8 @@ import (
 )
 
 // The gateway never confirms the session's end, as while its VM is paused.
+// This test is not parallel: the simultaneous handshakes of the others can use up its timeout.
 func TestHTTPTimeoutDoesNotWaitForTheGuest(t *testing.T) {
-	t.Parallel()
 	cluster := newFakeCluster(t)
 	httpClient := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: cluster.newClient(Options{}).DialContext}}
 	results, start := make(chan error, 1), time.Now()
