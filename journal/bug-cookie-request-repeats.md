@@ -12,7 +12,7 @@
 
 An encoding has the newest 2,048 records of each gateway, or 36 KiB. Without that bound, a server that aborts every connection would put megabytes into its blackout. A lost RST is among the newest, since a gateway that opens further connections also gets its repetition.
 
-**Without the RST.** An agent that was down at the RST had no such record. It now also records that the guest has acknowledged the first segment, and moves later copies of that segment back by eight sequence numbers, where they match no cookie. A socket answers with the ACK that the gateway has missed, and a listener with a RST. Dropping the copies would leave the gateway without either answer. A copy that lies wholly before the stream can be below netfilter's window. With Linux 6.1 under QEMU, the server read the request once instead of twice. That costs 36 bytes in the state file for each connection, and a lookup for each packet.
+**Without the RST.** An agent that was down at the RST had no such record. It now also records that the guest has acknowledged the first segment, and [removes the first eight bytes](bug-zeros-after-sequence-wrap.md) of later copies of that segment, so that they match no cookie. A socket answers with the ACK that the gateway has missed, and a listener with a RST. Dropping the copies would leave the gateway without either answer. A copy that lies wholly before the stream can be below netfilter's window. With Linux 6.1 under QEMU, the server read the request once instead of twice. That costs 36 bytes in the state file for each connection, and a lookup for each packet.
 
 **Still open.** The record can be missing: with the state file, with a QEMU source's list, beyond the newest 2,048, or if the agent ends between the delivery and its write. And Linux 6.1 checks only the difference of the two numbers, so after an unread RST a later segment matches if both directions have carried as many bytes.
 

@@ -81,16 +81,19 @@ func (table *Table) TrackAcknowledgment(key Key, flags header.TCPFlags, ack seqn
 	return table.updateRecord(key, record)
 }
 
-// GetCookieDistance returns the distance by which the owner must move a gateway's segment back, or 0. That
-// applies to a first segment that the guest has acknowledged: its socket may have ended with a RST that no
-// agent has read. A socket answers the moved segment with an ACK, and a listener with a RST.
-func (table *Table) GetCookieDistance(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) int {
+// GetCookieRange reports whether a gateway's segment must not begin between low and high. That applies to a
+// first segment that the guest has acknowledged: its socket may have ended with a RST that no agent has read.
+// A socket answers the changed segment with an ACK, and a listener with a RST.
+func (table *Table) GetCookieRange(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (low, high seqnum.Value, isRepeated bool) {
 	record := table.aborted[key]
-	isFirst := ack == record.gatewayAck && sequence.Size(record.initialSequence+1) < cookieSequenceRange
-	if record.state == stateOpen && record.isAcknowledged && isFirst && isFromSocket(flags) {
-		return cookieSequenceRange
+	first := record.initialSequence + 1
+	isFirst := ack == record.gatewayAck && sequence.Size(first) < cookieSequenceRange
+	if record.state != stateOpen || !record.isAcknowledged || !isFirst || !isFromSocket(flags) {
+		return 0, 0, false
 	}
-	return 0
+	// The numbers recur after 4 GiB, with bytes that the guest has not acknowledged.
+	guestAck := table.entries[key].guestAck
+	return first - cookieSequenceRange, first + cookieSequenceRange, guestAck == 0 || first.LessThan(guestAck)
 }
 
 func (table *Table) updateRecord(key Key, record abortRecord) (encoded []byte) {

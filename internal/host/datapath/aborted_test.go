@@ -174,24 +174,55 @@ func (guest *movingGuest) deliverSegment(segment header.IPv4) header.TCP {
 	return guest.received
 }
 
-func TestAcknowledgedRequestMatchesNoCookieAgain(t *testing.T) {
-	var guest movingGuest
+// sendRequest opens a connection whose guest acknowledges payload, and returns the segment.
+func (guest *movingGuest) sendRequest(t *testing.T, flags header.TCPFlags, payload string) header.IPv4 {
 	guest.moveToNewHost(t)
 	guest.deliverSegment(newGatewaySegment(header.TCPFlagSyn, 99, 0, ""))
-	request := newGatewaySegment(header.TCPFlagAck|header.TCPFlagFin, 100, 500, "the request")
-	for _, ack := range []uint32{100, 112} {
+	request := newGatewaySegment(flags, 100, 500, payload)
+	for _, ack := range []uint32{100, 100 + uint32(len(payload)) + uint32(flags&header.TCPFlagFin)} {
 		if received := guest.deliverSegment(request); !bytes.Equal(received, request.Payload()) {
 			t.Fatalf("the unacknowledged request arrived as %x", received)
 		}
 		guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: ack}.encode()})
 	}
-	for range 2 {
-		received := guest.deliverSegment(request)
-		if received.SequenceNumber() != 92 || received.Flags() != header.TCPFlagAck || string(received.Payload()[8:]) != "the" ||
-			checksum.Checksum(received, 0) != checksum.Checksum(request.Payload(), 0) {
-			t.Fatalf("the retransmission arrived as %x, expected it 8 sequence numbers earlier, with the same sum and no FIN", received)
+	return request
+}
+
+func TestAcknowledgedRequestMatchesNoCookieAgain(t *testing.T) {
+	const flags = header.TCPFlagAck | header.TCPFlagFin
+	sumWithLength := func(segment []byte) uint16 { return checksum.Checksum(segment, uint16(len(segment))) }
+	for payload, expected := range map[string]header.TCP{
+		"the request": newGatewaySegment(flags, 108, 500, "est").Payload(),
+		"request.":    newGatewaySegment(header.TCPFlagAck, 92, 500, "").Payload(),
+	} {
+		var guest movingGuest
+		request := guest.sendRequest(t, flags, payload)
+		for range 2 {
+			received := guest.deliverSegment(request)
+			if received.SequenceNumber() != expected.SequenceNumber() || received.Flags() != expected.Flags() || !bytes.Equal(received.Payload(), expected.Payload()) ||
+				sumWithLength(received) != sumWithLength(request.Payload()) {
+				t.Fatalf("the retransmission arrived as %x, expected %x with the request's sum", received, expected)
+			}
+			guest.moveToNewHost(t)
 		}
+	}
+}
+
+// After 4 GiB, a segment has the numbers of the first one. The 700 bytes before it are lost.
+func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
+	var guest movingGuest
+	guest.sendRequest(t, header.TCPFlagAck, "the request")
+	wrapped := newGatewaySegment(header.TCPFlagAck|header.TCPFlagFin, 100, 500, "the last bytes")
+	for range 2 {
+		guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 1<<32 + 100 - 700}.encode()})
+		if received := guest.deliverSegment(wrapped); !bytes.Equal(received, wrapped.Payload()) {
+			t.Errorf("the segment arrived as %x, expected %x", received, wrapped.Payload())
+		}
+		// The next host cannot tell the two segments apart before the guest's ACK.
 		guest.moveToNewHost(t)
+		if received := guest.deliverSegment(wrapped); received.SequenceNumber() != 108 || string(received.Payload()) != " bytes" {
+			t.Errorf("%q arrived at sequence number %d, expected only bytes of the stream", received.Payload(), received.SequenceNumber())
+		}
 	}
 }
 

@@ -145,8 +145,8 @@ func (attached *Attachment) deliverLocked(packets []inboundPacket) {
 				attached.unsolicited.allowAnswer()
 			}
 			attached.inspectAckLocked(key, &inbound.Packet)
-			if distance := attached.connections.GetCookieDistance(key, flags, sequence, ack); distance > 0 {
-				inbound.MoveBack(distance)
+			if low, high, isRepeated := attached.connections.GetCookieRange(key, flags, sequence, ack); isRepeated {
+				inbound.AvoidSequenceRange(low, high)
 			}
 		default:
 			attached.inspectICMPLocked(inbound)
