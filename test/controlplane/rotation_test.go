@@ -126,3 +126,21 @@ func TestRenewedGatewayKeepsItsSessionsWithoutTheControlPlane(t *testing.T) {
 		})
 	}
 }
+
+// A fix keeps the session. Remove the known issue then.
+func TestKnownBugRetirementRevokesARenewedGatewayThatIsCutOff(t *testing.T) {
+	test := startWebTest(t)
+	session := test.OpenEchoSession("web", "gateway-1")
+	adminDirectory := test.copyClusterDirectory()
+	test.runRotationStep(adminDirectory, "add")
+	test.logIn()
+	test.RunSim("fault", "partition", "gateway-1", "controls")
+	test.runRotationStep(adminDirectory, "activate")
+	harness.RequireEcho(t, session)
+	test.runRotationStep(adminDirectory, "retire")
+	select {
+	case <-session.Done():
+	case <-time.After(time.Minute):
+		t.Fatal("the session is still open")
+	}
+}
