@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,11 @@ type processConfig struct {
 func TestMain(m *testing.M) {
 	if encodedConfig := os.Getenv(memberConfigVariable); encodedConfig != "" {
 		log.Fatal(runMemberProcess(encodedConfig))
+	}
+	// Under the race detector, the clusters of one process slow each other down, however many cores it has.
+	const maxParallelTestCount = 8
+	if err := flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), maxParallelTestCount))); err != nil {
+		log.Fatal(err)
 	}
 	m.Run()
 }

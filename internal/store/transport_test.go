@@ -14,9 +14,9 @@ import (
 )
 
 // net/http reads the proxy variables once in a process, so the cluster runs in a child.
+// This test is not parallel: until its exec, the child would hold the file locks of the other tests' members.
 func TestMembersIgnoreTheProxy(t *testing.T) {
 	const childVariable = "OVGATE_TEST_STORE_PROXY"
-	t.Parallel()
 	if os.Getenv(childVariable) == "" {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), childVariable+"=1", "HTTPS_PROXY=http://"+storetest.ReserveAddress(t), "NO_PROXY=", "no_proxy=")
@@ -40,8 +40,11 @@ func TestMembersIgnoreTheProxy(t *testing.T) {
 }
 
 // The receiver of a large log reads nothing while it decodes that.
+// This test is not parallel: beside the clusters of the others, its large requests can exceed their timeouts.
 func TestReplicaTransferOutlastsABusyReceiver(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newStoppedCluster(t, storetest.NewConfigs(t, 3))
+	c.startAndWait(0, 1, 2)
+	c.writeRecords(0, 5)
 	// The database exceeds the socket buffers.
 	for index := range 20 {
 		waitUntil(t, "a write is confirmed", func() bool {

@@ -13,8 +13,8 @@ import (
 	"github.com/ovgate/ovgate/internal/store/storetest"
 )
 
+// This test is not parallel: beside the clusters of the others, its large requests can exceed their timeouts.
 func TestGrowthCompactsHistoryBeforeItsRetentionEnds(t *testing.T) {
-	t.Parallel()
 	configs := storetest.NewConfigs(t, 1)
 	configs[0].SetCompactionRetention(time.Hour)
 	c := newStoppedCluster(t, configs)
