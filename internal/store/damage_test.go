@@ -109,9 +109,15 @@ func (c *testCluster) reopenUntilReady() {
 	})
 }
 
+// newFilledCluster marks the test as parallel. No compaction becomes due, because one that reads a damaged key ends the process.
 func newFilledCluster(t *testing.T, memberCount int) *testCluster {
-	c := newCluster(t, memberCount)
-	c.writeRecords(0, 100)
+	t.Parallel()
+	c := newStoppedCluster(t, storetest.NewConfigs(t, memberCount))
+	for index := range c.configs {
+		c.configs[index].SetCompactionRetention(time.Hour)
+	}
+	c.startAndWait(c.allIndexes()...)
+	c.writeRecords(0, 105)
 	for index := range c.configs {
 		requireSuccess(t, c.store(index).Backup(t.Context(), io.Discard)) // This commits the database.
 	}
