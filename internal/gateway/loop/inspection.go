@@ -75,7 +75,7 @@ func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
 
 // evictionLinger covers the 2.5 s of silence after which a client asks for the cause of a RST, and the
 // next retransmission of the Reset frame after a shorter outage.
-const evictionLinger = 4500 * time.Millisecond
+const evictionLinger = 4 * time.Second
 
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
 // If allowsRetry, a session that is still connecting is refused instead, so that its client tries another gateway.
