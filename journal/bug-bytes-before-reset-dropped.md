@@ -12,7 +12,7 @@ The independent test of streams still lost 170 of 300 kB at a steady 8 kB/s, bec
 
 **Conflict.** Both send the same packets, so a gateway that holds bytes beyond the client's window cannot give the one its bytes and the other a reset after 10 s. Over a veth pair, readers of 2 to 8 kB/s got 135 of 300 kB, and one of 16 kB/s got all. For a client on its own machine, the gateway uses `sock_diag` too, and both cases are right.
 
-**Race.** The gateway reads the two queues one after the other. A segment between the two reads made the first count too high, so that small reads never exceeded it, and the reader was reset after 10 s. `test/scenarios` showed that symptom once. Any change of the count is now progress. With 20 ms inserted between the reads, the test of the closed window failed 6 of 60 runs before that fix, and none of 60 after it.
+**Race.** The gateway reads the two queues one after the other. A segment between the two reads made the first count too high, so that small reads never exceeded it, and the reader was reset after 10 s. `test/scenarios` showed that symptom once. With 20 ms inserted between the reads, the test of the closed window failed 6 of 60 runs. The gateway now reads its own queue first, so such a segment makes the count too low. The [first attempt](bug-heartbeats-postpone-reset.md) took any change for progress.
 
 **Attempts for remote clients.**
 

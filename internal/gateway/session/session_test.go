@@ -34,9 +34,11 @@ type script struct {
 	// unreachableSince is zero while the client answers.
 	unreachableSince time.Duration
 	queuedSize       int
-	summaryCount     int
-	requestCount     int
-	freeSessionCount int
+	// Each query of a queue moves one of arrivingSize bytes from queuedSize to peerUnreadSize.
+	arrivingSize, peerUnreadSize int
+	summaryCount                 int
+	requestCount                 int
+	freeSessionCount             int
 
 	isPlain, isBlocked, isDraining bool
 	isGuestClosed, isClientClosed  bool
@@ -57,15 +59,22 @@ func (s *script) recordUnless(isClosed bool, action string) {
 	}
 }
 
-func (s *script) SendData([]byte)              { s.recordUnless(s.isClientClosed, "data") }
-func (s *script) SendFin()                     { s.recordUnless(s.isClientClosed, "fin") }
-func (*script) SendCredit(int, int)            {}
-func (s *script) RequestCredit(int)            { s.requestCount++ }
-func (*script) ReclaimCredit(int) bool         { return false }
-func (s *script) GetQueuedSize() int           { return s.queuedSize }
-func (*script) GetPeerUnreadSize() (int, bool) { return 0, false }
-func (s *script) IsStreamEmpty() bool          { return s.isStreamEmpty }
-func (s *script) CanEnd() bool                 { return !s.isPlain || s.queuedSize == 0 }
+func (s *script) SendData([]byte)                { s.recordUnless(s.isClientClosed, "data") }
+func (s *script) SendFin()                       { s.recordUnless(s.isClientClosed, "fin") }
+func (*script) SendCredit(int, int)              {}
+func (s *script) RequestCredit(int)              { s.requestCount++ }
+func (*script) ReclaimCredit(int) bool           { return false }
+func (s *script) GetQueuedSize() int             { return s.finishQuery(s.queuedSize) }
+func (s *script) GetPeerUnreadSize() (int, bool) { return s.finishQuery(s.peerUnreadSize), false }
+func (s *script) IsStreamEmpty() bool            { return s.isStreamEmpty }
+func (s *script) CanEnd() bool                   { return !s.isPlain || s.queuedSize == 0 }
+
+func (s *script) finishQuery(size int) int {
+	if s.arrivingSize > 0 {
+		s.arrivingSize, s.queuedSize, s.peerUnreadSize = s.arrivingSize-1, s.queuedSize-1, s.peerUnreadSize+1
+	}
+	return size
+}
 
 func (s *script) GetSilence() (time.Duration, bool) {
 	if s.unreachableSince == 0 {
@@ -197,6 +206,8 @@ var events = map[string]func(*script){
 	"queued-more":  func(s *script) { s.queuedSize = 2 },
 	"blocked":      func(s *script) { s.isBlocked = true },
 	"queued":       func(s *script) { s.queuedSize = 1 },
+	"arriving":     func(s *script) { s.queuedSize, s.arrivingSize = 3, 2 },
+	"peer-read":    func(s *script) { s.peerUnreadSize-- },
 	"delivered":    func(s *script) { s.queuedSize = 0 },
 	"unreachable":  func(s *script) { s.unreachableSince = s.now },
 	"reachable":    func(s *script) { s.unreachableSince = 0 },
@@ -426,8 +437,11 @@ func TestScripts(t *testing.T) {
 		"progress restarts the wait after a guest's RST": {
 			"plain connected guest-data queued-more guest-rst 9s queued 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
 		},
-		"a count that was too high at a guest's RST hides no progress": {
-			"plain connected guest-data queued guest-rst 9s queued-more 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
+		"bytes that arrive between the queries at a guest's RST hide no progress": {
+			"plain connected guest-data arriving guest-rst 9s peer-read 9900ms => data GuestReset", "400ms => connection_reset release:connection_reset Closed",
+		},
+		"further output, such as a heartbeat, does not restart the wait after a guest's RST": {
+			"plain connected guest-data queued guest-rst 4s queued-more 4s queued 1900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
 		"a published client's RST waits 2 s for a running guest": {
 			"plain published connected data rst paused 1m running 1700ms => guest-data ClientReset", "300ms => guest-rst release:client_reset Closed",

@@ -83,8 +83,10 @@ func (s *stream) countTakenBytes() uint32 {
 
 // countReadBytes is countTakenBytes without the bytes that are known to wait in the client's own socket.
 func (s *stream) countReadBytes() uint32 {
+	// In this order, a segment that arrives between the two queries cannot count as read.
+	takenCount := s.countTakenBytes()
 	unreadSize, _ := s.client.GetPeerUnreadSize()
-	return s.countTakenBytes() - uint32(unreadSize)
+	return takenCount - uint32(unreadSize)
 }
 
 func (s *stream) relayToGuest(data []byte) error {

@@ -85,8 +85,7 @@ func (s *Session) OnTimer(now time.Duration) {
 			s.owner.ScheduleTimer(now + pauseCheckInterval)
 		}
 	}
-	// The two queues are not read at one instant, so takenCount may be too high.
-	if s.state == GuestReset && s.countReadBytes() != s.takenCount {
+	if s.state == GuestReset && int32(s.countReadBytes()-s.takenCount) > 0 {
 		s.enterState(GuestReset, now)
 	}
 	if now >= s.deadline {
