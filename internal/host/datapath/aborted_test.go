@@ -245,3 +245,19 @@ func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
 		t.Error("the duplicate did not arrive; if the bug is fixed, update the known issues")
 	}
 }
+
+// The README's known issues have this bug, so the retransmission is expected to arrive.
+func TestKnownBugRetransmissionPrecedesTheUnreadAbort(t *testing.T) {
+	var guest movingGuest
+	guest.moveToNewHost(t)
+	request := newGatewaySegment(header.TCPFlagAck, 100, 500, "request")
+	guest.deliverSegment(newGatewaySegment(header.TCPFlagSyn, 99, 0, ""))
+	guest.deliverSegment(request)
+	if !bytes.Equal(guest.deliverSegment(request), request.Payload()) {
+		t.Error("the retransmission did not arrive; if the bug is fixed, update the known issues")
+	}
+	guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 107, flags: header.TCPFlagRst}.encode()})
+	if guest.deliverSegment(request) != nil {
+		t.Error("the retransmission arrived after the agent had read the abort")
+	}
+}
