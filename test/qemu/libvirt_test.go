@@ -70,6 +70,7 @@ func (s *libvirtScenario) testMigrations(t *testing.T) {
 		{"live", func(t *testing.T) { s.testMigration(t, "--live") }},
 		{"peer-to-peer", func(t *testing.T) { s.testMigration(t, "--live", "--p2p", "--persistent", "--undefinesource") }},
 		{"suspended during the copy", func(t *testing.T) { s.testMigration(t) }},
+		{"at full speed", s.testFastMigrations},
 		{"suspended on the destination", s.testSuspendedMigration},
 		{"cancelled", s.testCancelledMigration},
 		{"cancelled while suspended", s.testCancelledWhileSuspended},
@@ -173,19 +174,32 @@ func (s *libvirtScenario) testAdoption(t *testing.T) {
 	requireRefusal(t, s.current.newAgentCommand("offer", s.vmID, "--to", "host-1=192.0.2.11:6082"), "virsh migrate")
 }
 
+// testMigration expects the source to announce the pause, which needs its own offer and the destination's message.
+// At full speed, a migration of this guest can end before that message.
 func (s *libvirtScenario) testMigration(t *testing.T, flags ...string) {
 	const pauseMessage = "QEMU guest has stopped"
+	s.waitForOffer(t)
 	pauseCount, start := s.current.countInLog(".log", pauseMessage), time.Now()
-	s.migrateDomain(t, flags...)
+	result := s.startSlowMigration(t, flags...)
+	s.current.waitForLog(t, "/qemu/"+s.vmID+".json", `"destination"`, 1)
+	s.completeSlowMigration(t, result)
 	s.requireRecovery(t)
 	t.Logf("longest time without an echo, with the blackout: %s", s.session.getLongestGap(start).Round(time.Millisecond))
 	s.other.waitForLog(t, ".log", pauseMessage, pauseCount+1)
+}
+
+func (s *libvirtScenario) testFastMigrations(t *testing.T) {
+	for _, flags := range [][]string{{"--live", "--p2p"}, nil} {
+		s.migrateDomain(t, flags...)
+		s.requireRecovery(t)
+	}
 }
 
 func (s *libvirtScenario) testSuspendedMigration(t *testing.T) {
 	s.migrateDomain(t, "--live", "--suspend")
 	// The guest never runs on this host.
 	s.migrateDomain(t, "--live")
+	s.waitForOffer(t) // As in testMigration.
 	result := s.startSlowMigration(t, "--live")
 	s.current.waitForRole(t, "paused")
 	s.current.runVirsh(t, "domjobabort", domainName)
@@ -439,6 +453,8 @@ func (s *libvirtScenario) testStopWithoutControlPlane(t *testing.T) {
 	s.current.defineDomain(t)
 	s.current.runVirsh(t, "destroy", domainName)
 	s.requireReset(t)
+	// The reset precedes the stop's file, and testEmptyDisks has left the agent no other. No earlier run has ended.
+	s.current.waitForLog(t, ".log", "the run of a libvirt domain has ended", 1)
 	killProcess(t, s.current.agentPID)
 	s.current.startAgent(t)
 	s.startControl(t)
