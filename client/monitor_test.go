@@ -91,6 +91,7 @@ func TestUnopenedSessionKeepsTheWitnessesOfOthers(t *testing.T) {
 	socket, err := net.Dial("tcp", listenLoopback(t).Addr().String())
 	check(t, err)
 	unopened := newConn(socket, client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY), client.monitor, conn.Info())
+	unopened.client = client
 	unopened.brokerWitnesses, unopened.gatewayWitnesses = internEndpoints(nil), internEndpoints(nil)
 	client.monitor.add(unopened, 0)
 	defer client.monitor.remove(unopened)
