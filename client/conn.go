@@ -197,6 +197,7 @@ func (conn *Conn) Abort() {
 
 // AbortAfterWrites resets the session after the bytes written so far. It returns once the gateway has them, or the
 // session has failed. The gateway delivers them, also after a pause, unless the guest stops taking them.
+// After CloseWrite the stream is complete, so this is Close without its timeout.
 func (conn *Conn) AbortAfterWrites() {
 	if conn.markClosed() {
 		conn.mutex.Lock()
