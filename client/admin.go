@@ -43,7 +43,7 @@ func (transport *adminTransport) Do(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	method := path.Base(request.URL.Path)
-	isRead := strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Get")
+	isRead := strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "Check")
 	for attemptCount := 1; ; attemptCount++ {
 		broker, err := transport.selectBroker(ctx)
 		if err != nil {
