@@ -104,6 +104,9 @@ admin also manages its tenant, and an operator manages the fleet.`,
 	create.Flags().DurationVar(&lifetime, "ttl", 0, "the token's lifetime (default: unlimited)")
 	role.defineFlag(create, create.Flags(), "role", "", "the token's `ROLE`", "member", "admin", "operator")
 	remove := newDeleteCommand(app, "token", "Revoke a token by its name in 'token list'; its open sessions continue", "NAME", listTokens, func(ctx context.Context, name string) (proto.Message, error) {
+		if err := app.checkTokenTenant(ctx, name); err != nil {
+			return nil, err
+		}
 		return callAdmin(ctx, app, adminClient.DeleteToken, &ovgatev1.DeleteTokenRequest{Name: name})
 	})
 	remove.Aliases = []string{"revoke"}

@@ -131,6 +131,9 @@ after it has migrated away, and a name may already belong to the VM's replacemen
 				}
 				ids = strings.Fields(string(input))
 			}
+			if err := app.checkVMTenants(ctx, ids); err != nil {
+				return err
+			}
 			var lost []*ovgatev1.VM
 			for _, id := range ids {
 				lost = append(lost, &ovgatev1.VM{Id: id})
