@@ -49,7 +49,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			var identity *ovgatev1.GetIdentityResponse
 			var gateways []*ovgatev1.Gateway
 			var hosts []*ovgatev1.Host
-			var misplacedVMs []*ovgatev1.VM
+			var misplaced *ovgatev1.ListVMsResponse
 			var group errgroup.Group
 			group.Go(func() (err error) {
 				identity, err = callAdmin(ctx, app, adminClient.GetIdentity, &ovgatev1.GetIdentityRequest{})
@@ -58,7 +58,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			group.Go(func() (err error) { gateways, err = listGateways(ctx, app); return err })
 			group.Go(func() (err error) { hosts, err = listHosts(ctx, app); return err })
 			group.Go(func() (err error) {
-				misplacedVMs, err = app.findVMs(ctx, &ovgatev1.ListVMsRequest{Misplaced: true})
+				misplaced, err = callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{Tenant: app.tenant, Misplaced: true})
 				return err
 			})
 			if err := group.Wait(); err != nil {
@@ -69,7 +69,8 @@ func (app *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
-			status.Problems = append(status.Problems, listPlacementProblems(misplacedVMs)...)
+			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
+			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
 			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
 			return app.printStatus(status, gateways)
 		}),
@@ -136,6 +137,27 @@ func summarizeFleet(brokers []string, gateways []*ovgatev1.Gateway, hosts []*ovg
 		addProblem("stalled sessions: %d; see 'ovgate session list --stalled'", status.StalledSessionCount)
 	}
 	return status
+}
+
+// listRemovedHostProblems names the hosts that are missing from hosts, although some of vms run there.
+func listRemovedHostProblems(hosts []*ovgatev1.Host, vms []*ovgatev1.VM) (problems []string) {
+	vmCounts := map[string]int{}
+	for _, vm := range vms {
+		if vm.Host != "" && vm.State != ovgatev1.State_STATE_STOPPED {
+			vmCounts[vm.Host]++
+		}
+	}
+	for _, host := range hosts {
+		delete(vmCounts, host.Name)
+	}
+	names := slices.Sorted(maps.Keys(vmCounts))
+	for _, name := range names[:min(len(names), maxNamedHosts)] {
+		problems = append(problems, fmt.Sprintf("VMs on host %s, which is not registered: %d; see 'ovgate vm list --host %s'", name, vmCounts[name], name))
+	}
+	if len(names) > maxNamedHosts {
+		problems = append(problems, fmt.Sprintf("unregistered hosts with VMs: %d; see 'ovgate vm list'", len(names)))
+	}
+	return problems
 }
 
 func (app *application) printStatus(status fleetStatus, gateways []*ovgatev1.Gateway) error {

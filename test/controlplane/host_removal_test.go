@@ -47,3 +47,23 @@ func TestRemovedHostGetsNoBytesOfOpenSessions(t *testing.T) {
 		t.Fatalf("after the readmission, the echo is %q with error %v, expected the message", echo, err)
 	}
 }
+
+func TestStatusNamesTheVMsOfARemovedHost(t *testing.T) {
+	const problem = "VMs on host host-0, which is not registered: 1;"
+	test := startWebTest(t)
+	waitForProblem := func(isExpected bool) {
+		t.Helper()
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
+			if status := test.RunOvgate("status"); strings.Contains(status, problem) != isExpected {
+				return fmt.Errorf("the status is %q, expected the presence of %q to be %t", status, problem, isExpected)
+			}
+			return nil
+		})
+	}
+	harness.RequireEcho(t, test.OpenEchoSession("web", ""))
+	waitForProblem(false)
+	test.RunOvgate("node", "remove", "host-0", "--force")
+	waitForProblem(true)
+	test.RunOvgate("vm", "delete", "web")
+	waitForProblem(false)
+}

@@ -1390,7 +1390,7 @@ type ListVMsRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Host   string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	// Selects the VMs that are disowned or have an unplaced_host.
+	// Selects the VMs that are disowned, have an unplaced_host, or run on a removed host.
 	Misplaced     bool `protobuf:"varint,4,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

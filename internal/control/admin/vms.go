@@ -78,7 +78,8 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 				continue
 			}
 			isDisowned, unplacedHost := server.Inventory.checkVM(vm)
-			if request.Misplaced && !isDisowned && unplacedHost == "" {
+			isHostRemoved := vm.Location.Host != "" && state.Hosts[vm.Location.Host] == nil
+			if request.Misplaced && !isDisowned && unplacedHost == "" && !isHostRemoved {
 				continue
 			}
 			described := state.DescribeVM(vm)
