@@ -41,10 +41,13 @@ type process struct {
 	metrics         *metrics
 	closeAuditor    closeAuditor
 	current         atomic.Pointer[incarnation]
+	// secondSignal is closed by the second SIGINT or SIGTERM.
+	secondSignal <-chan struct{}
 }
 
 // Run serves sessions. When ctx ends, it drains this process and returns after its last session.
 // If the incarnation is declared dead before that, Run starts a new one.
+// A second SIGINT or SIGTERM resets the sessions. The first must end ctx.
 func Run(ctx context.Context, config Config, options Options) error {
 	if err := config.validate(); err != nil {
 		return err
@@ -91,6 +94,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	config.applyMemoryLimit(p.descriptorLimit)
 	adviseHugePages()
 	go adjustGCPercent(watchContext)
+	p.secondSignal = watchSecondSignal(watchContext)
 
 	slog.Info("gateway starting", "name", credentials.Name, "loop_count", p.loopCount, "metrics", monitoring.Addr)
 	return repeatIncarnations(ctx, p.runIncarnation)

@@ -39,6 +39,7 @@ var (
 	errVerdict  = errors.New("another node declared it dead")
 	errFrozen   = errors.New("the process was frozen")
 	errIsolated = errors.New("it hears no other node")
+	errSignaled = errors.New("the process received a second signal")
 )
 
 // incarnation is one lease of an ingress address, with its sessions. It implements loop.Gateway.
@@ -240,6 +241,9 @@ func (inc *incarnation) runSupervision(ctx context.Context) {
 	for ticks := time.Tick(locator.ProbeInterval); ; {
 		select {
 		case <-ctx.Done():
+			return
+		case <-inc.secondSignal:
+			inc.end(errSignaled)
 			return
 		case <-ticks:
 		}

@@ -2,6 +2,7 @@ package drain
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -156,4 +157,26 @@ func TestAddressStaysReservedWhileSessionIsOpen(t *testing.T) {
 		t.Errorf("the second process had address %s after %s, expected %s after the quarantine of %s", getIngressAddress(successor), delay, address, quarantine)
 	}
 	duplex.RequireClose(t, successor)
+}
+
+func TestSecondSIGTERMAuditsEachSession(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
+	sessions := fleet.OpenEachState(gateway)
+	terminateFirstProcess(t, fleet)
+	fleet.WaitForStates(gateway, "draining")
+	terminateFirstProcess(t, fleet)
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		log, err := os.ReadFile(fleet.GetNode(gateway).LogFile)
+		if err != nil {
+			return err
+		}
+		for _, session := range sessions {
+			id := session.Client.Info().SessionID
+			if count := strings.Count(string(log), "event=session_close session="+id); count != 1 {
+				return fmt.Errorf("session %s has %d close records, expected 1", id, count)
+			}
+		}
+		return nil
+	})
 }
