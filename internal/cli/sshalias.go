@@ -21,9 +21,9 @@ const (
 	// Ruby's Net::SSH ignores every criterion except "host". It negates a whole list that starts
 	// with "!", and so matches no name with this one.
 	quotableHosts = `"!*'*,!*\*,!*!*,*"`
-	// libraryCriteria selects the VMs' names for Net::SSH and libssh, which lack "originalhost".
-	// It selects none for OpenSSH, which compares without case.
-	libraryCriteria = `host "*.ovgate,!*.OVGATE"`
+	// libSSHCriteria selects the VMs' names for libssh, which lacks "originalhost". It selects none for
+	// OpenSSH, which compares without case, or for paramiko, which reads brackets as a character class.
+	libSSHCriteria = "host " + quotableHosts + ` host "*.ovgate,!*.OVGATE,!*.ovgat[e]"`
 )
 
 // listCriteria returns the arguments of the Match lines that select the aliases and the VMs' own names,

@@ -74,8 +74,8 @@ func (app *application) formatBlock(path string) ([]string, error) {
 	addHosts(aliasCriteria, "", hostNameToken)
 	// A control socket is named after the HostName, which two VMs may have in common.
 	addHosts(nameCriteria, ownHostName, originalHostToken)
-	proxyCommand, proxyErr := app.formatProxyCommand(hostNameToken) // The libraries lack originalHostToken.
-	lines = append(lines, "# Only ssh libraries match this line.", "Match "+libraryCriteria, "    ProxyCommand "+proxyCommand)
+	proxyCommand, proxyErr := app.formatProxyCommand(hostNameToken) // libssh lacks originalHostToken.
+	lines = append(lines, "# The next line is for libssh.", "Match "+libSSHCriteria, "    ProxyCommand "+proxyCommand)
 	// "Host *" makes the user's options that follow the block apply to all hosts again.
 	return append(lines, "Host *", blockEnd), cmp.Or(err, proxyErr)
 }
