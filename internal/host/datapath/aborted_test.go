@@ -74,9 +74,9 @@ func TestDuplicatesOfAnEndedConnectionDoNotReachTheListener(t *testing.T) {
 	}
 }
 
-func TestAbortOutlastsARestartOfTheAgent(t *testing.T) {
+// recordState writes a state file during sendTraffic, and returns it as the next agent loads it.
+func (path testPath) recordState(t *testing.T, sendTraffic func()) *statefile.File {
 	directory, isSnapshotTaken, hasStopped := t.TempDir(), make(chan struct{}), make(chan struct{})
-	path, _ := newRecordedPath(t)
 	path.plane.State = statefile.New(directory)
 	path.plane.State.MarkGatewaysChanged()
 	ctx, stopWriter := context.WithCancel(t.Context())
@@ -88,16 +88,25 @@ func TestAbortOutlastsARestartOfTheAgent(t *testing.T) {
 		}, func(err error) { t.Error(err) })
 	}()
 	receiveValue(t, isSnapshotTaken)
-	request := newSegment(ingressAddress, testVM.Address, 100)
-	path.receiveDatagram(path.encodeDatagram(request))
-	path.attached.SendPackets([][]byte{guestSegment{ack: 110, flags: header.TCPFlagRst}.encode()})
+	sendTraffic()
 	stopWriter()
 	receiveValue(t, hasStopped)
+	loaded := statefile.New(directory)
+	_, err := loaded.Load()
+	requireSuccess(t, err)
+	return loaded
+}
+
+func TestAbortOutlastsARestartOfTheAgent(t *testing.T) {
+	path, _ := newRecordedPath(t)
+	request := newSegment(ingressAddress, testVM.Address, 100)
+	state := path.recordState(t, func() {
+		path.receiveDatagram(path.encodeDatagram(request))
+		path.attached.SendPackets([][]byte{guestSegment{ack: 110, flags: header.TCPFlagRst}.encode()})
+	})
 
 	restarted := newTestPath(t, NewMemoryPort(func([][]byte) { t.Error("the guest has received the request again") }), nil)
-	restarted.plane.State = statefile.New(directory)
-	_, err := restarted.plane.State.Load()
-	requireSuccess(t, err)
+	restarted.plane.State = state
 	restarted.attached.restoreConnections()
 	restarted.receiveDatagram(restarted.encodeDatagram(request))
 }

@@ -40,6 +40,8 @@ type Attachment struct {
 	connections   conntrack.Table
 	retransmitter retransmitter
 	unsolicited   unsolicitedBudget
+	// savedConnections holds those of the state file during drainQueue, and is otherwise empty.
+	savedConnections conntrack.Table
 }
 
 // inboundPacket is a packet from a live gateway.
@@ -68,6 +70,14 @@ func (attached *Attachment) GetGuestMAC() net.HardwareAddr {
 	}
 	mac := device.GetGuestMAC()
 	return mac[:]
+}
+
+// drainQueue precedes the Attachment's use by other goroutines. The state file's connections are exempt from
+// unsolicitedBudget, but stay unclaimed until restoreConnections, because Connect can still fail.
+func (attached *Attachment) drainQueue() {
+	_ = attached.savedConnections.AddUnverified(attached.plane.State.PeekConnections(attached.vm.ID)) // restoreConnections logs the error.
+	attached.device.DrainQueue(attached)
+	attached.savedConnections = conntrack.Table{}
 }
 
 // restoreConnections adds the connections that only the state file has.

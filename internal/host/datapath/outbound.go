@@ -182,7 +182,7 @@ func (batch *outboundBatch) trackSegment(outbound *packet.Packet) (isDead bool) 
 	outbound.ClampMSS(batch.attached.plane.InnerMTU)
 	batch.attached.mutex.Lock()
 	defer batch.attached.mutex.Unlock()
-	batch.isSolicited = batch.attached.connections.IsOpenAt(key, seqnum.Value(outbound.TCP.SequenceNumber()))
+	batch.isSolicited = batch.attached.isSolicitedLocked(key, seqnum.Value(outbound.TCP.SequenceNumber()))
 	if batch.attached.connections.TrackStrayReset(key, flags, seqnum.Value(outbound.TCP.SequenceNumber())) {
 		// The gateway checks the RST itself. The next segment is tracked, since it may be the socket's answer.
 		batch.liveKey, batch.liveIncarnation, batch.isCaching = conntrack.Key{}, batch.attached.connections.GetIncarnation(key), false

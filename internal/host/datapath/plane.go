@@ -154,7 +154,7 @@ func (plane *Plane) Connect(vm VM, port Port, state GuestState, apply func(now t
 	}
 	// Gateways get these packets before the announcement, so that their first ACK covers all of them.
 	// The packets have epoch 0, which does not suggest a resume.
-	attached.device.DrainQueue(attached)
+	attached.drainQueue()
 	// Packets that arrive from now on wait for this lock, and so follow the buffered ones.
 	attached.deliveryMutex.Lock()
 	defer attached.deliveryMutex.Unlock()

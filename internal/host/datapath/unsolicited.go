@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
+	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/packet"
 )
 
@@ -42,6 +44,10 @@ type unsolicitedBudget struct{ resets, others tokenBucket }
 // return as fast as the gateway answers.
 func (budget *unsolicitedBudget) allowAnswer() {
 	budget.others.usedCount = max(0, budget.others.usedCount-1)
+}
+
+func (attached *Attachment) isSolicitedLocked(key conntrack.Key, sequence seqnum.Value) bool {
+	return attached.connections.IsOpenAt(key, sequence) || attached.savedConnections.IsOpenAt(key, sequence)
 }
 
 func (attached *Attachment) admitUnsolicited(outbound *packet.Packet, datagramCount int) bool {

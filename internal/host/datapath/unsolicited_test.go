@@ -89,3 +89,43 @@ func TestResetsOfUnknownConnectionsAllPass(t *testing.T) {
 		t.Errorf("%d datagrams left, expected %d", counter.count, connectionCount)
 	}
 }
+
+// queuedPort holds packets that the guest has emitted while no agent ran.
+type queuedPort struct {
+	memoryDevice
+	packets [][]byte
+}
+
+func (port queuedPort) Open() (Device, error)           { return port, nil }
+func (port queuedPort) DrainQueue(attached *Attachment) { attached.SendPackets(port.packets) }
+
+func TestRestartedAgentLimitsOnlyQueuedSegmentsOfUnknownConnections(t *testing.T) {
+	const segmentCount = 10 * unsolicitedBurst
+	for _, isUnknown := range []bool{false, true} {
+		previous, _ := newRecordedPath(t)
+		state := previous.recordState(t, func() {
+			previous.receiveDatagram(previous.encodeDatagram(newSegment(ingressAddress, testVM.Address, 1)))
+		})
+		port := queuedPort{memoryDevice: memoryDevice{NewMemoryPort(func([][]byte) {})}}
+		for sequence := range uint32(segmentCount) {
+			port.packets = append(port.packets, guestSegment{sequence: sequence, payload: "x", isOtherConnection: isUnknown}.encode())
+		}
+		counter := &datagramCounter{}
+		restarted := newTestPath(t, port.port, counter)
+		restarted.attached.Disconnect()
+		restarted.plane.State = state
+		start := time.Now()
+		attached, err := restarted.plane.Connect(testVM, port, GuestState{}, func(time.Time) error { return nil })
+		requireSuccess(t, err)
+		attached.Disconnect()
+		limit := unsolicitedBurst + 1 + int(time.Since(start).Seconds()*unsolicitedRate)
+		if isUnknown && counter.count > limit {
+			t.Errorf("%d datagrams of an unknown connection left, expected at most %d", counter.count, limit)
+		} else if !isUnknown && counter.count != segmentCount {
+			t.Errorf("%d datagrams of a saved connection left, expected all %d", counter.count, segmentCount)
+		}
+		if count := attached.GetConnectionCount(); count != 1 {
+			t.Errorf("%d connections were restored, expected 1", count)
+		}
+	}
+}

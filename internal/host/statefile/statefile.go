@@ -128,6 +128,13 @@ func (file *File) TakeConnections(id model.VMID) []byte {
 	return connections
 }
 
+// PeekConnections has the result of TakeConnections, and leaves the connections unclaimed.
+func (file *File) PeekConnections(id model.VMID) []byte {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return file.unclaimed[id]
+}
+
 // RemoveUnclaimed discards the loaded connections once claimTimeout has passed.
 func (file *File) RemoveUnclaimed(now time.Time) {
 	file.mutex.Lock()
