@@ -22,6 +22,12 @@ const guestProgramVariable = "OVGATE_TEST_GUEST_PROGRAM"
 // its shadow memory, and both the frequency and the length of those stops grow with the process's load.
 func runInOwnProcess(t *testing.T) (isOwnProcess bool) {
 	t.Helper()
+	return runInProgram(t, os.Executable)
+}
+
+// runInProgram is runInOwnProcess with the build of this package that getProgram returns.
+func runInProgram(t *testing.T, getProgram func() (string, error)) (isOwnProcess bool) {
+	t.Helper()
 	requirePrivileges(t)
 	if os.Getenv(guestProgramVariable) != "" {
 		return true
@@ -31,13 +37,17 @@ func runInOwnProcess(t *testing.T) (isOwnProcess bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	program, err := getProgram()
+	if err != nil {
+		t.Fatal(err)
+	}
 	arguments := []string{"-test.run=^" + t.Name() + "$", "-test.v"}
 	flag.Visit(func(option *flag.Flag) {
 		if !strings.HasPrefix(option.Name, "test.") {
 			arguments = append(arguments, "-"+option.Name+"="+option.Value.String())
 		}
 	})
-	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Env = append(os.Environ(), guestProgramVariable+"="+guestProgram, "OVGATE_TEST_BIN="+filepath.Dir(harness.GetBinary(t, "ovgate")))
 	// The parent-death signal is tied to the thread that starts the process.
 	runtime.LockOSThread()

@@ -129,7 +129,8 @@ func newAgentScenario(name string) scenario {
 // TestRestartedAgentsKeepPromises is a patch wave: the agents' disks hold the connections and
 // verdicts of incarnations whose addresses and ports are in use again.
 func TestRestartedAgentsKeepPromises(t *testing.T) {
-	if !runInOwnProcess(t) {
+	// With the race detector, 1,000 clients on busy CPUs wait for seconds in the recorder's run queue, which counts as stalls.
+	if !runInProgram(t, getGuestProgram) {
 		return
 	}
 	s := newAgentScenario("agents")
