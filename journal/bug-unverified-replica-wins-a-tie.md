@@ -6,8 +6,6 @@
 
 **Cause.** Without a leader and with equal logs, a member took its own replica. That of an old version [has no checksums](bug-damaged-replica-spreads.md), so its first start recorded the damage as correct.
 
-**Fix.** Among equal logs, a replica with checksums wins. A member's status has one more optional field.
+**Failed attempt.** Among equal logs, a replica with checksums won. That repaired this case, but the independent test of the fix found a worse one. If all members are upgraded together, the first to run gets checksums, and the intact ones copied its damage at once. The attempt was undone.
 
-**Left.** An old member's replica is still copied while it leads or has the longest log, since it may be the only one with a confirmed write. Comparing the copy with the receiver's checksums was not tried: the receiver would have no other source.
-
-**Test.** Three cases of `store.TestPlanStart`.
+**Left.** Checksums prove nothing about the time before them, so a fix must compare the content of all members. That was not tried. No test shows the bug, since it needs the released program.

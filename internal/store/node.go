@@ -135,13 +135,12 @@ func (n *node) getStoredStatus() memberStatus {
 
 func (n *node) newStatus(state replicaState, log raftLog) memberStatus {
 	return memberStatus{
-		Name:         n.config.Name,
-		MemberNames:  n.config.memberNames(),
-		State:        state,
-		ClusterID:    log.ClusterID,
-		CurrentTerm:  log.CurrentTerm,
-		LastEntry:    log.lastEntry(),
-		HasChecksums: len(log.Checksums) > 0,
+		Name:        n.config.Name,
+		MemberNames: n.config.memberNames(),
+		State:       state,
+		ClusterID:   log.ClusterID,
+		CurrentTerm: log.CurrentTerm,
+		LastEntry:   log.lastEntry(),
 	}
 }
 
@@ -234,7 +233,6 @@ func (n *node) readStatus(etcd *etcdMember) (memberStatus, error) {
 		return n.newStatus(stateLeading, raftLog{ClusterID: uint64(etcd.server.Cluster().ID())}), nil
 	}
 	log, err := n.readVerifiedLog(etcd)
-	log.Checksums = etcd.recorder.getChecksums()
 	return n.newStatus(stateHasLog, log), err
 }
 

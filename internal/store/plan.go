@@ -41,8 +41,6 @@ type memberStatus struct {
 	LastEntry   logPosition `json:"last_entry"`
 	// AppliedIndex is that of the database, in stateHasLog while etcd is stopped.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
-	// HasChecksums is false for a replica that only a version without them has used, whose damage may be undetected.
-	HasChecksums bool `json:"has_checksums,omitempty"`
 	// Objection is the result of Config.CheckCreation on a member without a replica. Its State is
 	// then stateDamaged, which also stops the members that do not know this field.
 	Objection string `json:"objection,omitempty"`
@@ -156,11 +154,7 @@ func planCopyNewest(config Config, withData []memberStatus, omittedNames []strin
 		if status.ClusterID != withData[0].ClusterID {
 			return planWait(describeClusterMismatch(withData[0], status))
 		}
-		winsTie := status.Name == config.Name
-		if status.HasChecksums != plan.source.HasChecksums {
-			winsTie = status.HasChecksums
-		}
-		if order := status.LastEntry.compare(plan.source.LastEntry); order > 0 || order == 0 && winsTie {
+		if order := status.LastEntry.compare(plan.source.LastEntry); order > 0 || order == 0 && status.Name == config.Name {
 			plan.source = status
 		}
 		plan.minimumTerm = max(plan.minimumTerm, status.CurrentTerm)

@@ -12,8 +12,6 @@ func TestPlanStart(t *testing.T) {
 	empty, damaged := memberStatus{State: stateEmpty}, memberStatus{State: stateDamaged}
 	leading := memberStatus{State: stateLeading, ClusterID: 7}
 	otherCluster := memberStatus{State: stateHasLog, ClusterID: 8}
-	verified := hasLog(2, 2, 9)
-	verified.HasChecksums = true
 	type statuses = map[string]memberStatus
 
 	for _, test := range []struct {
@@ -38,12 +36,6 @@ func TestPlanStart(t *testing.T) {
 			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 6},
 		{name: "a tie needs no transfer", localName: "b", statuses: statuses{"a": hasLog(2, 2, 9), "b": hasLog(2, 2, 9), "c": hasLog(2, 2, 9)},
 			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 2},
-		{name: "checksums break a tie", localName: "a", statuses: statuses{"a": hasLog(2, 2, 9), "b": verified, "c": hasLog(2, 2, 9)},
-			expectedAction: actionCopyNewest, expectedSource: "b", expectedTerm: 2},
-		{name: "checksums outrank the local replica", localName: "c", statuses: statuses{"a": verified, "b": verified, "c": hasLog(2, 2, 9)},
-			expectedAction: actionCopyNewest, expectedSource: "a", expectedTerm: 2},
-		{name: "a longer log outranks checksums", localName: "a", statuses: statuses{"a": verified, "b": verified, "c": hasLog(2, 2, 10)},
-			expectedAction: actionCopyNewest, expectedSource: "c", expectedTerm: 2},
 		{name: "one surviving disk", localName: "a", statuses: statuses{"a": empty, "b": damaged, "c": hasLog(2, 2, 9)},
 			expectedAction: actionCopyNewest, expectedSource: "c", expectedTerm: 2},
 		{name: "logs of two clusters", localName: "a", statuses: statuses{"a": empty, "b": otherCluster, "c": hasLog(2, 2, 9)},
