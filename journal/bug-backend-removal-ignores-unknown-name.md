@@ -8,6 +8,6 @@
 
 **Fix.** The API is unchanged. The command still sends the request, and then fails with `not_found` for a name that was neither a backend nor a VM of the tenant.
 
-**Cost.** One listing of the services, and one of a VM for each name that was no backend. A repeated removal of a deleted VM fails, like other repeated deletions.
+**Cost.** One listing of the services, and one of the tenant's VMs if a name was no backend. The first version made a request for each such name, and the independent test of this fix exceeded the tenant's rate with 250. A repeated removal of a deleted VM fails, like other repeated deletions.
 
-**Test.** `TestDirectoryCommands` in `test/commands`.
+**Test.** `TestDirectoryCommands` and `TestRemovalOfManyNamesStaysWithinTheRequestRate` in `test/commands`.

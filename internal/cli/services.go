@@ -97,15 +97,17 @@ func (app *application) updateBackends(ctx context.Context, request *ovgatev1.Up
 		return nil, err
 	}
 	updated := response.Service
+	var listing *ovgatev1.ListVMsResponse
 	for _, name := range request.Remove {
 		if slices.ContainsFunc(previous, func(service *ovgatev1.Service) bool {
 			return service.Tenant == updated.Tenant && service.Name == updated.Name && slices.Contains(service.Backends, name)
 		}) {
 			continue
 		}
-		listing, err := callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{Tenant: updated.Tenant, Name: name})
-		if err != nil {
-			return nil, err
+		if listing == nil {
+			if listing, err = callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{Tenant: updated.Tenant}); err != nil {
+				return nil, err
+			}
 		}
 		if !slices.ContainsFunc(listing.Vms, func(vm *ovgatev1.VM) bool { return vm.Name == name }) {
 			return nil, newFailure(string(client.CodeNotFound), "its backends are now: "+formatField(updated, "backends"), "%q is neither a VM nor a backend of service %s", name, updated.Name)

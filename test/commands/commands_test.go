@@ -196,6 +196,26 @@ func TestResetEndsConnectWhoseStdoutIsBlocked(t *testing.T) {
 	expectText(t, fmt.Sprint(command.Stderr), "ovgate: gateway_lost: ")
 }
 
+func TestRemovalOfManyNamesStaysWithinTheRequestRate(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.RunOvgate("tenant", "create", "acme")
+	cluster.RunOvgate("overlay", "create", "prod", "--tenant", "acme", "--cidr", "10.1.0.0/23")
+	file, arguments := "provider_id,name,tenant,overlay\n", []string{"service", "backend", "remove", "pool"}
+	for index := range 250 {
+		file += fmt.Sprintf("i-%d,vm-%[1]d,acme,prod\n", index)
+		arguments = append(arguments, fmt.Sprint("vm-", index))
+	}
+	_, err := runWithInput(cluster, file+"i-web,web,acme,prod\n", "vm", "import", "-")
+	check(t, err)
+	cluster.RunOvgate("service", "create", "pool", "--overlay", "prod", "--port", "80", "--backend", "web")
+	token := cluster.RunOvgate("token", "create", "--tenant", "acme", "--role", "admin")
+	command := cluster.NewOvgateCommand(arguments...)
+	command.Env = append(command.Environ(), "OVGATE_TOKEN="+strings.TrimSpace(token))
+	if err := command.Run(); err != nil {
+		t.Fatalf("the removal failed with %v: %s", err, command.Stderr)
+	}
+}
+
 func TestDirectoryCommands(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.RunOvgate("tenant", "create", "acme")
