@@ -67,7 +67,7 @@ const libSSHCommandSuffix = "--ssh-host -- '%h' %p"
 
 func TestSSHLibrariesUseTheBlockOnlyForVMs(t *testing.T) {
 	path := writeManagedBlock(t, "")
-	for _, host := range []string{"db", "db.ovgate.example", "a'b'.ovgate"} {
+	for _, host := range []string{"db", "db.ovgate.example", "192.0.2.1", "a'b'.ovgate"} {
 		for library, command := range getLibraryProxyCommands(t, path, host) {
 			if command != "" {
 				t.Errorf("%s selected the ProxyCommand %q for %s, expected none", library, command, host)

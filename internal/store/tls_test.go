@@ -131,8 +131,8 @@ func TestRaftSendsNoRequestToARevokedKey(t *testing.T) {
 	waitUntil(t, "six connections", func() bool { return connectionCount.Load() >= 6 })
 }
 
+// This test is not parallel: beside the clusters of the others, its large requests can exceed their timeouts.
 func TestStartingMemberSendsNoRequestToARevokedKey(t *testing.T) {
-	t.Parallel()
 	c := newStoppedCluster(t, storetest.NewConfigs(t, 5))
 	c.replaceLastMemberWithRevokedServer(t)
 	// The verification of this content takes longer than a handshake.

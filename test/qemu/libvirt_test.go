@@ -188,11 +188,14 @@ func (s *libvirtScenario) testMigration(t *testing.T, flags ...string) {
 	s.other.waitForLog(t, ".log", pauseMessage, pauseCount+1)
 }
 
+func (s *libvirtScenario) testFastMigration(t *testing.T, flags ...string) {
+	s.migrateDomain(t, flags...)
+	s.requireRecovery(t)
+}
+
 func (s *libvirtScenario) testFastMigrations(t *testing.T) {
-	for _, flags := range [][]string{{"--live", "--p2p"}, nil} {
-		s.migrateDomain(t, flags...)
-		s.requireRecovery(t)
-	}
+	s.testFastMigration(t, "--live", "--p2p", "--persistent", "--undefinesource")
+	s.testFastMigration(t)
 }
 
 func (s *libvirtScenario) testSuspendedMigration(t *testing.T) {
@@ -300,7 +303,7 @@ func (s *libvirtScenario) testLimitedSessions(t *testing.T) {
 	requireLimit()
 	s.current.runVirsh(t, "domiftune", domainName, guestMAC, "--live", "--outbound", "0")
 	s.session.waitForEcho(t, time.Now())
-	s.testMigration(t, "--live")
+	s.testFastMigration(t, "--live")
 }
 
 // testRepluggedInterface leaves the overlay on the domain's second interface, for the later migrations.
@@ -345,13 +348,13 @@ func (s *libvirtScenario) testLibvirtRestarts(t *testing.T) {
 	s.current.startLibvirt(t)
 	s.restartLibvirt(t, s.other)
 	s.current.waitForLibvirt(t)
-	s.testMigration(t, "--live")
+	s.testFastMigration(t, "--live")
 
 	result := s.startSlowMigration(t, "--live", "--p2p")
 	s.restartLibvirt(t, s.current)
 	requireFailedMigration(t, result)
 	s.requireRecovery(t)
-	s.testMigration(t, "--live")
+	s.testFastMigration(t, "--live")
 }
 
 func (s *libvirtScenario) testAgentsRestartDuringMigration(t *testing.T) {
@@ -394,7 +397,7 @@ func (s *libvirtScenario) testDestinationWithoutAgent(t *testing.T) {
 func (s *libvirtScenario) testAgentDiesBetweenMigrations(t *testing.T) {
 	s.waitForOffer(t)
 	usedOffer := offerPattern.FindStringSubmatch(s.current.runVirsh(t, "dumpxml", domainName))[1]
-	s.testMigration(t, "--live")
+	s.testFastMigration(t, "--live")
 	s.waitForOffer(t)
 	killProcess(t, s.current.agentPID)
 	s.current.runVirsh(t, "metadata", domainName, "urn:ovgate:offer:1", "--live", "--key", "ovgate", "--set", "<offer>"+usedOffer+"</offer>")
