@@ -95,6 +95,7 @@ Each entry has one design decision, with the options that were tried and their f
 
 | Entry | Subject |
 | --- | --- |
+| [bug-abort-after-a-complete-stream.md](bug-abort-after-a-complete-stream.md) | `AbortAfterWrites` after `CloseWrite` resets nothing |
 | [bug-abort-of-a-return-migration.md](bug-abort-of-a-return-migration.md) | An aborted migration to the previous host hung without a control plane |
 | [bug-abort-refused-after-cancel.md](bug-abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
 | [bug-aborted-socket-takes-datagrams.md](bug-aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
@@ -102,6 +103,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-alias-check-ignores-command-line.md](bug-alias-check-ignores-command-line.md) | The alias check overrode a `HostName` that names no VM |
 | [bug-assumed-lost-member-runs.md](bug-assumed-lost-member-runs.md) | A member that was assumed lost kept running |
 | [bug-attach-ignores-its-device.md](bug-attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
+| [bug-backend-removal-ignores-unknown-name.md](bug-backend-removal-ignores-unknown-name.md) | `service backend remove` succeeded for a mistyped name |
 | [bug-backup-to-dash.md](bug-backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
 | [bug-blocked-port-stays-offered.md](bug-blocked-port-stays-offered.md) | A gateway with a blocked port stays in the offers |
 | [bug-both-sides-issue-verdicts.md](bug-both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
@@ -111,16 +113,20 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-bytes-before-reset-dropped.md](bug-bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
 | [bug-canceled-deadline-resets-sessions.md](bug-canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
 | [bug-client-tests-fail-under-load.md](bug-client-tests-fail-under-load.md) | Two client tests failed on busy cores |
+| [bug-client-tests-need-fast-handshakes.md](bug-client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
 | [bug-close-stalls-http-transport.md](bug-close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
 | [bug-closed-sender-starved-of-credit.md](bug-closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
 | [bug-coalescing-hides-corruption.md](bug-coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
+| [bug-compaction-panics-at-damaged-key.md](bug-compaction-panics-at-damaged-key.md) | A compaction panics at a damaged key |
 | [bug-compaction-test-measures-throughput.md](bug-compaction-test-measures-throughput.md) | The test of compaction by growth measured the machine's throughput |
 | [bug-complete-stream-lost-at-reset.md](bug-complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
+| [bug-conformance-test-aborts-a-close.md](bug-conformance-test-aborts-a-close.md) | The client's conformance test aborted a Close |
 | [bug-connect-as-init-ignored-signals.md](bug-connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
 | [bug-connect-gives-up-stdin.md](bug-connect-gives-up-stdin.md) | `connect` gave up stdin 5 s after the guest's half-close |
 | [bug-connect-socket-false-eof.md](bug-connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
 | [bug-connection-after-qemu-offer.md](bug-connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
 | [bug-control-path-too-long.md](bug-control-path-too-long.md) | The scoped `ControlPath` could be too long |
+| [bug-cookie-request-before-unread-abort.md](bug-cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [bug-cookie-request-repeats.md](bug-cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
 | [bug-copied-hint-takes-handshakes.md](bug-copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
 | [bug-cut-off-gateway-keeps-publication.md](bug-cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients (open) |
@@ -137,6 +143,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-deletion-after-unused-offer.md](bug-deletion-after-unused-offer.md) | After an unused offer, both hosts refused to delete a VM |
 | [bug-deletion-before-the-stop-event.md](bug-deletion-before-the-stop-event.md) | A deletion on a frozen source ended a living VM |
 | [bug-deletion-on-the-source.md](bug-deletion-on-the-source.md) | A deletion on a migration's source ended a living VM |
+| [bug-deletions-ignore-tenant-flag.md](bug-deletions-ignore-tenant-flag.md) | Two deletions ignored an operator's `--tenant` |
 | [bug-dial-returns-to-dead-offer.md](bug-dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
 | [bug-docs-contradictions.md](bug-docs-contradictions.md) | The documentation contradicted itself |
 | [bug-domain-restored-paused.md](bug-domain-restored-paused.md) | A domain that was restored paused was never attached |
@@ -144,6 +151,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-download-lost-after-guest-close.md](bug-download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
 | [bug-drain-in-short-outage.md](bug-drain-in-short-outage.md) | A drain during a short outage was reported as `gateway_lost` |
 | [bug-drain-of-losing-side.md](bug-drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
+| [bug-dropped-audit-record.md](bug-dropped-audit-record.md) | A full log queue lost a write's audit record |
 | [bug-duplicate-matches-syn-cookie.md](bug-duplicate-matches-syn-cookie.md) | A duplicated datagram matched a SYN cookie |
 | [bug-duplicate-syn-after-handoff.md](bug-duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
 | [bug-early-data-blames-gateway.md](bug-early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
@@ -151,11 +159,13 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-empty-and-octal-flags.md](bug-empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
 | [bug-end-after-unsaved-arrival.md](bug-end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
 | [bug-ended-port-quarantine-repeats.md](bug-ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
+| [bug-equal-mac-refuses-deletion.md](bug-equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
 | [bug-external-restore-unnoticed.md](bug-external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
 | [bug-failed-start-closes-public-ports.md](bug-failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
 | [bug-failure-workloads-break-promises.md](bug-failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [bug-false-address-change.md](bug-false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
 | [bug-faulty-external-member.md](bug-faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
+| [bug-first-bytes-get-no-repair.md](bug-first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair (open) |
 | [bug-flushed-bridge-rule.md](bug-flushed-bridge-rule.md) | A restart did not restore a flushed bridge rule |
 | [bug-former-host-takes-domain.md](bug-former-host-takes-domain.md) | A domain's former host could take it at any later time |
 | [bug-former-members-count.md](bug-former-members-count.md) | Former members counted in verdict quorums |
@@ -177,6 +187,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-handoff-without-epoch.md](bug-handoff-without-epoch.md) | Pause returned a handoff with epoch 0 |
 | [bug-handshake-after-one-way-cut.md](bug-handshake-after-one-way-cut.md) | A handshake waited for gVisor's next SYN-ACK |
 | [bug-health-checks-use-up-ports.md](bug-health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
+| [bug-heartbeats-postpone-reset.md](bug-heartbeats-postpone-reset.md) | A gateway's own heartbeats postponed a guest's reset |
 | [bug-held-datagrams-after-wrap.md](bug-held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
 | [bug-host-removal-test-counts-both-directions.md](bug-host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
 | [bug-hung-neighbors-stall-migration.md](bug-hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
@@ -187,13 +198,14 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-import-revives-deleted-id.md](bug-import-revives-deleted-id.md) | An import revives a deleted VM's ID after an hour |
 | [bug-import-starves.md](bug-import-starves.md) | Writes at another control node starved an import |
 | [bug-included-ssh-block.md](bug-included-ssh-block.md) | An included block missed the aliases of `ssh -F FILE` |
+| [bug-independent-check-without-cpu-time.md](bug-independent-check-without-cpu-time.md) | The independent check fails on a machine short of CPU time |
 | [bug-interrupted-ca-steps.md](bug-interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
 | [bug-invalid-certificate-escapes-removal.md](bug-invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
 | [bug-keepalive-after-half-close.md](bug-keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
 | [bug-kernel-ends-sessions.md](bug-kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
 | [bug-key-exchange-without-slot.md](bug-key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
 | [bug-kill-crashes-libvirtd.md](bug-kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
-| [bug-large-listing-test-times-out.md](bug-large-listing-test-times-out.md) | The store's test of a large listing timed out |
+| [bug-large-listing-test-times-out.md](bug-large-listing-test-times-out.md) | The store's tests with large requests timed out |
 | [bug-large-log-blocks-copies.md](bug-large-log-blocks-copies.md) | No member could copy a replica with a large log |
 | [bug-last-bytes-on-persistent-device.md](bug-last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
 | [bug-last-message-before-abort.md](bug-last-message-before-abort.md) | `forward` lost the last message before a local RST |
@@ -204,6 +216,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-late-registration-delays-verdict.md](bug-late-registration-delays-verdict.md) | A late registration delayed a verdict |
 | [bug-late-resets-after-a-guests-fin.md](bug-late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
 | [bug-less-strict-checks.md](bug-less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
+| [bug-libvirt-test-races-the-agents.md](bug-libvirt-test-races-the-agents.md) | TestLibvirt raced the agents |
 | [bug-listed-witnesses-lost.md](bug-listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
 | [bug-listener-closed-in-handshake.md](bug-listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
 | [bug-login-after-ca-replacement.md](bug-login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
@@ -221,6 +234,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-offline-during-ca-replacement.md](bug-offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
 | [bug-old-definition-and-agent-outage.md](bug-old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
 | [bug-old-disk-repeats-deletion.md](bug-old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
+| [bug-old-gateway-relays-for-removed-host.md](bug-old-gateway-relays-for-removed-host.md) | A gateway of 0.1.0 relays for a removed host |
 | [bug-one-way-cut-from-backups.md](bug-one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
 | [bug-operator-request-exhausts-memory.md](bug-operator-request-exhausts-memory.md) | An operator's request could exhaust a control node's memory |
 | [bug-operator-token-ignores-tenant.md](bug-operator-token-ignores-tenant.md) | `token create --tenant` gave a token for the whole fleet |
@@ -238,12 +252,14 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-probe-matches-a-cookie.md](bug-probe-matches-a-cookie.md) | A probe after a guest's FIN opened another socket |
 | [bug-probe-shifts-cookie-stream.md](bug-probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
 | [bug-proxy-truncated-download.md](bug-proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
+| [bug-published-client-timeout-is-late.md](bug-published-client-timeout-is-late.md) | A published client's timeout comes a tenth late |
 | [bug-published-client-without-reset.md](bug-published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
 | [bug-published-connect-timeout.md](bug-published-connect-timeout.md) | A connected published client was reset while its guest did not answer |
 | [bug-published-download-after-outage.md](bug-published-download-after-outage.md) | A published download resumed 24 s after its client's network returned |
 | [bug-published-losing-side.md](bug-published-losing-side.md) | Published clients hung when their gateway lost a partition |
 | [bug-published-small-writes-stall.md](bug-published-small-writes-stall.md) | A published client's small writes stalled after a migration |
 | [bug-published-upload-lost-after-close.md](bug-published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
+| [bug-reboot-check-treated-as-mutation.md](bug-reboot-check-treated-as-mutation.md) | A lost broker ended `host wait-reboot-safe` |
 | [bug-reboot-safe-without-libvirt.md](bug-reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
 | [bug-reboot-waits-for-suspended-vm.md](bug-reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
 | [bug-receipt-deletes-running-vm.md](bug-receipt-deletes-running-vm.md) | An old stop receipt deleted a running VM |
@@ -272,7 +288,10 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-replaced-member-has-no-gateways.md](bug-replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
 | [bug-reset-after-a-local-handshake.md](bug-reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
 | [bug-reset-from-a-middlebox.md](bug-reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [bug-restarted-agent-drops-queue.md](bug-restarted-agent-drops-queue.md) | A restarted agent dropped the frames that a guest had queued |
 | [bug-restore-ends-first-run.md](bug-restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
+| [bug-restore-ends-idle-arrival.md](bug-restore-ends-idle-arrival.md) | A restore can end the run of an unfinished migration |
+| [bug-restore-ignores-runs-of-idle-domain.md](bug-restore-ignores-runs-of-idle-domain.md) | A restore ignored the later runs of a domain that was shut off since the upgrade |
 | [bug-restore-keeps-vm-deleted.md](bug-restore-keeps-vm-deleted.md) | A restore did not undo `vm delete` |
 | [bug-restore-loses-domain-changes.md](bug-restore-loses-domain-changes.md) | A restore lost a libvirt domain's stop |
 | [bug-restore-on-a-new-machine.md](bug-restore-on-a-new-machine.md) | A restored store did not start on a new machine |
@@ -286,6 +305,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-resume-on-deleted-vms-device.md](bug-resume-on-deleted-vms-device.md) | Resume refused the device of a deleted VM |
 | [bug-resumed-witness-delays-reset.md](bug-resumed-witness-delays-reset.md) | One witness's freeze delayed resets beyond 5 s |
 | [bug-retired-ca-stays-trusted.md](bug-retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
+| [bug-retirement-revokes-unreachable-gateway.md](bug-retirement-revokes-unreachable-gateway.md) | `ca retire` revokes a renewed gateway that is cut off |
 | [bug-reused-tap-device.md](bug-reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
 | [bug-revoked-offer-needs-source.md](bug-revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
 | [bug-saturated-link-stalls.md](bug-saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
@@ -294,6 +314,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-second-interface-gets-packets.md](bug-second-interface-gets-packets.md) | A guest's second interface got a session's packets |
 | [bug-second-loss-delays-resets.md](bug-second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
 | [bug-second-pause-in-a-repair.md](bug-second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
+| [bug-second-signal-skips-close-records.md](bug-second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
 | [bug-short-log-drops-writes.md](bug-short-log-drops-writes.md) | A single member with a damaged log dropped every write |
 | [bug-sighup-ends-daemon.md](bug-sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
 | [bug-signal-false-eof.md](bug-signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
@@ -302,18 +323,23 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-ssh-alias-shared-connection.md](bug-ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
 | [bug-ssh-alias-with-suffix.md](bug-ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [bug-ssh-block-changes-other-hosts.md](bug-ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
+| [bug-ssh-block-in-libraries.md](bug-ssh-block-in-libraries.md) | The ssh block sent every host of Net::SSH through ovgate |
 | [bug-ssh-block-overrides-proxy.md](bug-ssh-block-overrides-proxy.md) | The ssh block ran a command in another tenant's VM |
 | [bug-ssh-host-name-shares-connection.md](bug-ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
 | [bug-stale-entry-drops-syns.md](bug-stale-entry-drops-syns.md) | A stale half-closed entry dropped every SYN on its port |
 | [bug-stall-after-two-agent-restarts.md](bug-stall-after-two-agent-restarts.md) | Sessions stalled once after two restarts of an agent |
+| [bug-status-omits-removed-hosts-vms.md](bug-status-omits-removed-hosts-vms.md) | `ovgate status` omitted a removed host's VMs |
 | [bug-store-connections.md](bug-store-connections.md) | The store stayed down after an outage between its members |
+| [bug-store-requests-to-revoked-key.md](bug-store-requests-to-revoked-key.md) | etcd still sent requests to a revoked key |
 | [bug-store-tls.md](bug-store-tls.md) | The store's TLS ignored revocations and read half-written files |
 | [bug-store-uses-proxy.md](bug-store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
 | [bug-success-after-lost-abort.md](bug-success-after-lost-abort.md) | A client got success minutes after its guest's lost abort |
 | [bug-takeover-behind-connection-tracking.md](bug-takeover-behind-connection-tracking.md) | Strict connection tracking prevented the resets of published clients |
 | [bug-tenant-limits-weakened.md](bug-tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
+| [bug-test-session-lacks-its-client.md](bug-test-session-lacks-its-client.md) | A test's session lacked its client |
 | [bug-tickles-of-hot-vm-late.md](bug-tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
 | [bug-tickles-restart-at-handoff.md](bug-tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
+| [bug-token-vm-in-another-case.md](bug-token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
 | [bug-traffic-test-counts-connecting-session.md](bug-traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
 | [bug-udp-segment-refused.md](bug-udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
 | [bug-unanswered-sessions-throttle-a-vm.md](bug-unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
@@ -321,6 +347,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-unrepaired-tap-filters.md](bug-unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
 | [bug-unseen-migration-loses-connections.md](bug-unseen-migration-loses-connections.md) | A migration during an agent's restart lost the list of connections |
 | [bug-unused-spare-grant-lost.md](bug-unused-spare-grant-lost.md) | A domain that moved on before its spare grant was used became unreachable |
+| [bug-unverified-replica-wins-a-tie.md](bug-unverified-replica-wins-a-tie.md) | An old member's damaged replica replaced two verified ones |
 | [bug-upload-after-guest-half-close.md](bug-upload-after-guest-half-close.md) | An upload after the guest's half-close was lost behind its firewall |
 | [bug-uuid-in-upper-case.md](bug-uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
 | [bug-void-grant-strands-guest.md](bug-void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
@@ -329,4 +356,6 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-window-probes-end-sessions.md](bug-window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
 | [bug-withheld-heartbeats.md](bug-withheld-heartbeats.md) | Withheld heartbeats ended a healthy session with a short client timeout |
 | [bug-write-without-audit-record.md](bug-write-without-audit-record.md) | A write committed without an audit record |
+| [bug-wrong-code-behind-a-proxy.md](bug-wrong-code-behind-a-proxy.md) | Behind a proxy, a session that ends in an outage gets the wrong code |
 | [bug-zeroed-log-tail-loses-writes.md](bug-zeroed-log-tail-loses-writes.md) | A single member lost confirmed writes to a zeroed sector near its log's end |
+| [bug-zeros-after-sequence-wrap.md](bug-zeros-after-sequence-wrap.md) | An upload had eight zeros at offset 4 GiB |
