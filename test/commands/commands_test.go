@@ -211,8 +211,8 @@ func TestRemovalOfManyNamesStaysWithinTheRequestRate(t *testing.T) {
 	token := cluster.RunOvgate("token", "create", "--tenant", "acme", "--role", "admin")
 	command := cluster.NewOvgateCommand(arguments...)
 	command.Env = append(command.Environ(), "OVGATE_TOKEN="+strings.TrimSpace(token))
-	if err := command.Run(); err != nil {
-		t.Fatalf("the removal failed with %v: %s", err, command.Stderr)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("the removal failed with %v: %s", err, output)
 	}
 }
 
