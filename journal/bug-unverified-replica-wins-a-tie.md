@@ -8,4 +8,6 @@
 
 **Failed attempt.** Among equal logs, a replica with checksums won. That repaired this case, but the independent test of the fix found a worse one. If all members are upgraded together, the first to run gets checksums, and the intact ones copied its damage at once. The attempt was undone.
 
-**Left.** Checksums prove nothing about the time before them, so a fix must compare the content of all members. That was not tried. No test shows the bug, since it needs the released program.
+**Left.** Checksums prove nothing about the time before them, so a fix must compare the content of all members. That was not tried.
+
+**Test.** `store.TestKnownBugDamageBeforeAnUpgradeIsNotDetected` shows the undetected damage, but not its copy.

@@ -362,3 +362,15 @@ func TestDamagedRevisionChangesNoTransactionsOutcome(t *testing.T) {
 	requireErrorText(t, c.store(1).Err(), "store replica is damaged")
 	c.reopenUntilReady()
 }
+
+// The README's known issues have this bug. A replica of an earlier version has no checksums.
+func TestKnownBugDamageBeforeAnUpgradeIsNotDetected(t *testing.T) {
+	c := newFilledCluster(t, 1)
+	c.stop(0)
+	requireSuccess(t, os.Remove(c.findFile(0, "checksums")))
+	damageFile(t, c.findFile(0, databasePattern), flipValueBit)
+	c.startAndWait(0)
+	if value := readRecords(t, c.store(0))[recordPrefix+"00000042"]; value != "walue-42" {
+		t.Errorf("the record is %q, expected the damaged one; if the bug is fixed, update the known issues", value)
+	}
+}
