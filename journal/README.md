@@ -105,6 +105,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-attach-ignores-its-device.md](bug-attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
 | [bug-backend-removal-ignores-unknown-name.md](bug-backend-removal-ignores-unknown-name.md) | `service backend remove` succeeded for a mistyped name |
 | [bug-backup-to-dash.md](bug-backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
+| [bug-bbr-stall-after-lossy-resume.md](bug-bbr-stall-after-lossy-resume.md) | A guest with BBR stalls after a migration during heavy loss |
 | [bug-blocked-port-stays-offered.md](bug-blocked-port-stays-offered.md) | A gateway with a blocked port stays in the offers |
 | [bug-both-sides-issue-verdicts.md](bug-both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
 | [bug-bridge-entry-hides-api-port.md](bug-bridge-entry-hides-api-port.md) | The bridge's FDB entry hid a port of the host API |
@@ -112,6 +113,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-busy-sessions-on-losing-side.md](bug-busy-sessions-on-losing-side.md) | Busy sessions outlived their gateway's verdict on a partition's losing side |
 | [bug-bytes-before-reset-dropped.md](bug-bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
 | [bug-canceled-deadline-resets-sessions.md](bug-canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
+| [bug-check-expects-isolated-gateway-to-survive.md](bug-check-expects-isolated-gateway-to-survive.md) | The independent check expects an isolated gateway to survive |
 | [bug-client-tests-fail-under-load.md](bug-client-tests-fail-under-load.md) | Two client tests failed on busy cores |
 | [bug-client-tests-need-fast-handshakes.md](bug-client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
 | [bug-close-stalls-http-transport.md](bug-close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
