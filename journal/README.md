@@ -322,6 +322,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [bug-signal-false-eof.md](bug-signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
 | [bug-slow-disk-stalls-migration.md](bug-slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
 | [bug-slow-guest-outlasts-tickles.md](bug-slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
+| [bug-soak-stall-and-growth.md](bug-soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
 | [bug-ssh-alias-shared-connection.md](bug-ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
 | [bug-ssh-alias-with-suffix.md](bug-ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
 | [bug-ssh-block-changes-other-hosts.md](bug-ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
