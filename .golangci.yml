@@ -20,20 +20,21 @@ linters:
             - {pkg: gvisor.dev, desc: the client does not import gVisor}
         decisions:
           files:
-            - "**/internal/bytequeue/*.go"
-            - "**/internal/frame/*.go"
-            - "**/internal/liveness/*.go"
+            - "**/internal/util/bytequeue/*.go"
+            - "**/internal/protocol/frame/*.go"
+            - "**/internal/cluster/liveness/*.go"
             - "**/internal/model/*.go"
-            - "**/internal/packet/*.go"
+            - "**/internal/protocol/packet/*.go"
+            - "**/internal/protocol/stream/*.go"
             - "**/internal/gateway/session/*.go"
-            - "**/internal/tcp/*.go"
-            - "**/internal/timerwheel/*.go"
+            - "**/internal/gateway/tcp/*.go"
+            - "**/internal/util/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
             - "**/internal/gateway/locator/*.go"
             - "**/internal/gateway/path/*.go"
-            - "**/internal/host/conntrack/*.go"
+            - "**/internal/host/datapath/conntrack/*.go"
             - "**/internal/host/placement/*.go"
-            - "**/internal/host/snoop/*.go"
+            - "**/internal/host/datapath/snoop/*.go"
             - "!$test"
           deny:
             - {pkg: net$, desc: this package does no I/O}
@@ -42,74 +43,50 @@ linters:
             - {pkg: syscall, desc: this package does no I/O}
             - {pkg: golang.org/x/sys, desc: this package does no I/O}
         libraries:
-          files:
-            - "**/internal/**"
-            - "!**/internal/broker/**"
-            - "!**/internal/cli/**"
-            - "!**/internal/control/**"
-            - "!**/internal/gateway/**"
-            - "!**/internal/host/**"
-            - "!**/internal/sim/**"
-            - "!$test"
+          files: ["**/internal/{cluster,daemon,model,net,protocol,util,version}/**", "!$test"]
           deny:
             - {pkg: github.com/ovgate/ovgate/client, desc: a shared package imports no daemon and no client}
-            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/cli, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/control, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: a shared package imports no daemon and no client}
             - {pkg: github.com/ovgate/ovgate/internal/host, desc: a shared package imports no daemon and no client}
         control:
-          files:
-            - "**/internal/broker/**"
-            - "**/internal/control/**"
-            - "**/internal/store/**"
-            - "!$test"
+          files: ["**/internal/control/**", "!$test"]
           deny:
             - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/host, desc: daemons meet only over the network}
         gateway:
-          files:
-            - "**/internal/gateway/**"
-            - "!$test"
+          files: ["**/internal/gateway/**", "!$test"]
           deny:
-            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/control, desc: daemons meet only over the network}
-            - {pkg: github.com/ovgate/ovgate/internal/store, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/host, desc: daemons meet only over the network}
         host:
-          files:
-            - "**/internal/host/**"
-            - "!$test"
+          files: ["**/internal/host/**", "!$test"]
           deny:
-            - {pkg: github.com/ovgate/ovgate/internal/broker, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/control, desc: daemons meet only over the network}
-            - {pkg: github.com/ovgate/ovgate/internal/store, desc: daemons meet only over the network}
             - {pkg: github.com/ovgate/ovgate/internal/gateway, desc: daemons meet only over the network}
         host-parts:
-          files: ["**/internal/host/*/*.go", "!$test"]
+          files: ["**/internal/host/*/**", "!$test"]
           deny:
             - {pkg: github.com/ovgate/ovgate/internal/host$, desc: the daemon is above its parts}
         host-datapath:
-          files: ["**/internal/host/{datapath,placement,statefile,conntrack,snoop,tap}/*.go"]
+          files: ["**/internal/host/{datapath,placement,statefile}/**"]
           deny:
-            - {pkg: github.com/ovgate/ovgate/internal/host/libvirt, desc: the data path knows no hypervisor}
-            - {pkg: github.com/ovgate/ovgate/internal/host/qemu, desc: the data path knows no hypervisor}
-            - {pkg: github.com/ovgate/ovgate/internal/feed, desc: the control plane is never in the data path}
+            - {pkg: github.com/ovgate/ovgate/internal/host/hypervisor/libvirt, desc: the data path knows no hypervisor}
+            - {pkg: github.com/ovgate/ovgate/internal/host/hypervisor/qemu, desc: the data path knows no hypervisor}
+            - {pkg: github.com/ovgate/ovgate/internal/cluster/feed, desc: the control plane is never in the data path}
         host-hypervisors:
-          files: ["**/internal/host/{libvirt,qemu}/*.go"]
+          files: ["**/internal/host/hypervisor/{libvirt,qemu}/*.go"]
           deny:
-            - {pkg: github.com/ovgate/ovgate/internal/host/datapath, desc: a hypervisor's events go through the daemon}
+            - {pkg: github.com/ovgate/ovgate/internal/host/datapath$, desc: a hypervisor's events go through the daemon}
         etcd:
-          files:
-            - "!**/internal/store/**"
-            - "!**/internal/control/mirror/**"
-            - "!$test"
+          files: ["!**/internal/control/{mirror,store}/**", "!$test"]
           deny:
             - {pkg: go.etcd.io, desc: only the store and its mirror use etcd}
         store:
-          files: ["!**/internal/control/**", "!**/internal/store/**", "!$test"]
+          files: ["!**/internal/control/**", "!$test"]
           deny:
-            - {pkg: github.com/ovgate/ovgate/internal/store, desc: only control nodes open the store}
+            - {pkg: github.com/ovgate/ovgate/internal/control/store, desc: only control nodes open the store}
         simulator:
           files: ["!**/internal/sim/**", "!**/cmd/ovgate-sim/**", "!**/test/**", "!**/bench/**", "!$test"]
           deny:

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 // FetchCA returns the CA certificates of the cluster that issued token, for Config.CA.

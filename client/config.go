@@ -11,9 +11,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/configfile"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 const configVersion = 1

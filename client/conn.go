@@ -10,7 +10,7 @@ import (
 	"time"
 	"unique"
 
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // closeTimeout limits the time for which Close waits for the guest to acknowledge the last bytes.

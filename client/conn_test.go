@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/nettest"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 func generateBytes(size int, seed byte) []byte {

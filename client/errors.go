@@ -7,8 +7,8 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // Code is the stable cause of a refused or reset session.

@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // gatewayFailure is the behavior of a gateway that has received a ticket and does not open the session.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/sizelimit"
+	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
 // fallbackRetention is the time after a session's loss in which a reconnect uses its fallback ticket.

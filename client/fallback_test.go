@@ -5,8 +5,8 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 func TestFallbackTicketIsUnusedAfterARemoval(t *testing.T) {

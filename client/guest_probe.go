@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 const guestProbeInterval = 500 * time.Millisecond

@@ -14,9 +14,9 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 type fakeWitness struct {

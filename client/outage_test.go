@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 func TestOnlyAnIdleSessionOutlastsTheDefaultClientTimeout(t *testing.T) {

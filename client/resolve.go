@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/resolver"
+	"github.com/ovgate/ovgate/internal/net/resolver"
 )
 
 // brokerName is a broker's DNS name. Each of its addresses counts as a broker of its own, since

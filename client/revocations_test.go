@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 func TestRemovedGatewayNeitherServesNorResets(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/rawsocket"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 )
 
 // controlSocket calls function, unless socket is closed or has no descriptor.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 const (

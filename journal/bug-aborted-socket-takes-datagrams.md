@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestSocketWorksAfterItsSilentDescriptorIsDisconnected` in `internal/tunnel`.
+**Test.** `TestSocketWorksAfterItsSilentDescriptorIsDisconnected` in `internal/protocol/tunnel`.

@@ -19,4 +19,4 @@
 
 **Limits.** A replica written by an older version has no checksums until its first start, so only its structure is checked. After a power loss, the last second's revisions may have none. Between two inspections, etcd can itself read a damaged record for a watch that is behind. A transaction's conditions [are verified](bug-damaged-revision-changes-outcome.md).
 
-**Tests.** `internal/store/damage_test.go`: bit flips and zeroed sectors in the database and the log, on leaders and followers, running and stopped, and 900 seeded random ones.
+**Tests.** `internal/control/store/damage_test.go`: bit flips and zeroed sectors in the database and the log, on leaders and followers, running and stopped, and 900 seeded random ones.

@@ -19,4 +19,4 @@ Goroutines, descriptors and metrics were level in both. The rise of the first mi
 
 **Cost.** 6 bytes in a verdict. Those of older versions have no time, and are adopted as before.
 
-**Test.** `TestExpiredVerdictIsNotRecentAtARestartedNode` in `internal/mesh`.
+**Test.** `TestExpiredVerdictIsNotRecentAtARestartedNode` in `internal/cluster/mesh`.

@@ -12,4 +12,4 @@
 
 **Cost.** Hosts that answer 3 s late prevent the verdict on a gateway that some host still hears. An observer cannot tell their answers from those of hosts that have heard the gateway again for seconds. Confirmations that state the length of their silence could prove an earlier quorum. That was not built: it would end a living gateway on old evidence, and still miss the 5 s.
 
-**Test.** `TestOutdatedConfirmationMakesNoVerdict` in `internal/liveness`.
+**Test.** `TestOutdatedConfirmationMakesNoVerdict` in `internal/cluster/liveness`.

@@ -12,4 +12,4 @@
 
 **Cost.** Two system calls for each device and batch of a QEMU or libvirt guest. With a persistent device, frames that the agent reads after QEMU's exit are lost.
 
-**Test.** The last step of `TestReusedDevice` in `test/qemu`, which is a race without the fix, and `TestDetachedDevicePassesNoFrame` in `internal/host/tap`.
+**Test.** The last step of `TestReusedDevice` in `test/qemu`, which is a race without the fix, and `TestDetachedDevicePassesNoFrame` in `internal/host/datapath/tap`.

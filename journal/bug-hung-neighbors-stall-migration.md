@@ -14,4 +14,4 @@
 
 **Cost.** One more call for each renewal. While five calls wait, no offer is written.
 
-**Test.** `TestHungNeighbors` in `test/qemu`; `TestHungDomainsLeaveCallsForAnArrival` in `internal/host/libvirt`.
+**Test.** `TestHungNeighbors` in `test/qemu`; `TestHungDomainsLeaveCallsForAnArrival` in `internal/host/hypervisor/libvirt`.

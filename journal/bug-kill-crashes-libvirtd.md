@@ -12,4 +12,4 @@
 
 **Cost.** One short process for each connection to libvirt.
 
-**Tests.** `TestSocketOutlastsAKill` in `internal/host/libvirt`, with a mock daemon. `TestKnownBugGroupKill` shows the early close that remains.
+**Tests.** `TestSocketOutlastsAKill` in `internal/host/hypervisor/libvirt`, with a mock daemon. `TestKnownBugGroupKill` shows the early close that remains.

@@ -12,4 +12,4 @@
 
 **Cost.** A former host can ask in these cases too.
 
-**Tests.** `TestOldDefinitionAndAgentOutage` in `test/qemu`, and `TestKnownDestinationPrecedesOtherRequesters` in `internal/host/qemu`.
+**Tests.** `TestOldDefinitionAndAgentOutage` in `test/qemu`, and `TestKnownDestinationPrecedesOtherRequesters` in `internal/host/hypervisor/qemu`.

@@ -10,4 +10,4 @@
 
 **Limit.** Closing still overwrites one page, which can need space on a copy-on-write file system.
 
-**Tests.** `TestUnwritableDatabaseIsAnError` and `TestFailedCommitOfTheRecordsIsAnError` in `internal/store`.
+**Tests.** `TestUnwritableDatabaseIsAnError` and `TestFailedCommitOfTheRecordsIsAnError` in `internal/control/store`.

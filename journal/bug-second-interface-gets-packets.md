@@ -12,4 +12,4 @@
 
 **Failed attempt.** Letting the answering interfaces take turns after those four requests gained nothing. A guest dropped all input for 8 s, and always that of its second interface. Its echo came 0.3 to 1.3 s after that time, against 0.3 to 0.8 s without the turns (four runs each). No reply shows which interface accepts packets, so only a packet that is sent to it can tell.
 
-**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/tap`. `hosts/second_interface_after_silence.py` in `test/knownbugs` shows what remains.
+**Test.** `TestRepliesOfTwoInterfaces` in `internal/host/datapath/tap`. `hosts/second_interface_after_silence.py` in `test/knownbugs` shows what remains.

@@ -10,4 +10,4 @@
 
 **Cost.** An agent that is killed while its disk is slow restarts with an older record, as it did after a failed write.
 
-**Test.** `TestSlowDiskDoesNotDelayDomains` in `internal/host/qemu`.
+**Test.** `TestSlowDiskDoesNotDelayDomains` in `internal/host/hypervisor/qemu`.

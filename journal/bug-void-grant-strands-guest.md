@@ -14,6 +14,6 @@
 
 **Cost.** A former host of a domain can ask too, between a migration's end and the claim of a destination whose agent is down. The source of a QEMU migration can take the VM for an hour after the destination's process has exited, as it could before unless the guest had been stopped.
 
-**Tests.** `TestUnusualRuns/withdrawal` and `TestLibvirtInterruptions/migrations_with_an_old_definition` in `test/qemu`; `TestOnlyAHostThatMayHaveTheGuestIsEntitled` in `internal/host/qemu`.
+**Tests.** `TestUnusualRuns/withdrawal` and `TestLibvirtInterruptions/migrations_with_an_old_definition` in `test/qemu`; `TestOnlyAHostThatMayHaveTheGuestIsEntitled` in `internal/host/hypervisor/qemu`.
 
 The independent test of this fix found [cases with an agent's outage](bug-old-definition-and-agent-outage.md).

@@ -17,7 +17,7 @@
 
 ## Raw system calls
 
-Each ordinary system call of a mostly idle process wakes the monitor thread. The simulator already avoided that. Its code is now `internal/rawsocket`, which the client uses for open sessions and heartbeats on Linux.
+Each ordinary system call of a mostly idle process wakes the monitor thread. The simulator already avoided that. Its code is now `internal/net/rawsocket`, which the client uses for open sessions and heartbeats on Linux.
 
 | Alternating runs | Ordinary calls | Raw calls |
 | --- | --- | --- |

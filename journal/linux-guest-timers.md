@@ -27,7 +27,7 @@ These steps are from the kernel's algorithm; the experiment below stages them. T
 | 3 (with the first threshold, below) | 1.88 s | 229 ms | about 1 ms | 226 ms |
 | 20 | 198 ms | 135 ms | 0.5 ms | 0.4 ms |
 
-The staging does not always succeed: the second row stalled in 2 of 4 connections with one segment, and in none of 4 with two. The tests in `internal/tcp` and `internal/tcp/restart` are deterministic.
+The staging does not always succeed: the second row stalled in 2 of 4 connections with one segment, and in none of 4 with two. The tests in `internal/gateway/tcp` and `internal/gateway/tcp/restart` are deterministic.
 
 **Whether the soak's stall was this one is not proven**, since the soak has no capture or socket state. It matches in every recorded respect: a single burst, silence that two further resumes did not end, all input read, and a length of the same order.
 
@@ -106,7 +106,7 @@ These were reasoned from `tcp_rate.c`, `tcp_bbr.c` and `tcp_input.c`, and not tr
 | A fresh sample from retransmissions | It needs three transmissions after the resume. Only a window below one segment splits a single segment, and the guest still has to wait for its timer. |
 | Rewrite windows in the host agent | It sees every ACK, but not the handshake's window scale or the data before the pause. Those, and the state of an idle guest, would have to travel in each handoff, which a QEMU migration does not have. |
 
-So the window stays. It moved into `internal/tcp/restart`, which both engines use, with these changes:
+So the window stays. It moved into `internal/gateway/tcp/restart`, which both engines use, with these changes:
 
 - **Idle guests.** The small window stays until the guest sends, or for a minute. Its timeout of 1 s served stacks whose persist timer takes seconds, so only a guest with Linux's order of SYN-ACK options, and with a first timeout of at most 700 ms, gets it now.
 - **An unknown pause.** Bulk data whose timestamp is 200 ms older than expected causes a probe, and so does any timeout of bulk data. The answer follows the whole queue. The pause's length comes from the guest's timestamps.
@@ -173,7 +173,7 @@ We read `tcp_rate.c`, `tcp_bbr.c`, `tcp_input.c` and `tcp_output.c` of Linux 6.1
 | A flight that includes the start of a write is application-limited. | The limits apply only if the guest's SND.UNA lies inside a write. The guard had applied them to any full segment. |
 | The probe's answer has the guest's SND.NXT. | A value above RCV.NXT proves a loss, so ICMP errors (RFC 6069) are sent on evidence. A socket with `IP_RECVERR` would report them as an error. |
 
-Two rules became measurements. The small window is chosen if the shortest interval between two of the guest's timers is below the pacing delay that it prevents. And the IP identification tells the guest's retransmissions from the host's copies, which could otherwise confirm a reverted backoff falsely. The result is one state machine inside `internal/tcp` with three phases instead of five. It is not shorter: about 600 lines against 445, with the outage case added.
+Two rules became measurements. The small window is chosen if the shortest interval between two of the guest's timers is below the pacing delay that it prevents. And the IP identification tells the guest's retransmissions from the host's copies, which could otherwise confirm a reverted backoff falsely. The result is one state machine inside `internal/gateway/tcp` with three phases instead of five. It is not shorter: about 600 lines against 445, with the outage case added.
 
 ### Ending a backoff
 

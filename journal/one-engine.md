@@ -15,6 +15,6 @@ The gateway had two TCP implementations for the guest leg behind an interface: o
 ## Consequences
 
 - The loop's tests had a fake engine. They now run the real TCP against a scripted guest, so they also see what TCP does with the bytes.
-- gVisor and Linux remain the peers of the conformance and pacing tests, beside `internal/tcp`.
+- gVisor and Linux remain the peers of the conformance and pacing tests, beside `internal/gateway/tcp`.
 - `engine: native` is still accepted, because configuration files may have it.
 - The gain from removing the indirect calls was not measured.

@@ -26,7 +26,7 @@ Medians of seeds 0 to 4. Each cell has the seconds from the kill until every nod
 | Slow, 17 cut off | 5.90, 186 | 5.18, 54 | 3.53, 40 | 3.53, 18 | 3.47, 19 |
 | Slow, 33 cut off | 4.35, 22 | 5.07, 48 | 3.35, 16 | 4.19, 60 | 3.35, 16 |
 
-All three are in use. Over 20 seeds the worst time was 3.99 s and the worst count 31,000. Run it with `go test ./internal/liveness -v -run LargeFleet -seeds 20`.
+All three are in use. Over 20 seeds the worst time was 3.99 s and the worst count 31,000. Run it with `go test ./internal/cluster/liveness -v -run LargeFleet -seeds 20`.
 
 ## What we had wrong
 

@@ -27,7 +27,7 @@ Without a control plane, a chain would grow with each migration. Keeping only ea
 
 `HostService.Offer` does not know the destination, so that grant is signed at `Pause` and verified during the blackout. A QEMU offer names it, and is verified during the precopy. A grant to a one-time key would be one more kind of `to`, and needs no other change of the rule.
 
-| Cost (`go test ./internal/pki -bench Grant`, one run on a busy AMD EPYC) | |
+| Cost (`go test ./internal/cluster/pki -bench Grant`, one run on a busy AMD EPYC) | |
 | --- | --- |
 | Signing a grant or a placement | 48 µs |
 | Verifying one. A gateway verifies two for a migration, before the resume. | 93 µs |

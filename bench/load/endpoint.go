@@ -12,7 +12,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 // Transport is a way to open a session.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/bench/testbed"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const memorySampleInterval = 200 * time.Millisecond

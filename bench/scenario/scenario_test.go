@@ -9,8 +9,8 @@ import (
 
 	"github.com/ovgate/ovgate/bench/load"
 	"github.com/ovgate/ovgate/bench/testbed"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // TestMain also runs the guests and recorders of a scenario.

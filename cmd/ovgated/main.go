@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ovgate/ovgate/internal/strictflag"
+	"github.com/ovgate/ovgate/internal/util/strictflag"
 	"github.com/ovgate/ovgate/internal/version"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestIncludedBlockFindsTheAliasesOfTheSelectedFile(t *testing.T) {

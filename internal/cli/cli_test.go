@@ -18,7 +18,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 type outputBuffer struct{ bytes.Buffer }

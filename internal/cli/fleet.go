@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const drainPollInterval = 250 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const rebootPollInterval = 500 * time.Millisecond

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/rawsocket"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // canFindFin is true if hasReceivedFin is exact.

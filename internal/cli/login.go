@@ -14,8 +14,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/sizelimit"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
+	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
 const maxTokenSize = 4 << 10

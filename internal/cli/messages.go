@@ -3,7 +3,7 @@ package cli
 import (
 	"errors"
 
-	"github.com/ovgate/ovgate/internal/logqueue"
+	"github.com/ovgate/ovgate/internal/util/logqueue"
 )
 
 // runWithQueuedMessages keeps the reader of stderr from stopping or ending the sessions of run.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const userSSHConfig = `Host database proxied

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/sizelimit"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
+	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/sizelimit"
+	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
 // A file within these limits fits one request to a control node.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 // BenchmarkFleet times each step of bringing up a fleet of 40,000 VMs on three control nodes.

@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // refusalAuditInterval separates the audit records of one host's refused claims on one VM, which it repeats.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/control/enrollment"
-	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/store"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )
 
 // gatewayReportWait covers the time that a running gateway needs to reach a control node that has returned.

@@ -10,7 +10,7 @@ import (
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.ReportDomainRequest) (*ovgatev1.ReportDomainResponse, error) {

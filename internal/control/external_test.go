@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/feed"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 )
 
 func startExternalCluster(t *testing.T) (*testCluster, *storetest.ExternalMember) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 func TestHostGateHoldsHandshakesUntilItOpens(t *testing.T) {

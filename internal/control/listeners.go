@@ -17,11 +17,11 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/broker"
 	"github.com/ovgate/ovgate/internal/control/admin"
+	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/daemon"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 

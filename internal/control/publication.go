@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/net/netutil"
 
-	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/daemon"
 )

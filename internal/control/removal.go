@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/store"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/control/store"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // revocationPollInterval bounds the time for which a removed control node serves after it has learned of that.

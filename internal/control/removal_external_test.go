@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/control/enrollment"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 )
 
 func TestRemovedControlNodeOfAnExternalStoreServesNothing(t *testing.T) {

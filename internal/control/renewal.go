@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/pki"
 )
 
 // renewRegistration follows a reload of the credentials.

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 // Config holds the settings of every daemon. A daemon's own Config embeds it with `yaml:",inline"`.

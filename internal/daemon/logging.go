@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/ovgate/ovgate/internal/logqueue"
+	"github.com/ovgate/ovgate/internal/util/logqueue"
 )
 
 var getLogQueue = sync.OnceValue(func() *logqueue.Writer { return logqueue.New(os.Stderr) })

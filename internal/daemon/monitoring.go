@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 // maxMonitoringConnectionCount keeps the monitoring listener from taking the descriptors of the others.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 // settingError is a setting that the daemon cannot use. BindConfig adds its file and line.

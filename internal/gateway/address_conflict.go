@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 )
 
 // conflictWitnesses holds the hosts that hear another gateway with this incarnation's ingress address.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/daemon"
-	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 const (

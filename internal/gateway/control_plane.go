@@ -4,7 +4,7 @@ import (
 	"log/slog"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/model"
 )
 

@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/daemon"
-	"github.com/ovgate/ovgate/internal/feed"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/resolver"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/net/resolver"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // spareProcessorCount is the number of Go processors beyond the loops. A loop keeps its processor

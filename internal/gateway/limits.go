@@ -6,10 +6,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 const (

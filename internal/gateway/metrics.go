@@ -8,7 +8,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 type metrics struct {

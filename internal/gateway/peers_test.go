@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 func TestWitnessesOverlapEveryQuorum(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/loop"
 	"github.com/ovgate/ovgate/internal/gateway/public"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 var errNoCoveredBackend = errors.New("the gateway covers no backend of the service")

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/daemon"
-	"github.com/ovgate/ovgate/internal/feed"
 )
 
 // firstCheckTimeout bounds the time for which silent hosts delay the readiness of a new incarnation.

@@ -6,9 +6,9 @@ import (
 	"net"
 	"slices"
 
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/frame"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // extensionPreSharedKey is the TLS extension of a resumption (RFC 8446, section 4.2.11).

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // portPairAttemptCount applies to port 0, where the chosen TCP port may be taken for UDP.

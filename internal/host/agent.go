@@ -34,19 +34,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/daemon"
-	"github.com/ovgate/ovgate/internal/feed"
 	"github.com/ovgate/ovgate/internal/host/datapath"
-	"github.com/ovgate/ovgate/internal/host/libvirt"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/host/qemu"
 	"github.com/ovgate/ovgate/internal/host/statefile"
-	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/resolver"
-	"github.com/ovgate/ovgate/internal/tunnel"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/net/resolver"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // Agent is a running host agent. Its methods are safe for concurrent use.

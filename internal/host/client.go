@@ -13,8 +13,8 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wait"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // baseURL has a host name that is never resolved.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // DefaultAPISocket is where `ovgated host` serves the hypervisor's API.

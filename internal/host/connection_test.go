@@ -16,11 +16,11 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
 	"github.com/ovgate/ovgate/internal/host/datapath"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/host/statefile"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 func TestStreamSurvivesMigrations(t *testing.T) {

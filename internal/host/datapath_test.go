@@ -7,7 +7,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // testPath is one VM that is attached to an agent that knows one gateway.

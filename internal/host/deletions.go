@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )
 
 // deletionDirectoryName includes the version of the format: a file, named by the VM's ID, for

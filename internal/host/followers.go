@@ -9,18 +9,18 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/host/datapath"
-	"github.com/ovgate/ovgate/internal/host/libvirt"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/host/qemu"
-	"github.com/ovgate/ovgate/internal/host/redirect"
-	"github.com/ovgate/ovgate/internal/host/tap"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/tunnel"
-	"github.com/ovgate/ovgate/internal/wait"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // createFollowers precedes the metrics, which read the set.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/mesh"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 func TestHandoffOmitsObsoleteGateways(t *testing.T) {

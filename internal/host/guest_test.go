@@ -23,7 +23,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
 	"github.com/ovgate/ovgate/internal/host/datapath"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // testStack is a gVisor stack with a 1,500-byte MTU, so that only MSS clamping makes its packets fit the tunnel.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // updateTable runs apply under Agent.mutex, and then performs what the table has decided.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wait"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func (path testPath) requireConnection(t *testing.T, listener net.Listener) {

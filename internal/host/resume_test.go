@@ -5,7 +5,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/datapath"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // queuedPort is a port whose guest has emitted a packet during the pause, as in a TAP queue.

@@ -19,7 +19,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
 	"github.com/ovgate/ovgate/internal/host/statefile"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )
 
 func (agent *Agent) loadState(directory string) error {

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/atomicfile"
-	"github.com/ovgate/ovgate/internal/feed"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/util/atomicfile"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // stopReceiptDirectoryName includes the version of the format: for each libvirt domain, a file with the

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // runSweeper removes what has expired from every table of the agent.

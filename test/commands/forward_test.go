@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

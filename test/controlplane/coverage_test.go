@@ -13,8 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // The limits of the coverage conditions.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/store/storetest"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // mainJobScript is the README's example.

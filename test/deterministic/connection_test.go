@@ -8,7 +8,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 )
 

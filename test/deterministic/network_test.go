@@ -13,9 +13,9 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/liveness"
 	"github.com/ovgate/ovgate/internal/model"
 )
 

@@ -8,7 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/gateway/path"
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/gateway/path"
-	"github.com/ovgate/ovgate/internal/tcp"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 const (

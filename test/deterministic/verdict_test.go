@@ -4,7 +4,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/liveness"
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
 	"github.com/ovgate/ovgate/internal/model"
 )
 

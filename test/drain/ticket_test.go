@@ -13,7 +13,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/duplex"
 )
 

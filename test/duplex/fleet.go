@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // Fleet is a simulated cluster with a client, and a Guest named "web" on host-0.

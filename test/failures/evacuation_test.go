@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // icmpFirewall is guestFirewall with a rule that also drops the ICMP errors that revert a backoff.

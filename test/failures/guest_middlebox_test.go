@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func runGuestScript(fleet *duplex.Fleet, script string) string {

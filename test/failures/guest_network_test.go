@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // guestFirewall is the rule with which ufw and firewalld begin.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
 )

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func blockClientUDP(bed *testbed) { bed.dropPackets("client", "meta l4proto udp") }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // A retransmitted request that reached the listener would open a second socket, and the session would continue there.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/rawsocket"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/test/duplex"
 )
 

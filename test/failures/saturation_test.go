@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // limitPacketRate gives the machine's link packetRate packets a second each way, with a queue of 5 s.

@@ -23,9 +23,9 @@ import (
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/host"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const (

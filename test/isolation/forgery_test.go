@@ -16,14 +16,14 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/testenv"
-	"github.com/ovgate/ovgate/internal/tunnel"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const (

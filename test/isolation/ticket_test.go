@@ -21,10 +21,10 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/broker"
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/control/broker"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

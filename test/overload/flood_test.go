@@ -10,7 +10,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const (

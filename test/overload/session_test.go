@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/duplex"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // A fleet of the last release, which has no grants, is upgraded one node at a time. After each step

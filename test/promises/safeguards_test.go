@@ -62,11 +62,11 @@ var safeguards = map[string]safeguard{
 	// that would hide that: the cap on the retransmission timeout, and the host's buffer.
 	"resume_retransmission": {ruleStall, []edit{
 		{"gateway/loop/route.go", "leg.conn.Pause()", ""},
-		{"tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\tif !c.isPaused {\n\t\treturn\n\t}"},
-		{"tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
+		{"gateway/tcp/conn.go", "Resume(now time.Duration) {", "Resume(now time.Duration) {\n\tif !c.isPaused {\n\t\treturn\n\t}"},
+		{"gateway/tcp/timers.go", "min(timeout<<s.backoff, MaxRetransmissionTimeout)", "min(timeout<<s.backoff, 120*MaxRetransmissionTimeout)"},
 		{"host/datapath/inbound.go", "action == placement.ActionBuffer && !plane.bufferPacket(id, inbound)", "action == placement.ActionBuffer"},
 	}},
-	"verdict":     {ruleClientReset, []edit{{"liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
+	"verdict":     {ruleClientReset, []edit{{"cluster/liveness/suspicion.go", "return append(actions, Action{Kind: IssueVerdict, Subject: suspect.ID})", "return actions"}}},
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},
 	// The closing of the listeners would hide the missing check.
 	"published_drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},
@@ -74,7 +74,7 @@ var safeguards = map[string]safeguard{
 	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.takeConnections()}", "}"}}},
 	"published_urgent_data":    {ruleBytes, []edit{{"gateway/clientleg/socket.go", "unix.SO_OOBINLINE, 1", "unix.SO_OOBINLINE, 0"}}},
 	// A guest's firewall drops the only kind of tickle that remains.
-	"tickle_syn": {ruleGuestReset, []edit{{"host/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
+	"tickle_syn": {ruleGuestReset, []edit{{"host/datapath/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"}}},
 	// An agent believes the connections in its state file.
 	"agents_unverified_entries": {ruleSurvival, []edit{{"host/datapath/attachment.go", "connections.AddUnverified(", "connections.Decode("}}},
 	// An agent resets a connection whose gateway it does not know.
@@ -85,10 +85,10 @@ var safeguards = map[string]safeguard{
 		return "no_gateway"`}}},
 	"pauses_expected_epoch": {ruleMigration, []edit{{"host/placement/table.go", `record.checkEpoch("pause", cmp.Or(expectedEpoch, record.offeredEpoch))`, "nil"}}},
 	// A majority of the hosts is a quorum by itself.
-	"partitions_host_quorum":     {ruleSurvival, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() || votes.gateways.isAtLeastHalf()", "return true"}}},
-	"partitions_observer_quorum": {ruleClientReset, []edit{{"liveness/quorum.go", "return votes.controls.isMajority() && votes.gateways.isMajority()", "return false"}}},
+	"partitions_host_quorum":     {ruleSurvival, []edit{{"cluster/liveness/quorum.go", "return votes.controls.isMajority() || votes.gateways.isAtLeastHalf()", "return true"}}},
+	"partitions_observer_quorum": {ruleClientReset, []edit{{"cluster/liveness/quorum.go", "return votes.controls.isMajority() && votes.gateways.isMajority()", "return false"}}},
 	// A gateway applies whatever drain the store has.
-	"deadlines_drain_order":   {ruleSurvival, []edit{{"feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"}}},
+	"deadlines_drain_order":   {ruleSurvival, []edit{{"cluster/feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"}}},
 	"restores_creation_guard": {ruleEmptyStore, []edit{{"control/creation.go", "checkCreation() error {", "checkCreation() error {\n\treturn nil"}}},
 	// A gateway reports success when the client closes.
 	"guests_delivery_check": {ruleUpload, []edit{
@@ -100,13 +100,13 @@ var safeguards = map[string]safeguard{
 		{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"},
 		{"gateway/session/session.go", "s.owner.RequestCredit(s.backlog.Len())", ""},
 	}},
-	"guests_keepalive":   {ruleClientEnd, []edit{{"tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
-	"guests_mac_address": {ruleStall, []edit{{"host/tap/arp.go", "guest.setMAC(mac)", ""}}},
+	"guests_keepalive":   {ruleClientEnd, []edit{{"gateway/tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
+	"guests_mac_address": {ruleStall, []edit{{"host/datapath/tap/arp.go", "guest.setMAC(mac)", ""}}},
 	"mtu_discovery":      {ruleStall, []edit{{"gateway/path/mtu.go", "func (path *Path) CheckMTU() {", "func (path *Path) CheckMTU() {\n\treturn"}}},
 	// A gateway accepts a conditional ticket whatever has become of its token.
-	"access_digests": {ruleToken, []edit{{"feed/access.go", "return ErrAccessChanged", "continue"}}},
+	"access_digests": {ruleToken, []edit{{"cluster/feed/access.go", "return ErrAccessChanged", "continue"}}},
 	// It also does so with records of any age.
-	"partitions_access_age": {ruleOutage, []edit{{"feed/access.go", "return ErrAccessUnconfirmed", "return nil"}}},
+	"partitions_access_age": {ruleOutage, []edit{{"cluster/feed/access.go", "return ErrAccessUnconfirmed", "return nil"}}},
 	// A client does not notice that its heartbeat datagrams have stopped.
 	"datagram_timeout": {ruleClientReset, []edit{{"../client/subscription.go", "heardAt+silenceThreshold-2*recheckDuration", "heardAt+time.Hour"}}},
 	// A client asks for verdicts only over UDP.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func openSessions(t *testing.T, endpoint netip.AddrPort) []net.Conn {

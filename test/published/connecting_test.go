@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // createSilentVMs returns VMs on host-0 that drop the SYNs for echoPort, as a full accept queue does.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/vishvananda/netns"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // enterNamespace moves the test's goroutine to the network namespace of a process for the rest of the test.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // waitForDNSAnswer waits until isOffered tells whether endpoint is in the answer of a service with at most three gateways.

@@ -22,8 +22,8 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const (

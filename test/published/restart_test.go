@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // The backups share the gateway's network namespace here, so they see the segments for its successor.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/test/harness"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // startPersistentGuest attaches a guest whose device vnet1 outlasts it.

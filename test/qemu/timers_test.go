@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 const (

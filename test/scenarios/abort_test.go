@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestGuestGetsTheMessageBeforeAnAbort(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestDialThatWaitsAtADrainDeadlineMovesToAnotherGateway(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestReplyFollowsHalfClose(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 
 	"github.com/vishvananda/netns"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // TestIdleSessionOutlastsEveryTimeout lowers the configurable timeouts, and waits for the fixed

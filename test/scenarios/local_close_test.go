@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // A close with unread input, such as TLS 1.3's session tickets, sends a RST right after the last message.

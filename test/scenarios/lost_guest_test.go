@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // Each client reads only after it has learned of the failure, and must still get every acknowledged byte.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 const memoryBudget = 32 * mebibyte

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/testenv"
 	"github.com/ovgate/ovgate/test/harness"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // The guest's kernel drops segments inside its window, and its program writes before it reads again.

@@ -17,9 +17,9 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/host"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/node"
-	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // defectiveGateway is also the one that testdata/defects.yaml kills.

@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/ovgate/ovgate/internal/broker"
+	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

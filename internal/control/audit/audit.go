@@ -13,7 +13,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
-	"github.com/ovgate/ovgate/internal/logqueue"
+	"github.com/ovgate/ovgate/internal/util/logqueue"
 )
 
 // outcomeTimeout bounds the wait for a write's outcome after its caller has gone.

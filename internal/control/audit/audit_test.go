@@ -12,8 +12,8 @@ import (
 
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/control/mirror"
-	"github.com/ovgate/ovgate/internal/logqueue"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
+	"github.com/ovgate/ovgate/internal/util/logqueue"
 )
 
 func newLog(pendingDirectory string, output io.Writer) *Log {

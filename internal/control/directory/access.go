@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 )
 
 // accessKey is the prefix of the feed's keys for access records, which are not stored.

@@ -12,7 +12,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 const testUUID = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11"

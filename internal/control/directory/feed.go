@@ -2,7 +2,7 @@ package directory
 
 import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/feed"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
 )
 
 // DescribeForFeed returns what a committed change means to gateways and hosts, and false if nothing.

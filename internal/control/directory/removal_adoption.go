@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 // IsRestored reports whether the store descends from a backup.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
 func TestRevocationEndsAGatewayThatAnEarlierReleaseHasRegistered(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 // SchemaVersion is the version of the keys and of ovgatev1.Record.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/admission"
+	"github.com/ovgate/ovgate/internal/net/admission"
 )
 
 // The roles of a token. Each includes the rights of those before it.

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/control/store"
 )
 
 // The store keeps old versions of a record until a compaction, so a quota on the records does not bound

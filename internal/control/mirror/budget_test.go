@@ -10,7 +10,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/control/store"
 )
 
 func newServiceChanges(tenant string) []directory.Change {

@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/ovgate/ovgate/internal/store"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/control/store"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

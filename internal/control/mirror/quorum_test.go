@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/control/store"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 )
 
 // startMirror returns a Mirror of source that has confirmed quorum.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/control/store"
 )
 
 // A short catalog transaction always beats a long one. So a writer that loses stores a reservation,

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store/storetest"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 )
 
 func TestSlowTransactionCommitsBetweenQuickOnes(t *testing.T) {

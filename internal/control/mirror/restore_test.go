@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/store"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/store"
-	"github.com/ovgate/ovgate/internal/store/storetest"
 )
 
 func TestRestoreGivesAnOlderVersionsDomainTheTimeOfItsBackup(t *testing.T) {

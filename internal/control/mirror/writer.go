@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
-	"github.com/ovgate/ovgate/internal/store"
+	"github.com/ovgate/ovgate/internal/control/store"
 )
 
 const (

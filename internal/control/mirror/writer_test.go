@@ -14,8 +14,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/control/store/storetest"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/store/storetest"
 )
 
 func requireSuccess(t *testing.T, err error) {

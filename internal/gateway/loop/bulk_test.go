@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
 
 // plainClient is the client of an open plain session.

@@ -6,7 +6,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/path"
-	"github.com/ovgate/ovgate/internal/timerwheel"
+	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
 
 // clientSide is the part of a Loop that holds the sessions and their client legs.

@@ -17,14 +17,14 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
 	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/gateway/session"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
-	"github.com/ovgate/ovgate/internal/pki"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 var (

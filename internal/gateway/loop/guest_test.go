@@ -5,8 +5,8 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/packet"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // answerPackets acts as the agent and the guest until the loop sends nothing more. It accepts every

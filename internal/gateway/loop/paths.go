@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
 	"github.com/ovgate/ovgate/internal/gateway/path"
-	"github.com/ovgate/ovgate/internal/liveness"
-	"github.com/ovgate/ovgate/internal/timerwheel"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
 
 // hostPath is the loop's path to one host. It implements path.Effects.

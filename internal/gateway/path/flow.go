@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
 
 const (

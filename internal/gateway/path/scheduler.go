@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/timerwheel"
+	"github.com/ovgate/ovgate/internal/util/timerwheel"
 )
 
 const (

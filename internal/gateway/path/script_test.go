@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
 
 const fullSegmentSize = 1372

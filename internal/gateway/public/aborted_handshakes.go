@@ -7,7 +7,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // resetAbortedHandshakes resets the clients whose handshakes ended with the listeners of closedPorts.

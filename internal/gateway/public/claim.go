@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/liveness"
-	"github.com/ovgate/ovgate/internal/mesh"
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 )
 
 const (

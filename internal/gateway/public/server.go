@@ -21,8 +21,8 @@ import (
 	"golang.org/x/time/rate"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/gateway/loop"
-	"github.com/ovgate/ovgate/internal/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 )
 

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/admission"
-	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // The SYN gate keeps a client from completing a handshake before a backup can reset it. A listener's

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 )
 
 // Limits are shared by all sessions of an incarnation. The methods are safe for concurrent use.

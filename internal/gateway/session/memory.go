@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // A session lets its peers send only what its memory covers: the two initial windows, and what it

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/frame"
-	"github.com/ovgate/ovgate/internal/tcp"
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // transfer is a script whose peers send within their credit, and record the bytes that they get.

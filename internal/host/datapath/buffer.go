@@ -6,8 +6,8 @@ import (
 
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 // During a pause, each gateway loop sends up to one window of the VM's waiting data to the destination.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 )
 
 // FindPortUser returns the attachment that has the TAP device of port, or nil.

@@ -3,7 +3,7 @@ package datapath
 import (
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 )
 
 // newEchoPath returns a function that runs one packet through the plane, and the guest's reply back.

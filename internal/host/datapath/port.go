@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/host/tap"
 )
 
 // Port connects a guest to the agent. It is a *MemoryPort or a TAPPort.

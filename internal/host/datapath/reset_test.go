@@ -7,9 +7,9 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // deadGateways has a verdict on every incarnation.

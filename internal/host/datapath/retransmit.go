@@ -6,12 +6,12 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/host/datapath/snoop"
 	"github.com/ovgate/ovgate/internal/host/placement"
-	"github.com/ovgate/ovgate/internal/host/snoop"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/packet"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 const (

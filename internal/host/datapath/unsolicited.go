@@ -6,8 +6,8 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
-	"github.com/ovgate/ovgate/internal/host/conntrack"
-	"github.com/ovgate/ovgate/internal/packet"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // A gateway's windows limit only the packets of its open connections. Other packets of a guest would

@@ -8,8 +8,8 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/ovgate/ovgate/internal/host/tap"
-	"github.com/ovgate/ovgate/internal/tunnel"
+	"github.com/ovgate/ovgate/internal/host/datapath/tap"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 type datagramCounter struct{ count int }

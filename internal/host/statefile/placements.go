@@ -9,7 +9,7 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
-	"github.com/ovgate/ovgate/internal/wire"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 )
 
 // A placement proves a VM's host to a store that has rolled back. A restarted agent also gets a chain

@@ -14,7 +14,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // The tenant and overlay that StartCluster creates.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 // silenceTime is how long a test waits for something that must not arrive.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 	"github.com/ovgate/ovgate/internal/sim/workload"
-	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 var destination = netip.MustParseAddrPort("127.0.0.1:6081")

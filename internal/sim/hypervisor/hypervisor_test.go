@@ -13,7 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host"
 	"github.com/ovgate/ovgate/internal/sim/linuxvm"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
-	"github.com/ovgate/ovgate/internal/testenv"
+	"github.com/ovgate/ovgate/test/testenv"
 )
 
 func TestMigrateAndReturn(t *testing.T) {

@@ -18,12 +18,12 @@ import (
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway"
 	"github.com/ovgate/ovgate/internal/host"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/fault"
 	"github.com/ovgate/ovgate/internal/sim/guest"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
-	"github.com/ovgate/ovgate/internal/tunnel"
 )
 
 // RunIfRequested returns at once, unless package cluster started this process. It must be the

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/configfile"
 	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/topology"
 	"github.com/ovgate/ovgate/internal/sim/workload"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 // ExternalFaults states what was done to the machines of a run from outside, such as a power cut.

@@ -13,7 +13,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/schedule"
 	"github.com/ovgate/ovgate/internal/sim/workload"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

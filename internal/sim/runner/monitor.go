@@ -17,7 +17,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/usage"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/hypervisor"
 	"github.com/ovgate/ovgate/internal/sim/workload"
-	"github.com/ovgate/ovgate/internal/wait"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (

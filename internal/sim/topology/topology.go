@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 const schemaVersion = 1

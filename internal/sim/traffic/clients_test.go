@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/pki"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/traffic"

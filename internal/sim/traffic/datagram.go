@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/internal/rawsocket"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 )
 
 // datagramConn is a connected UDP socket that avoids ordinary system calls, for the reason that package rawsocket gives.

@@ -4,7 +4,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/ovgate/ovgate/internal/rawsocket"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 )
 
 // attemptConn makes the TLS key exchange that follows its first Read wait in the attemptQueue.

@@ -9,7 +9,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 // DistributionType selects the parameters of a Distribution.

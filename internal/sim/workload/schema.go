@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 // SchemaVersion is the only schema_version that this package reads.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ovgate/ovgate/internal/configfile"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 const workloadDirectory = "../../../workloads"

@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/internal/util/wait"
+)
+
+const (
+	reportInterval = 500 * time.Millisecond
+	reportTimeout  = 2 * time.Second
+	// minReportInterval bounds the rate of triggered reports.
+	minReportInterval = 20 * time.Millisecond
+	// reportRetryDelay is how soon a restarted control node can regain coverage.
+	reportRetryDelay = 100 * time.Millisecond
+)
+
+// Reporter sends a gateway's report to every control node, since each broker decides from memory.
+type Reporter struct {
+	client      *Client
+	build       func() *ovgatev1.ReportGatewayRequest
+	connections []*connection
+	triggers    []wait.Signal // one for each connection
+}
+
+// NewReporter returns a Reporter. build is called concurrently and returns a new, complete report.
+// Its HeardHosts is not modified, and is sent only to a control node that lacks that version.
+func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *Reporter {
+	reporter := &Reporter{client: client, build: build, connections: newConnections(client.config)}
+	for range reporter.connections {
+		reporter.triggers = append(reporter.triggers, wait.NewSignal())
+	}
+	return reporter
+}
+
+// Trigger requests a report ahead of the interval. It does not block.
+func (reporter *Reporter) Trigger() {
+	for _, trigger := range reporter.triggers {
+		trigger.Notify()
+	}
+}
+
+// Run reports until ctx ends.
+func (reporter *Reporter) Run(ctx context.Context) {
+	defer closeSockets(reporter.connections)
+	var group sync.WaitGroup
+	for index, conn := range reporter.connections {
+		group.Go(func() { reporter.sendReports(ctx, conn, reporter.triggers[index]) })
+	}
+	group.Wait()
+}
+
+func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, trigger wait.Signal) {
+	var confirmedVersion uint64
+	var clock controlClock
+	for failing := false; ctx.Err() == nil; {
+		controlTime := clock.getLowerBound(time.Now())
+		report := reporter.build()
+		report.ControlClockNs = controlTime
+		if report.HeardHostsVersion == confirmedVersion {
+			report.HeardHosts = nil
+		}
+		err := conn.callWithTimeout(ctx, reportTimeout, func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
+			response, err := node.ReportGateway(ctx, report)
+			confirmedVersion = response.GetHeardHostsVersion()
+			clock.addSample(response.GetClockNs(), time.Now())
+			return err
+		})
+		if err != nil && !failing && ctx.Err() == nil {
+			reporter.client.config.Logger.Warn("coverage report failed", "control", conn.endpoint, "error", err)
+		}
+		if failing = err != nil; failing {
+			wait.Sleep(ctx, reportRetryDelay)
+			continue
+		}
+		wait.Sleep(ctx, minReportInterval)
+		if confirmedVersion == report.HeardHostsVersion {
+			trigger.WaitUntil(ctx, time.Now().Add(reportInterval-minReportInterval))
+		}
+	}
+}
+
+// controlClock holds the last two readings of a control node's clock, since a freeze may have delayed one.
+type controlClock [2]clockSample
+
+type clockSample struct {
+	clockNs    int64
+	receivedAt time.Time
+}
+
+func (clock *controlClock) addSample(clockNs int64, now time.Time) {
+	if clockNs != 0 {
+		clock[0], clock[1] = clock[1], clockSample{clockNs, now}
+	}
+}
+
+// getLowerBound returns 0 before the first sample.
+func (clock *controlClock) getLowerBound(now time.Time) (clockNs int64) {
+	for _, sample := range clock {
+		if sample.clockNs != 0 {
+			clockNs = max(clockNs, sample.clockNs+now.Sub(sample.receivedAt).Nanoseconds())
+		}
+	}
+	return clockNs
+}

@@ -1,0 +1,61 @@
+package mesh
+
+import (
+	"net/netip"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+)
+
+// HandleOnDataPort is Handle for a control message that arrived at Config.DataSockets[index]. It
+// accepts only heartbeats, so it checks no signature on the goroutine of an event loop.
+func (mesh *Mesh) HandleOnDataPort(index int, source netip.AddrPort, payload []byte) {
+	if isEnvelope(payload) {
+		mesh.handleEnvelope(source, liveness.PortIndex(index+1), payload)
+	} else {
+		mesh.reportDrop(dropWrongPort)
+	}
+}
+
+func (mesh *Mesh) getSocket(port liveness.PortIndex) *tunnel.Socket {
+	if port == liveness.ControlPort {
+		return mesh.socket
+	}
+	return mesh.dataSockets[port-1]
+}
+
+// handleHeartbeat takes a heartbeat that left the sender's endpoint source, and arrived at port.
+func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port liveness.PortIndex, heartbeat *ovgatev1.Heartbeat) {
+	if heartbeat.ReplyRequested {
+		answer := newHeartbeat(false)
+		answer.GetHeartbeat().CheckIndex = heartbeat.CheckIndex
+		mesh.sendMessage(mesh.socket, sender, source, answer)
+		return
+	}
+	mesh.mutex.Lock()
+	mesh.monitor.SetLacksMajority(sender.Incarnation, heartbeat.LacksMajority)
+	now := mesh.getTime()
+	wasAnswering := mesh.monitor.IsAnswering(sender.Incarnation, now)
+	actions := mesh.monitor.RecordHeartbeatAnswer(sender.Incarnation, port, heartbeat.CheckIndex, now)
+	isAnswering := mesh.monitor.IsAnswering(sender.Incarnation, now)
+	mesh.mutex.Unlock()
+	mesh.performActions(actions)
+	if isAnswering && !wasAnswering && mesh.callbacks.PeerHeard != nil {
+		mesh.callbacks.PeerHeard(sender)
+	}
+}
+
+// IsAnswering reports whether host, which may be nil, is heard and answers on all ports of the local gateway.
+func (mesh *Mesh) IsAnswering(host *Peer) bool {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return host != nil && mesh.monitor.IsAnswering(host.Incarnation, mesh.getTime())
+}
+
+// GetContactVersion returns a number that changes with the set of peers, and with any result of IsHeard or IsAnswering.
+func (mesh *Mesh) GetContactVersion() uint64 {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.monitor.GetContactVersion()
+}

@@ -1,0 +1,66 @@
+package mesh
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/tunnel"
+)
+
+// ServeVerdictQueries answers clients' verdict queries on socket, until it is closed. cookieKey is
+// nil unless the node is a gateway.
+func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.CookieKey) {
+	socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
+		subject, ok := frame.ParseVerdictQuery(datagram)
+		if !ok {
+			return
+		}
+		answer := mesh.buildVerdictAnswer(subject)
+		answer.ClientAddress = source.Addr().String()
+		// A client takes the cookie for a heartbeat.
+		if cookieKey != nil && subject == mesh.identity.Incarnation && !mesh.MayBeSuspected() {
+			cookie := cookieKey.IssueCookie(source)
+			answer.HeartbeatCookie = cookie[:]
+		}
+		if encoded := encodeVerdictAnswer(answer); encoded != nil {
+			socket.Send(source, encoded)
+		}
+	}, nil)
+}
+
+// AnswerStreamQuery returns the answer to the first bytes of a TCP connection, or nil if they are not a verdict query.
+func (mesh *Mesh) AnswerStreamQuery(input []byte, source net.Addr) []byte {
+	subject, ok := frame.ParseStreamQuery(input)
+	if !ok {
+		return nil
+	}
+	answer := mesh.buildVerdictAnswer(subject)
+	answer.ClientAddress, _, _ = net.SplitHostPort(source.String())
+	return frame.EncodeStreamAnswer(encodeVerdictAnswer(answer))
+}
+
+func (mesh *Mesh) buildVerdictAnswer(subject model.IncarnationID) *ovgatev1.VerdictAnswer {
+	mesh.mutex.RLock()
+	silence := mesh.monitor.GetSilence(subject, mesh.getTime())
+	mesh.mutex.RUnlock()
+	return &ovgatev1.VerdictAnswer{
+		Incarnation: uint64(subject),
+		Verdict:     mesh.GetVerdict(subject),
+		Witness:     uint64(mesh.identity.Incarnation),
+		SilenceMs:   uint32(silence.Milliseconds()),
+	}
+}
+
+// encodeVerdictAnswer returns nil if answer is too large.
+func encodeVerdictAnswer(answer *ovgatev1.VerdictAnswer) []byte {
+	encoded, err := frame.EncodeVerdictAnswer(answer)
+	if err != nil {
+		slog.Error("verdict query not answered", "error", err)
+		return nil
+	}
+	return encoded
+}

@@ -1,0 +1,184 @@
+package broker
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/net/admission"
+)
+
+const (
+	servicePrefix = "service/"
+	// maxTargetCount bounds the backends that one session tries, and so the size of a ticket.
+	maxTargetCount = 8
+	// maxOfferWitnessCount bounds the gateways that a client asks before it uses an offer.
+	maxOfferWitnessCount = 8
+)
+
+// refusal is the reason for which a request gets no ticket.
+type refusal struct {
+	code       ovgatev1.ErrorCode
+	cause      ovgatev1.FailureCause
+	message    string
+	retryAfter time.Duration
+	// isMiss is set if a record that this control node has not yet received could change the answer.
+	isMiss bool
+	// isPending is set if a report that is probably on its way would change the answer.
+	isPending bool
+}
+
+// newMiss converts an error of the directory.
+func newMiss(err error) *refusal {
+	denied := &refusal{code: ovgatev1.ErrorCode_ERROR_CODE_NOT_FOUND, message: directory.GetErrorMessage(err), isMiss: true}
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		denied.code = ovgatev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	}
+	return denied
+}
+
+func newUnavailable(format string, arguments ...any) *refusal {
+	return &refusal{code: ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE, message: fmt.Sprintf(format, arguments...)}
+}
+
+func newConnectionRefused(format string, arguments ...any) *refusal {
+	return &refusal{code: ovgatev1.ErrorCode_ERROR_CODE_CONNECTION_REFUSED, message: fmt.Sprintf(format, arguments...), isMiss: true}
+}
+
+// destination is a resolved request: one VM, or a service's backends in random order.
+type destination struct {
+	vms             []*ovgatev1.StoredVM // never empty; all of one overlay
+	overlayRevision int64
+	service         string
+	port            uint32
+}
+
+// plannedOffer is an offer whose ticket is not yet signed.
+type plannedOffer struct {
+	registration      *ovgatev1.Registration
+	ticket            *ovgatev1.Ticket
+	acceptedIssuers   []uint64
+	acceptsConditions bool
+	witnesses         []string
+}
+
+func resolveDestination(state *directory.State, caller directory.Caller, request *ovgatev1.IssueTicketsRequest, random *rand.Rand) (destination, *refusal) {
+	tenant, err := caller.SelectTenant(request.Tenant)
+	if err != nil {
+		return destination{}, newMiss(err)
+	}
+	resolved := destination{port: request.Port}
+	if name, isService := strings.CutPrefix(request.Target, servicePrefix); isService {
+		service, err := state.ResolveService(tenant, name)
+		if err != nil {
+			return destination{}, newMiss(err)
+		}
+		if request.Port != 0 && request.Port != service.Port {
+			return destination{}, newConnectionRefused("service %q is on port %d, not %d", name, service.Port, request.Port)
+		}
+		resolved.service, resolved.port = name, service.Port
+		for _, index := range random.Perm(len(service.Backends)) {
+			if vm := state.GetBackend(service, service.Backends[index]); vm != nil && caller.AllowsVM(vm.Name) {
+				resolved.vms = append(resolved.vms, vm)
+			}
+		}
+		if len(resolved.vms) == 0 {
+			return destination{}, newConnectionRefused("service %q has no backend that this token may reach", name)
+		}
+	} else {
+		vm, err := state.ResolveVM(caller, tenant, request.Target)
+		if err != nil {
+			return destination{}, newMiss(err)
+		}
+		if err := directory.ValidatePort(request.Port); err != nil {
+			return destination{}, newConnectionRefused("%s", directory.GetErrorMessage(err))
+		}
+		resolved.vms = append(resolved.vms, vm)
+	}
+	resolved.overlayRevision = state.Overlays[resolved.vms[0].Vni].Revision
+	return removeStoppedVMs(resolved)
+}
+
+// planOffers selects the covering gateways. A paused VM is as eligible as a running one.
+func planOffers(target destination, user string, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
+	candidates := make([]*Gateway, 0, len(gateways))
+	for index := range gateways {
+		gateway := &gateways[index]
+		if slices.ContainsFunc(target.vms, func(vm *ovgatev1.StoredVM) bool {
+			return gateway.checkCoverage(target.overlayRevision, vm, now) == ""
+		}) {
+			candidates = append(candidates, gateway)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil, explainNoCoverage(target, gateways, now)
+	}
+	var offers []plannedOffer
+	for _, gateway := range selectGateways(candidates, random) {
+		ticket := &ovgatev1.Ticket{
+			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
+			Tenant: target.vms[0].Tenant, User: user, Port: target.port, Service: target.service,
+		}
+		for _, vm := range target.vms {
+			if len(ticket.Targets) < maxTargetCount && gateway.hearsHosts(vm.Location) {
+				ticket.Targets = append(ticket.Targets, &ovgatev1.Target{Name: vm.Name, Vni: vm.Vni, Address: vm.Address, Location: vm.Location})
+			}
+		}
+		offers = append(offers, plannedOffer{
+			registration: gateway.Record.Registration, ticket: ticket,
+			acceptedIssuers: gateway.Report.TicketIssuers, acceptsConditions: gateway.Report.AcceptsConditionalTickets,
+			witnesses: selectOfferWitnesses(gateway, gateways, now, random),
+		})
+	}
+	return offers, nil
+}
+
+// selectOfferWitnesses returns the endpoints of gateways that may be on the other side of a partition, with
+// a verdict on offered. They may also just be down. Only a client that reaches both sides can tell.
+func selectOfferWitnesses(offered *Gateway, gateways []Gateway, now time.Time, random *rand.Rand) (endpoints []string) {
+	if !offered.Report.MayHaveVerdict {
+		return nil
+	}
+	for _, index := range random.Perm(len(gateways)) {
+		if gateway := &gateways[index]; len(endpoints) < maxOfferWitnessCount && gateway.CheckAvailability(now) == ReasonNoReport {
+			endpoints = append(endpoints, gateway.Record.Registration.ClientEndpoint)
+		}
+	}
+	return endpoints
+}
+
+func explainNoCoverage(target destination, gateways []Gateway, now time.Time) *refusal {
+	vm := target.vms[0]
+	if vm.Location.Host == "" {
+		denied := newUnavailable("no host has reported VM %q", vm.Name)
+		denied.isPending, denied.cause = true, ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
+		return denied
+	}
+	if len(gateways) == 0 {
+		return newUnavailable("no gateway is running")
+	}
+	counts := map[Reason]int{}
+	for _, gateway := range gateways {
+		counts[gateway.checkCoverage(target.overlayRevision, vm, now)]++
+	}
+	var parts []string
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s: %d", reason, counts[reason]))
+	}
+	denied := newUnavailable("no gateway covers VM %q (%s)", vm.Name, strings.Join(parts, ", "))
+	denied.isPending = counts[ReasonOverlayPending] > 0
+	if counts[ReasonOverloaded] > 0 {
+		denied.retryAfter = admission.OverloadRetryDelay
+	}
+	if counts[ReasonHostUnheard] > 0 {
+		denied.cause = ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE
+	}
+	return denied
+}

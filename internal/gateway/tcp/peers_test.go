@@ -1,0 +1,124 @@
+package tcp_test
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"github.com/ovgate/ovgate/test/testenv"
+)
+
+const testMTU = 1424
+
+var (
+	gatewayAddress = netip.MustParseAddr("198.19.240.1")
+	guestEndpoint  = netip.MustParseAddrPort("192.0.2.2:7")
+)
+
+// peer is an independent TCP implementation that listens at guestEndpoint.
+type peer struct {
+	listener net.Listener
+	deliver  func(packet []byte)
+}
+
+// peerFactory starts a peer that passes each packet it sends to output.
+type peerFactory func(t *testing.T, output func(packet []byte)) peer
+
+func startGVisorPeer(t *testing.T, output func([]byte)) peer {
+	guest := stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol},
+	})
+	link, address := channel.New(4096, testMTU, ""), tcpip.AddrFrom4(guestEndpoint.Addr().As4())
+	for _, err := range []tcpip.Error{
+		guest.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),
+		guest.CreateNIC(1, link),
+		guest.AddProtocolAddress(1, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: address.WithPrefix()}, stack.AddressProperties{}),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	guest.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: 1}})
+	listener, err := gonet.ListenTCP(guest, tcpip.FullAddress{Addr: address, Port: guestEndpoint.Port()}, ipv4.ProtocolNumber)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(guest.Close)
+	go func() {
+		for packet := link.ReadContext(t.Context()); packet != nil; packet = link.ReadContext(t.Context()) {
+			output(packet.ToView().ToSlice())
+			packet.DecRef()
+		}
+	}()
+	return peer{listener: listener, deliver: func(data []byte) {
+		packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+		link.InjectInbound(ipv4.ProtocolNumber, packet)
+		packet.DecRef()
+	}}
+}
+
+// newLinuxPeerFactory uses a TUN device in a new network namespace, with the given TCP options turned off.
+func newLinuxPeerFactory(disabledOptions ...string) peerFactory {
+	return func(t *testing.T, output func([]byte)) peer {
+		testenv.RequireRoot(t)
+		var device *os.File
+		var listener net.Listener
+		result := make(chan error)
+		go func() {
+			runtime.LockOSThread() // The thread ends with the goroutine, and the namespace with the descriptors.
+			var err error
+			device, listener, err = createLinuxPeer(disabledOptions)
+			result <- err
+		}()
+		if err := <-result; err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { listener.Close(); device.Close() })
+		go func() {
+			for packet := make([]byte, testMTU); ; {
+				count, err := device.Read(packet)
+				if err != nil {
+					return
+				}
+				output(bytes.Clone(packet[:count]))
+			}
+		}()
+		return peer{listener: listener, deliver: func(packet []byte) { _, _ = device.Write(packet) }}
+	}
+}
+
+func createLinuxPeer(disabledOptions []string) (*os.File, net.Listener, error) {
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		return nil, nil, err
+	}
+	tun := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "tun0"}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
+	if err := netlink.LinkAdd(tun); err != nil {
+		return nil, nil, err
+	}
+	err := errors.Join(
+		netlink.LinkSetMTU(tun, testMTU),
+		netlink.AddrAdd(tun, &netlink.Addr{IPNet: netlink.NewIPNet(guestEndpoint.Addr().AsSlice()), Peer: netlink.NewIPNet(gatewayAddress.AsSlice())}),
+		netlink.LinkSetUp(tun),
+	)
+	for _, option := range disabledOptions {
+		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+option, []byte("0"), 0))
+	}
+	listener, listenErr := net.Listen("tcp4", guestEndpoint.String())
+	return tun.Fds[0], listener, errors.Join(err, listenErr)
+}

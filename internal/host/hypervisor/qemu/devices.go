@@ -1,0 +1,237 @@
+package qemu
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/qmp"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
+	"github.com/ovgate/ovgate/internal/host/placement"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/util/wait"
+)
+
+const (
+	// repairDelay lets a provider's script add its qdisc after deleting the agent's.
+	repairDelay = 100 * time.Millisecond
+	// repairRetryInterval follows a repair that has failed.
+	repairRetryInterval = time.Second
+	// deviceOpenTimeout is the time for which a command waits for a starting QEMU to open a persistent device.
+	deviceOpenTimeout = time.Second
+)
+
+// checkProcess validates the arguments of a command for the VM id.
+func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running *process.Process) error {
+	if _, err := parseGuestMAC(record.Process); err != nil {
+		return err
+	}
+	deviceIndex, err := redirect.FindDevice(record.Process.Tap)
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+	}
+	if err := set.releaseDevices(id, []redirect.Interface{{DeviceIndex: deviceIndex}}); err != nil {
+		return err
+	}
+	// A migration proceeds without QMP, so only an attachment is refused.
+	if record.ReceivedOffer == nil {
+		if err := qmp.CheckGreeting(record.Process.QmpSocket); err != nil {
+			return fmt.Errorf("%w; give the agent a QMP socket of its own, or start it with --libvirt: %w", err, placement.ErrInvalid)
+		}
+	}
+	for deadline := time.Now().Add(deviceOpenTimeout); ; {
+		setAttachedInterface(record)
+		if held, err := findHeldDevices(record, running, nil); err != nil || len(held.devices) > 0 {
+			return err
+		}
+		if time.Now().After(deadline) || !wait.Sleep(set.ctx, deviceCheckInterval) {
+			return newDeviceNotHeldError(record.Process)
+		}
+	}
+}
+
+func decodeInterfaces(messages []*ovgatev1.GuestInterface) []redirect.Interface {
+	interfaces := make([]redirect.Interface, len(messages))
+	for index, message := range messages {
+		interfaces[index].DeviceIndex = int(message.DeviceIndex)
+		copy(interfaces[index].MAC[:], message.Mac)
+	}
+	return interfaces
+}
+
+// SetInterfaces replaces the interfaces of a domain's follower.
+func (f *Follower) SetInterfaces(messages []*ovgatev1.GuestInterface) error {
+	if slices.EqualFunc(messages, f.GetRecord().Domain.Interfaces, func(left, right *ovgatev1.GuestInterface) bool { return proto.Equal(left, right) }) {
+		return nil
+	}
+	if err := f.runCommand(func() error {
+		return f.changeRecordLocked(func(record *ovgatev1.QEMURecord) { record.Domain.Interfaces = messages })
+	}); err != nil {
+		return err
+	}
+	return f.set.runCommand(f.reconcileDevices)
+}
+
+// followDevices disconnects the devices that the process closes, and connects those of the record that it opens.
+// It polls, because the kernel delays the notification about a persistent device by up to 1 s.
+func (f *Follower) followDevices() {
+	for isFailing := false; f.deviceSignal.WaitUntil(f.ctx, time.Now().Add(deviceCheckInterval)); {
+		if isConfirmed := f.confirmDevices(); f.updateRanges() && isConfirmed {
+			continue
+		}
+		err := f.set.runCommand(f.reconcileDevices)
+		if err != nil && wait.Sleep(f.ctx, deviceCheckInterval) && !isFailing {
+			f.set.Logger.Warn("the guest's TAP devices are not connected; retrying", "vm", f.ID, "error", err)
+		}
+		isFailing = err != nil
+	}
+}
+
+// confirmDevices reports whether every device of the record is connected and held, and then records the time.
+func (f *Follower) confirmDevices() bool {
+	list, now := f.devices.Load(), time.Now()
+	if !list.isHeld(true) {
+		return false
+	}
+	f.devices.CompareAndSwap(list, &deviceList{devices: list.devices, checkedAt: now})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isLinkIncomplete && len(list.devices) >= len(f.record.Domain.GetInterfaces())
+}
+
+// reconcileDevices connects exactly those devices of the record that the process holds. The caller holds commandMutex.
+func (f *Follower) reconcileDevices() error {
+	held, err := findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
+	if err != nil {
+		return err
+	}
+	if err := f.set.releaseDevices(f.ID, held.listInterfaces()); err != nil {
+		return err
+	}
+	return f.runCommand(func() error { return f.connectDevicesLocked(held) })
+}
+
+// disconnectClosedDevices is reconcileDevices without the addition of a device.
+func (f *Follower) disconnectClosedDevices() error {
+	held, err := findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
+	if err != nil {
+		return err
+	}
+	held.devices = slices.DeleteFunc(held.devices, func(device heldDevice) bool { return !f.hasDevice(device.Interface) })
+	return f.runCommand(func() error { return f.connectDevicesLocked(held) })
+}
+
+func (f *Follower) connectDevicesLocked(held *deviceList) error {
+	if !f.isLinkIncomplete && slices.Equal(held.devices, f.devices.Load().devices) {
+		return nil
+	}
+	f.isLinkIncomplete = true
+	f.recordPersistentDevices(*f.persistentDevices.Load(), held)
+	f.devices.Store(&deviceList{})
+	if err := f.link.Connect(held.listInterfaces()); err != nil {
+		return err
+	}
+	if err := f.discardForeignFrames(held); err != nil {
+		return err
+	}
+	f.devices.Store(held)
+	f.protectBridges()
+	if f.stopWatching != nil {
+		if err := f.watchFramesLocked(); err != nil {
+			return err
+		}
+	}
+	f.isLinkIncomplete = false
+	f.set.Logger.Info("the guest's interfaces have changed", "vm", f.ID, "tap_device_count", len(held.devices))
+	return nil
+}
+
+// protectBridges only logs a failure, since a guest without filters would expose more than one with them.
+func (f *Follower) protectBridges() {
+	for _, device := range f.devices.Load().devices {
+		if err := device.ProtectBridge(); err != nil {
+			f.set.Logger.Warn("a bridge may flood session packets while a TAP device has no filters", "vm", f.ID, "error", err)
+		}
+	}
+}
+
+// requireDevice fails unless the device of a repeated command is connected, with its filters. The caller holds commandMutex.
+func (f *Follower) requireDevice() error {
+	if err := f.runCommand(func() error { return f.changeRecordLocked(setAttachedInterface) }); err != nil {
+		return err
+	}
+	if err := f.reconcileDevices(); err != nil {
+		return err
+	}
+	if len(f.listInterfaces()) == 0 {
+		return newDeviceNotHeldError(f.GetRecord().Process)
+	}
+	return f.runCommand(f.link.AddMissingFilters)
+}
+
+// SetOutboundRate limits what the guest sends to the gateways, in bytes per second. 0 removes the limit.
+func (f *Follower) SetOutboundRate(rate uint64) error {
+	return f.runCommand(func() error { return f.link.SetOutboundRate(rate) })
+}
+
+// releaseDevices takes the devices of interfaces from the followers of other VMs than id. It fails if the process of one still holds its device.
+func (set *Set) releaseDevices(id model.VMID, interfaces []redirect.Interface) error {
+	for _, other := range set.ListFollowers() {
+		if other.ID == id || !slices.ContainsFunc(interfaces, other.hasDevice) {
+			continue
+		}
+		if err := other.disconnectClosedDevices(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(interfaces, other.hasDevice) {
+			return fmt.Errorf("a TAP device of VM %s belongs to VM %s: %w", id, other.ID, placement.ErrConflict)
+		}
+	}
+	return nil
+}
+
+func (f *Follower) listInterfaces() []redirect.Interface {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.link.ListInterfaces()
+}
+
+func (f *Follower) hasDevice(guest redirect.Interface) bool {
+	return slices.ContainsFunc(f.listInterfaces(), func(own redirect.Interface) bool { return own.DeviceIndex == guest.DeviceIndex })
+}
+
+// repairFilters adds the filters again whenever another program has deleted them.
+func (f *Follower) repairFilters() {
+	for f.link.WaitForDeletion() {
+		for err := f.addMissingFilters(); err != nil && wait.Sleep(f.ctx, repairRetryInterval); err = f.addMissingFilters() {
+			f.set.Logger.Warn("the filters of a TAP device were not repaired; retrying", "vm", f.ID, "error", err)
+		}
+	}
+}
+
+func (f *Follower) addMissingFilters() error {
+	f.mutex.Lock()
+	isComplete := f.link.HasFilters()
+	domain := f.record.Domain
+	f.mutex.Unlock()
+	if isComplete {
+		return nil
+	}
+	// The program that has deleted a qdisc fails if the agent adds one before it does.
+	if domain != nil {
+		f.set.WaitForDomain(domain.Uuid)
+	} else {
+		wait.Sleep(f.ctx, repairDelay)
+	}
+	return f.runCommand(func() error {
+		if len(f.link.ListInterfaces()) > 0 && !f.holdsDevices() {
+			return errDeviceClosed
+		}
+		f.set.Logger.Info("repairing the filters of a TAP device", "vm", f.ID)
+		return f.link.AddMissingFilters()
+	})
+}

@@ -1,0 +1,49 @@
+package qemu
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
+)
+
+var errDeviceClosed = errors.New("the process has closed a TAP device that is still connected")
+
+// SetGatewayAddresses makes the followers redirect addresses besides Config.IngressRanges, since a gateway
+// keeps its lease when the ranges are replaced. isComplete is set once the agent knows every gateway.
+func (set *Set) SetGatewayAddresses(addresses []netip.Addr, isComplete bool) {
+	ranges := redirect.Ranges{Prefixes: slices.Clone(set.IngressRanges), IsComplete: isComplete}
+	for _, address := range slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare) {
+		if address.Is4() && !slices.ContainsFunc(ranges.Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
+			ranges.Prefixes = append(ranges.Prefixes, netip.PrefixFrom(address, address.BitLen()))
+		}
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if ranges.Equal(set.ranges) {
+		return
+	}
+	set.ranges = ranges
+	for _, f := range set.byID {
+		f.deviceSignal.Notify()
+	}
+}
+
+func (set *Set) getRanges() redirect.Ranges {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return set.ranges
+}
+
+// updateRanges reports whether the filters have the ranges of the Set. Otherwise reconcileDevices replaces them.
+func (f *Follower) updateRanges() bool {
+	return f.runCommand(func() error {
+		if len(f.link.ListInterfaces()) > 0 && !f.holdsDevices() {
+			return errDeviceClosed
+		}
+		err := f.link.SetRanges(f.set.getRanges())
+		f.isLinkIncomplete = f.isLinkIncomplete || err != nil
+		return err
+	}) == nil
+}
