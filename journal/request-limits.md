@@ -20,4 +20,4 @@ Two drafts were wrong. A limit of 256 connections for each address would have re
 
 The HTTP/2 window is 64 KiB instead of 1 MiB, since 4,096 connections may each fill it. That limits an import to 640 KB/s at a round trip of 100 ms (computed).
 
-Two bytes of Protobuf can decode to over a hundred, so the nodes' listener also counts fields. The management API [counts list elements](bug-operator-request-exhausts-memory.md). `vm import` limits the file, each row and the number of rows, and `restore` each line.
+Two bytes of Protobuf can decode to over a hundred, so the nodes' listener also counts fields. The management API [counts list elements](bugs/operator-request-exhausts-memory.md). `vm import` limits the file, each row and the number of rows, and `restore` each line.

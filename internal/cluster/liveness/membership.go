@@ -8,7 +8,7 @@ import (
 
 // Two quorums overlap only within one set of nodes. A gateway that is cut off does not learn of the
 // hosts and gateway nodes that join afterwards, so a verdict on it needs a quorum both with and
-// without them. See journal/bug-both-sides-issue-verdicts.md.
+// without them. See journal/bugs/both-sides-issue-verdicts.md.
 
 // memberKey names a node, whatever its incarnation.
 type memberKey struct {

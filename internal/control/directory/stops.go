@@ -10,7 +10,7 @@ import (
 )
 
 // A verdict does not stop an incarnation on the losing side of a partition. It relays for the hosts on
-// that side until they learn the verdict. See journal/bug-drain-of-losing-side.md.
+// that side until they learn the verdict. See journal/bugs/drain-of-losing-side.md.
 
 // MayStillRelay reports whether gateway has a verdict, but no proof that its sessions have ended.
 func MayStillRelay(gateway *ovgatev1.StoredGateway) bool {

@@ -3,7 +3,7 @@ package tcp
 import "time"
 
 // The FIN of close and that of shutdown are the same. But Linux reduces a closed socket to a TIME-WAIT
-// entry, which answers a repeated byte without a D-SACK block (journal/bug-connect-gives-up-stdin.md).
+// entry, which answers a repeated byte without a D-SACK block (journal/bugs/connect-gives-up-stdin.md).
 
 // canProbeSocket excludes other systems, where a probe can restart the timer of a closed socket.
 func (c *Conn) canProbeSocket() bool {

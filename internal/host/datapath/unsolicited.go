@@ -11,7 +11,7 @@ import (
 )
 
 // A gateway's windows limit only the packets of its open connections. Other packets of a guest would
-// fill the socket that a loop's tenants share. See journal/bug-guest-flood.md.
+// fill the socket that a loop's tenants share. See journal/bugs/guest-flood.md.
 const (
 	// unsolicitedRate is the number of such datagrams that a guest may send in a second.
 	unsolicitedRate  = 200

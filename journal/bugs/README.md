@@ -1,0 +1,271 @@
+# Bugs
+
+| Entry | Subject |
+| --- | --- |
+| [abort-after-a-complete-stream.md](abort-after-a-complete-stream.md) | `AbortAfterWrites` after `CloseWrite` resets nothing |
+| [abort-of-a-return-migration.md](abort-of-a-return-migration.md) | An aborted migration to the previous host hung without a control plane |
+| [abort-refused-after-cancel.md](abort-refused-after-cancel.md) | The source refused an Abort that the API allows |
+| [aborted-socket-takes-datagrams.md](aborted-socket-takes-datagrams.md) | `ss -K` left an agent ready, but it received nothing |
+| [agent-needs-more-capabilities.md](agent-needs-more-capabilities.md) | An agent with the documented capabilities of 4926c63 attached no guest |
+| [alias-check-ignores-command-line.md](alias-check-ignores-command-line.md) | The alias check overrode a `HostName` that names no VM |
+| [assumed-lost-member-runs.md](assumed-lost-member-runs.md) | A member that was assumed lost kept running |
+| [attach-ignores-its-device.md](attach-ignores-its-device.md) | Attach succeeded with a device that did not serve the VM |
+| [backend-removal-ignores-unknown-name.md](backend-removal-ignores-unknown-name.md) | `service backend remove` succeeded for a mistyped name |
+| [backup-to-dash.md](backup-to-dash.md) | `ovgate backup - > FILE` succeeded without a backup in FILE |
+| [bbr-stall-after-lossy-resume.md](bbr-stall-after-lossy-resume.md) | A guest with BBR stalls after a migration during heavy loss |
+| [blocked-port-stays-offered.md](blocked-port-stays-offered.md) | A gateway with a blocked port stays in the offers |
+| [both-sides-issue-verdicts.md](both-sides-issue-verdicts.md) | Both sides of a partition issued verdicts |
+| [bridge-entry-hides-api-port.md](bridge-entry-hides-api-port.md) | The bridge's FDB entry hid a port of the host API |
+| [bridge-floods-session-bytes.md](bridge-floods-session-bytes.md) | A bridge flooded session bytes while a TAP device had no filters |
+| [busy-sessions-on-losing-side.md](busy-sessions-on-losing-side.md) | Busy sessions outlived their gateway's verdict on a partition's losing side |
+| [bytes-before-reset-dropped.md](bytes-before-reset-dropped.md) | A reading client lost the bytes before a guest's reset |
+| [canceled-deadline-resets-sessions.md](canceled-deadline-resets-sessions.md) | A canceled deadline still reset sessions |
+| [check-expects-isolated-gateway-to-survive.md](check-expects-isolated-gateway-to-survive.md) | The independent check expects an isolated gateway to survive |
+| [client-tests-fail-under-load.md](client-tests-fail-under-load.md) | Two client tests failed on busy cores |
+| [client-tests-need-fast-handshakes.md](client-tests-need-fast-handshakes.md) | Three client tests depended on fast handshakes |
+| [close-stalls-http-transport.md](close-stalls-http-transport.md) | With net/http, one paused VM stalled the requests to every VM |
+| [closed-sender-starved-of-credit.md](closed-sender-starved-of-credit.md) | A closed sender's upload was lost between two credits |
+| [coalescing-hides-corruption.md](coalescing-hides-corruption.md) | The agent hid corrupted bytes from the TCP checksum |
+| [compaction-panics-at-damaged-key.md](compaction-panics-at-damaged-key.md) | A compaction panics at a damaged key |
+| [compaction-test-measures-throughput.md](compaction-test-measures-throughput.md) | The test of compaction by growth measured the machine's throughput |
+| [complete-stream-lost-at-reset.md](complete-stream-lost-at-reset.md) | The commands discarded a complete download at a later reset |
+| [conformance-test-aborts-a-close.md](conformance-test-aborts-a-close.md) | The client's conformance test aborted a Close |
+| [connect-as-init-ignored-signals.md](connect-as-init-ignored-signals.md) | As a container's first process, `connect` ignored signals |
+| [connect-gives-up-stdin.md](connect-gives-up-stdin.md) | `connect` gave up stdin 5 s after the guest's half-close |
+| [connect-socket-false-eof.md](connect-socket-false-eof.md) | `connect` on a TCP socket turned resets into EOF |
+| [connection-after-qemu-offer.md](connection-after-qemu-offer.md) | A QEMU guest kept a dead gateway's connection that was opened after the offer |
+| [control-path-too-long.md](control-path-too-long.md) | The scoped `ControlPath` could be too long |
+| [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
+| [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
+| [copied-hint-takes-handshakes.md](copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
+| [cut-off-gateway-keeps-publication.md](cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients (open) |
+| [damaged-record-ignored.md](damaged-record-ignored.md) | A record that did not decode was ignored |
+| [damaged-replica-spreads.md](damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
+| [damaged-revision-changes-outcome.md](damaged-revision-changes-outcome.md) | A damaged revision made one member skip a confirmed write |
+| [dead-gateways-stored-again.md](dead-gateways-stored-again.md) | Dead gateways were stored again after their retention |
+| [dead-incarnation-offered.md](dead-incarnation-offered.md) | Brokers offered an incarnation that had a verdict |
+| [dead-name-server.md](dead-name-server.md) | A slow or dead name server stopped dials and resets |
+| [delayed-confirmation-condemns-gateway.md](delayed-confirmation-condemns-gateway.md) | A delayed confirmation caused a verdict on a healthy gateway |
+| [delete-misses-stopping-domain.md](delete-misses-stopping-domain.md) | `vm delete` exited with 0 and kept the VM |
+| [deleted-session-stays-open.md](deleted-session-stays-open.md) | A deleted session stayed open for a slow reader |
+| [deleted-token-still-writes.md](deleted-token-still-writes.md) | A deleted token still wrote |
+| [deletion-after-unused-offer.md](deletion-after-unused-offer.md) | After an unused offer, both hosts refused to delete a VM |
+| [deletion-before-the-stop-event.md](deletion-before-the-stop-event.md) | A deletion on a frozen source ended a living VM |
+| [deletion-on-the-source.md](deletion-on-the-source.md) | A deletion on a migration's source ended a living VM |
+| [deletions-ignore-tenant-flag.md](deletions-ignore-tenant-flag.md) | Two deletions ignored an operator's `--tenant` |
+| [dial-returns-to-dead-offer.md](dial-returns-to-dead-offer.md) | A dial spent its time on a dead gateway with void tickets |
+| [docs-contradictions.md](docs-contradictions.md) | The documentation contradicted itself |
+| [domain-restored-paused.md](domain-restored-paused.md) | A domain that was restored paused was never attached |
+| [download-cut-off-after-failure.md](download-cut-off-after-failure.md) | A complete download was cut off 30 s after a failure |
+| [download-lost-after-guest-close.md](download-lost-after-guest-close.md) | A migration truncated a download that its guest had closed |
+| [drain-in-short-outage.md](drain-in-short-outage.md) | A drain during a short outage was reported as `gateway_lost` |
+| [drain-of-losing-side.md](drain-of-losing-side.md) | A drain did not hold on a partition's losing side |
+| [dropped-audit-record.md](dropped-audit-record.md) | A full log queue lost a write's audit record |
+| [duplicate-matches-syn-cookie.md](duplicate-matches-syn-cookie.md) | A duplicated datagram matched a SYN cookie |
+| [duplicate-syn-after-handoff.md](duplicate-syn-after-handoff.md) | A duplicate SYN broke a half-closed session after an aborted migration |
+| [early-data-blames-gateway.md](early-data-blames-gateway.md) | `ssh` to a filtered port reported `gateway_lost` |
+| [early-host-timeout.md](early-host-timeout.md) | The host timeout counted silence from before a VM's arrival |
+| [empty-and-octal-flags.md](empty-and-octal-flags.md) | `--allow ""` admitted every source, and `--port 0022` meant 18 |
+| [end-after-unsaved-arrival.md](end-after-unsaved-arrival.md) | A domain's end was missed after an unsaved or unseen arrival |
+| [ended-port-quarantine-repeats.md](ended-port-quarantine-repeats.md) | A gateway repeated a public port's quarantine |
+| [equal-mac-refuses-deletion.md](equal-mac-refuses-deletion.md) | Another guest's MAC address refuses a deletion |
+| [external-restore-unnoticed.md](external-restore-unnoticed.md) | A quick restore of an external etcd went unnoticed |
+| [failed-start-closes-public-ports.md](failed-start-closes-public-ports.md) | A gateway in a restart loop closed the other's public ports |
+| [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
+| [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
+| [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
+| [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair (open) |
+| [flushed-bridge-rule.md](flushed-bridge-rule.md) | A restart did not restore a flushed bridge rule |
+| [former-host-takes-domain.md](former-host-takes-domain.md) | A domain's former host could take it at any later time |
+| [former-members-count.md](former-members-count.md) | Former members counted in verdict quorums |
+| [forward-changes-scope.md](forward-changes-scope.md) | `forward` followed a name into another tenant or cluster |
+| [forward-discards-without-limit.md](forward-discards-without-limit.md) | `forward` discards a guest's stream without limit |
+| [forward-dropped-complete-upload.md](forward-dropped-complete-upload.md) | `forward` dropped an upload that was written during a long pause |
+| [forward-handles-ignored-sigint.md](forward-handles-ignored-sigint.md) | `forward` handled an ignored SIGINT |
+| [forward-keeps-brokers.md](forward-keeps-brokers.md) | A running `forward` kept the previous brokers |
+| [forward-keeps-closed-session.md](forward-keeps-closed-session.md) | `forward` keeps the session of a closed program |
+| [forward-lost-late-reply.md](forward-lost-late-reply.md) | `forward` lost the end of a reply that was read late |
+| [freeze-before-a-write.md](freeze-before-a-write.md) | An agent that was frozen before a write could give a batch to the next VM |
+| [frozen-agent-and-reused-tap-device.md](frozen-agent-and-reused-tap-device.md) | A frozen agent gave a destroyed VM's bytes to the next VM |
+| [frozen-backup-resets-successor.md](frozen-backup-resets-successor.md) | A frozen backup reset a healthy gateway's published sessions |
+| [frozen-broker-old-report.md](frozen-broker-old-report.md) | A frozen broker took an old report for a new one |
+| [full-store-refuses-writes.md](full-store-refuses-writes.md) | Tenants filled the store, which then refused all writes permanently |
+| [guest-backoff-not-repaired.md](guest-backoff-not-repaired.md) | A default Linux guest waited for its backed-off timer |
+| [guest-flood.md](guest-flood.md) | Guests without a session stalled other tenants |
+| [guest-fragmentation-needed.md](guest-fragmentation-needed.md) | A guest's ICMP "fragmentation needed" was ignored |
+| [handoff-without-epoch.md](handoff-without-epoch.md) | Pause returned a handoff with epoch 0 |
+| [handshake-after-one-way-cut.md](handshake-after-one-way-cut.md) | A handshake waited for gVisor's next SYN-ACK |
+| [health-checks-use-up-ports.md](health-checks-use-up-ports.md) | One tenant's health checks used up a gateway's ports |
+| [heartbeats-postpone-reset.md](heartbeats-postpone-reset.md) | A gateway's own heartbeats postponed a guest's reset |
+| [held-datagrams-after-wrap.md](held-datagrams-after-wrap.md) | Held datagrams replaced bytes 4 GiB later |
+| [host-removal-test-counts-both-directions.md](host-removal-test-counts-both-directions.md) | The test of a host's removal counted the guest's own retransmissions |
+| [hung-neighbors-stall-migration.md](hung-neighbors-stall-migration.md) | Hung domains stalled another domain's arrival |
+| [icmp-errors-reach-the-application.md](icmp-errors-reach-the-application.md) | The repair's ICMP errors fail a socket with IP_RECVERR |
+| [idle-domain-listed-as-running.md](idle-domain-listed-as-running.md) | An idle domain was listed as running after a restore |
+| [import-after-deletion.md](import-after-deletion.md) | A domain that was imported again stayed unreachable for 5 minutes |
+| [import-before-renumbering.md](import-before-renumbering.md) | A VM was unreachable if its host's endpoint changed between its import and its start |
+| [import-revives-deleted-id.md](import-revives-deleted-id.md) | An import revives a deleted VM's ID after an hour |
+| [import-starves.md](import-starves.md) | Writes at another control node starved an import |
+| [included-ssh-block.md](included-ssh-block.md) | An included block missed the aliases of `ssh -F FILE` |
+| [independent-check-without-cpu-time.md](independent-check-without-cpu-time.md) | The independent check fails on a machine short of CPU time |
+| [interrupted-ca-steps.md](interrupted-ca-steps.md) | Interrupted `ca` steps were wrong or could not be repeated |
+| [invalid-certificate-escapes-removal.md](invalid-certificate-escapes-removal.md) | A host with an invalid certificate escaped its removal |
+| [keepalive-after-half-close.md](keepalive-after-half-close.md) | The keepalive came too late for a guest's firewall |
+| [kernel-ends-sessions.md](kernel-ends-sessions.md) | A gateway's kernel ended sessions before the client timeout |
+| [key-exchange-without-slot.md](key-exchange-without-slot.md) | A client could have its key exchange computed without a slot |
+| [kill-crashes-libvirtd.md](kill-crashes-libvirtd.md) | A SIGKILL of the agent could crash libvirtd 9.0 |
+| [large-listing-test-times-out.md](large-listing-test-times-out.md) | The store's tests with large requests timed out |
+| [large-log-blocks-copies.md](large-log-blocks-copies.md) | No member could copy a replica with a large log |
+| [last-bytes-on-persistent-device.md](last-bytes-on-persistent-device.md) | A guest's last bytes were lost on a persistent TAP device |
+| [last-message-before-abort.md](last-message-before-abort.md) | `forward` lost the last message before a local RST |
+| [last-message-before-client-reset.md](last-message-before-client-reset.md) | A published client's last message was lost before its RST |
+| [late-attach-replaces-device.md](late-attach-replaces-device.md) | A late Attach gave a session's bytes to another guest |
+| [late-call-after-cancel.md](late-call-after-cancel.md) | A Prepare or Resume that had timed out took effect after Cancel |
+| [late-confirmations.md](late-confirmations.md) | Hosts that answered over 1 s late prevented a verdict |
+| [late-registration-delays-verdict.md](late-registration-delays-verdict.md) | A late registration delayed a verdict |
+| [late-resets-after-a-guests-fin.md](late-resets-after-a-guests-fin.md) | Delivering complete streams had delayed or hidden failures |
+| [less-strict-checks.md](less-strict-checks.md) | Failures were answered in the simulator, a test and the checkers |
+| [libvirt-test-races-the-agents.md](libvirt-test-races-the-agents.md) | TestLibvirt raced the agents |
+| [listed-witnesses-lost.md](listed-witnesses-lost.md) | A client hung if its five witnesses failed with its gateway |
+| [listener-closed-in-handshake.md](listener-closed-in-handshake.md) | A listener that closed during a handshake left its client hanging |
+| [login-after-ca-replacement.md](login-after-ca-replacement.md) | `login` refused valid tokens after a replacement of the CA |
+| [login-keeps-tenant.md](login-keeps-tenant.md) | `login` kept the previous tenant |
+| [long-round-trip.md](long-round-trip.md) | A round trip of 2 s stopped all new sessions |
+| [longer-route-with-smaller-mtu.md](longer-route-with-smaller-mtu.md) | A longer route with a smaller MTU stalled downloads |
+| [lost-external-store.md](lost-external-store.md) | Running control nodes accepted an external etcd that had lost their records |
+| [member-blocks-token-deletion.md](member-blocks-token-deletion.md) | A member could keep its admin from deleting tokens |
+| [message-lost-before-local-reset.md](message-lost-before-local-reset.md) | `forward` lost the message before a local reset |
+| [migration-after-missed-placement.md](migration-after-missed-placement.md) | A migration right after a placement stranded the VM |
+| [missed-end-of-a-domain.md](missed-end-of-a-domain.md) | A domain's end was missed right after its start, or during a migration |
+| [move-without-grants.md](move-without-grants.md) | A move was unprovable after a restart of every node |
+| [new-bridge-floods-session-bytes.md](new-bridge-floods-session-bytes.md) | A bridge that no agent had seen flooded session bytes |
+| [offer-key-in-xml.md](offer-key-in-xml.md) | A host that has read a domain's XML can take its packets |
+| [offline-during-ca-replacement.md](offline-during-ca-replacement.md) | A client that was offline during a CA replacement accepted no verdict |
+| [old-definition-and-agent-outage.md](old-definition-and-agent-outage.md) | An old definition stranded a domain if an agent missed a cancelled migration |
+| [old-disk-repeats-deletion.md](old-disk-repeats-deletion.md) | An agent's old disk deletes a VM that has a deleted VM's ID |
+| [old-gateway-relays-for-removed-host.md](old-gateway-relays-for-removed-host.md) | A gateway of 0.1.0 relays for a removed host |
+| [one-way-cut-from-backups.md](one-way-cut-from-backups.md) | A one-way cut dropped public SYNs, or cost the backups their lists |
+| [operator-request-exhausts-memory.md](operator-request-exhausts-memory.md) | An operator's request could exhaust a control node's memory |
+| [operator-token-ignores-tenant.md](operator-token-ignores-tenant.md) | `token create --tenant` gave a token for the whole fleet |
+| [other-process-gets-grant.md](other-process-gets-grant.md) | A refused attachment got a grant |
+| [outage-inflates-guest-timeout.md](outage-inflates-guest-timeout.md) | An agent's outage inflated a guest's timeout |
+| [paced-backlog-after-migration.md](paced-backlog-after-migration.md) | Pacing held back the backlog of a migration |
+| [partial-tenant-deletion-unavailable.md](partial-tenant-deletion-unavailable.md) | A partial tenant deletion answered `unavailable` |
+| [paused-guest-disowned.md](paused-guest-disowned.md) | The status called a paused guest missing |
+| [paused-start-keeps-id.md](paused-start-keeps-id.md) | A paused start keeps the ID of a crashed run |
+| [paused-vm-without-coverage.md](paused-vm-without-coverage.md) | A paused VM counted as covered although its host was unheard |
+| [placement-keeps-old-signature.md](placement-keeps-old-signature.md) | A restored store refused the placements of a replaced signer |
+| [port-uses-lost-with-gateways.md](port-uses-lost-with-gateways.md) | A public port lost its quarantine if no gateway process outlived a restore |
+| [post-copy-with-a-used-offer.md](post-copy-with-a-used-offer.md) | A post-copy migration stalled until its end if the source had not replaced the offer |
+| [probe-after-snapshot-revert.md](probe-after-snapshot-revert.md) | A reverted guest read a probe's zero byte, and its session hung |
+| [probe-matches-a-cookie.md](probe-matches-a-cookie.md) | A probe after a guest's FIN opened another socket |
+| [probe-shifts-cookie-stream.md](probe-shifts-cookie-stream.md) | A tail loss probe removed the first byte of a request |
+| [proxy-truncated-download.md](proxy-truncated-download.md) | Behind a proxy, a half-closed download lost its end |
+| [published-client-timeout-is-late.md](published-client-timeout-is-late.md) | A published client's timeout comes a tenth late |
+| [published-client-without-reset.md](published-client-without-reset.md) | Partly open: a published client got no reset after a long absence, or after a SYN flood |
+| [published-connect-timeout.md](published-connect-timeout.md) | A connected published client was reset while its guest did not answer |
+| [published-download-after-outage.md](published-download-after-outage.md) | A published download resumed 24 s after its client's network returned |
+| [published-losing-side.md](published-losing-side.md) | Published clients hung when their gateway lost a partition |
+| [published-small-writes-stall.md](published-small-writes-stall.md) | A published client's small writes stalled after a migration |
+| [published-upload-lost-after-close.md](published-upload-lost-after-close.md) | A published client's upload was discarded after its close |
+| [reboot-check-treated-as-mutation.md](reboot-check-treated-as-mutation.md) | A lost broker ended `host wait-reboot-safe` |
+| [reboot-safe-without-libvirt.md](reboot-safe-without-libvirt.md) | A host with a running domain was "safe to reboot" |
+| [reboot-waits-for-suspended-vm.md](reboot-waits-for-suspended-vm.md) | `wait-reboot-safe` waited for a suspended VM that had left |
+| [receipt-deletes-running-vm.md](receipt-deletes-running-vm.md) | An old stop receipt deleted a running VM |
+| [receipt-stops-later-run.md](receipt-stops-later-run.md) | Stop receipts stopped a later run, or were not applied |
+| [recorder-stalls.md](recorder-stalls.md) | The independent check counted its own delays as stalls |
+| [records-displace-connections.md](records-displace-connections.md) | The agent's records of ended connections displaced the live ones |
+| [recovery-after-missed-placement.md](recovery-after-missed-placement.md) | A restated pause refused the hypervisor's recovery |
+| [refusals-outlast-overload.md](refusals-outlast-overload.md) | Refusals could outlast an overload without end |
+| [refused-connect-left-linger.md](refused-connect-left-linger.md) | A refused `connect` truncated the next command's output |
+| [refusing-backend-dropped.md](refusing-backend-dropped.md) | A published client waited for a silent backend while another one answered |
+| [removal-exceeds-one-transaction.md](removal-exceeds-one-transaction.md) | A gateway that had restarted often could not be revoked |
+| [removal-of-a-migration-source.md](removal-of-a-migration-source.md) | A plain removal revoked the owner of a paused VM |
+| [removal-takes-the-majority.md](removal-takes-the-majority.md) | A forced removal took the store's majority away |
+| [removed-control-node-stays-in-use.md](removed-control-node-stays-in-use.md) | A removed control node of an external etcd stayed in use |
+| [removed-node-still-writes.md](removed-node-still-writes.md) | A removed gateway registered again |
+| [reordered-syns.md](reordered-syns.md) | Reordered SYNs stalled a handshake with an idle Linux listener |
+| [reordering-collapses-uploads.md](reordering-collapses-uploads.md) | Reordering collapsed the gateway's congestion window |
+| [repair-sample-discarded.md](repair-sample-discarded.md) | BBR kept its low rate after a repair |
+| [repairs-saturate-returning-hosts.md](repairs-saturate-returning-hosts.md) | The repairs after a cut saturated the returning hosts' link |
+| [repeated-credit-release.md](repeated-credit-release.md) | A short outage reset idle sessions for releasing too much credit |
+| [repeated-drain-drops-deadline.md](repeated-drain-drops-deadline.md) | A repeated drain dropped its deadline |
+| [repeated-import-resets-sessions.md](repeated-import-resets-sessions.md) | A repeated import after a restore reset a domain's sessions |
+| [repeated-syn.md](repeated-syn.md) | With delay, handshakes with a busy listener hung or lost their options |
+| [replaced-file-changes-owner.md](replaced-file-changes-owner.md) | A replaced file changed its owner |
+| [replaced-ingress-range.md](replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
+| [replaced-member-has-no-gateways.md](replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
+| [reset-after-a-local-handshake.md](reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
+| [reset-from-a-middlebox.md](reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
+| [restarted-agent-drops-queue.md](restarted-agent-drops-queue.md) | A restarted agent dropped the frames that a guest had queued |
+| [restore-ends-first-run.md](restore-ends-first-run.md) | A restore ended the first run of a domain that had migrated |
+| [restore-ends-idle-arrival.md](restore-ends-idle-arrival.md) | A restore can end the run of an unfinished migration |
+| [restore-ignores-runs-of-idle-domain.md](restore-ignores-runs-of-idle-domain.md) | A restore ignored the later runs of a domain that was shut off since the upgrade |
+| [restore-keeps-vm-deleted.md](restore-keeps-vm-deleted.md) | A restore did not undo `vm delete` |
+| [restore-loses-domain-changes.md](restore-loses-domain-changes.md) | A restore lost a libvirt domain's stop |
+| [restore-on-a-new-machine.md](restore-on-a-new-machine.md) | A restored store did not start on a new machine |
+| [restore-panics-on-full-disk.md](restore-panics-on-full-disk.md) | `ovgated restore` panicked on a full disk |
+| [restore-readmits-removed-nodes.md](restore-readmits-removed-nodes.md) | A restore on new machines readmitted removed nodes |
+| [restore-reallocates-addresses.md](restore-reallocates-addresses.md) | A restore allocated a running VM's VNI and address again |
+| [restore-reassigns-public-port.md](restore-reassigns-public-port.md) | A restore gave a public port to its former tenant |
+| [restore-resets-libvirt-sessions.md](restore-resets-libvirt-sessions.md) | A restore reset the sessions of running libvirt domains |
+| [restore-returns-domain-to-former-tenant.md](restore-returns-domain-to-former-tenant.md) | A restore gave a domain to its former tenant |
+| [restore-skips-ingress-quarantine.md](restore-skips-ingress-quarantine.md) | A restore skipped an ingress address's quarantine |
+| [resume-on-deleted-vms-device.md](resume-on-deleted-vms-device.md) | Resume refused the device of a deleted VM |
+| [resumed-witness-delays-reset.md](resumed-witness-delays-reset.md) | One witness's freeze delayed resets beyond 5 s |
+| [retired-ca-stays-trusted.md](retired-ca-stays-trusted.md) | Nodes of a retired CA stayed trusted |
+| [retirement-revokes-unreachable-gateway.md](retirement-revokes-unreachable-gateway.md) | `ca retire` revokes a renewed gateway that is cut off |
+| [reused-tap-device.md](reused-tap-device.md) | Sessions reached the next VM on a reused TAP device |
+| [revoked-offer-needs-source.md](revoked-offer-needs-source.md) | The revocation of an offer broke `virsh migrate --xml` without the source's agent |
+| [saturated-link-stalls.md](saturated-link-stalls.md) | Stalls on a saturated or lossy gateway link |
+| [second-client-timeout.md](second-client-timeout.md) | A guest that only wrote waited for a second client timeout |
+| [second-descriptor-on-api-connection.md](second-descriptor-on-api-connection.md) | A second attachment on one API connection got the first VM's device |
+| [second-interface-gets-packets.md](second-interface-gets-packets.md) | A guest's second interface got a session's packets |
+| [second-loss-delays-resets.md](second-loss-delays-resets.md) | Resets took 5.7 s if the first backup failed too |
+| [second-pause-in-a-repair.md](second-pause-in-a-repair.md) | A second pause broke the repair of a BBR guest |
+| [second-signal-skips-close-records.md](second-signal-skips-close-records.md) | A gateway's second signal wrote no close records |
+| [short-log-drops-writes.md](short-log-drops-writes.md) | A single member with a damaged log dropped every write |
+| [sighup-ends-daemon.md](sighup-ends-daemon.md) | SIGHUP ended a daemon for good |
+| [signal-false-eof.md](signal-false-eof.md) | A signal to a job ended its truncated upload with EOF |
+| [slow-disk-stalls-migration.md](slow-disk-stalls-migration.md) | A slow disk stalled a libvirt migration |
+| [slow-guest-outlasts-tickles.md](slow-guest-outlasts-tickles.md) | A slow guest outlasted its tickles |
+| [soak-stall-and-growth.md](soak-stall-and-growth.md) | A soak had a stall, a late compaction and rising memory |
+| [ssh-alias-shared-connection.md](ssh-alias-shared-connection.md) | An ssh alias ran its command in the previous tenant |
+| [ssh-alias-with-suffix.md](ssh-alias-with-suffix.md) | An alias named VM.ovgate ignored its HostName |
+| [ssh-block-changes-other-hosts.md](ssh-block-changes-other-hosts.md) | `config-ssh` changed the settings of other hosts |
+| [ssh-block-in-libraries.md](ssh-block-in-libraries.md) | The ssh block sent every host of Net::SSH through ovgate |
+| [ssh-block-overrides-proxy.md](ssh-block-overrides-proxy.md) | The ssh block ran a command in another tenant's VM |
+| [ssh-host-name-shares-connection.md](ssh-host-name-shares-connection.md) | Two VMs with one `HostName` shared an ssh connection |
+| [stale-entry-drops-syns.md](stale-entry-drops-syns.md) | A stale half-closed entry dropped every SYN on its port |
+| [stall-after-two-agent-restarts.md](stall-after-two-agent-restarts.md) | Sessions stalled once after two restarts of an agent |
+| [status-omits-removed-hosts-vms.md](status-omits-removed-hosts-vms.md) | `ovgate status` omitted a removed host's VMs |
+| [store-connections.md](store-connections.md) | The store stayed down after an outage between its members |
+| [store-requests-to-revoked-key.md](store-requests-to-revoked-key.md) | etcd still sent requests to a revoked key |
+| [store-tls.md](store-tls.md) | The store's TLS ignored revocations and read half-written files |
+| [store-uses-proxy.md](store-uses-proxy.md) | The store dialed its members through HTTPS_PROXY |
+| [success-after-lost-abort.md](success-after-lost-abort.md) | A client got success minutes after its guest's lost abort |
+| [takeover-behind-connection-tracking.md](takeover-behind-connection-tracking.md) | Strict connection tracking prevented the resets of published clients |
+| [tenant-limits-weakened.md](tenant-limits-weakened.md) | The fix for a full store refused requests within the documented limits |
+| [test-session-lacks-its-client.md](test-session-lacks-its-client.md) | A test's session lacked its client |
+| [tickles-of-hot-vm-late.md](tickles-of-hot-vm-late.md) | A hot VM's last resets were late after a migration |
+| [tickles-restart-at-handoff.md](tickles-restart-at-handoff.md) | Quick migrations kept a guest from being reset |
+| [token-vm-in-another-case.md](token-vm-in-another-case.md) | A token for the VM `WEB` could not reach `web` |
+| [traffic-test-counts-connecting-session.md](traffic-test-counts-connecting-session.md) | A test of the load generator failed on a busy machine |
+| [udp-segment-refused.md](udp-segment-refused.md) | Messages were dropped where Linux refuses UDP_SEGMENT |
+| [unanswered-sessions-throttle-a-vm.md](unanswered-sessions-throttle-a-vm.md) | Unanswered sessions throttled a VM's other downloads |
+| [unreachable-public-address.md](unreachable-public-address.md) | A gateway without its public link, address or routes stayed in the DNS answers |
+| [unrepaired-tap-filters.md](unrepaired-tap-filters.md) | A replugged interface or a deleted qdisc was not repaired |
+| [unseen-migration-loses-connections.md](unseen-migration-loses-connections.md) | A migration during an agent's restart lost the list of connections |
+| [unused-spare-grant-lost.md](unused-spare-grant-lost.md) | A domain that moved on before its spare grant was used became unreachable |
+| [unverified-replica-wins-a-tie.md](unverified-replica-wins-a-tie.md) | An old member's damaged replica replaced two verified ones |
+| [upload-after-guest-half-close.md](upload-after-guest-half-close.md) | An upload after the guest's half-close was lost behind its firewall |
+| [uuid-in-upper-case.md](uuid-in-upper-case.md) | A domain whose UUID was imported in upper case was not attached |
+| [void-grant-strands-guest.md](void-grant-strands-guest.md) | A guest ran on a host whose grant was void |
+| [waiting-clients-take-capacity.md](waiting-clients-take-capacity.md) | The clients of a filtered backend took all of a gateway's sessions |
+| [watch-reads-damaged-record.md](watch-reads-damaged-record.md) | A watch that was behind returned a damaged record |
+| [window-probes-end-sessions.md](window-probes-end-sessions.md) | A client's outage ended its session after 28 s |
+| [withheld-heartbeats.md](withheld-heartbeats.md) | Withheld heartbeats ended a healthy session with a short client timeout |
+| [write-without-audit-record.md](write-without-audit-record.md) | A write committed without an audit record |
+| [wrong-code-behind-a-proxy.md](wrong-code-behind-a-proxy.md) | Behind a proxy, a session that ends in an outage gets the wrong code |
+| [zeroed-log-tail-loses-writes.md](zeroed-log-tail-loses-writes.md) | A single member lost confirmed writes to a zeroed sector near its log's end |
+| [zeros-after-sequence-wrap.md](zeros-after-sequence-wrap.md) | An upload had eight zeros at offset 4 GiB |
