@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The README's known issues have this bug, so the socket is expected to exceed its session's memory.
+// docs/known-issues.md has this bug, so the socket is expected to exceed its session's memory.
 func TestKnownBugClientFillsItsSocketBeyondItsCredit(t *testing.T) {
 	requireSuccess := func(err error) {
 		t.Helper()

@@ -15,7 +15,7 @@ import (
 // slowLinkRate is in packets a second.
 const slowLinkRate = 100
 
-// expectInteractiveStall shows a bug of the README's known issues: an interactive session waits behind the
+// expectInteractiveStall shows a bug of docs/known-issues.md: an interactive session waits behind the
 // downloads of others. injectFault slows a link, and calls startDownloads.
 func expectInteractiveStall(t *testing.T, injectFault func(bed *testbed, startDownloads func())) {
 	const downloadCount, downloadSize = 200, 10_000

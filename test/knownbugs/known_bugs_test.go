@@ -1,4 +1,4 @@
-// Package knownbugs shows the open bugs of the README's "Known issues". Each case is expected to fail.
+// Package knownbugs shows the open bugs of docs/known-issues.md. Each case is expected to fail.
 //
 // A script exits with 1 and a last line "BUG: symptom" if its bug shows, with 0 if not, and with 2 if
 // its setup fails. CONTROL=1 leaves the trigger out. The fix of a bug replaces its script with a Go test.

@@ -291,7 +291,7 @@ func TestLeaseLifecycle(t *testing.T) {
 	}
 }
 
-// The README's known issues have this bug, so the second import is expected to succeed.
+// docs/known-issues.md has this bug, so the second import is expected to succeed.
 func TestKnownBugImportRevivesADeletedID(t *testing.T) {
 	transaction, janitor, now := newTenantTransaction(t, "10.0.0.0/24"), NewJanitor(time.Minute, time.Hour), time.Unix(0, 0)
 	id := model.NewVMID()

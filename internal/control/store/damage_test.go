@@ -363,7 +363,7 @@ func TestDamagedRevisionChangesNoTransactionsOutcome(t *testing.T) {
 	c.reopenUntilReady()
 }
 
-// The README's known issues have this bug. A replica of an earlier version has no checksums.
+// docs/known-issues.md has this bug. A replica of an earlier version has no checksums.
 func TestKnownBugDamageBeforeAnUpgradeIsNotDetected(t *testing.T) {
 	c := newFilledCluster(t, 1)
 	c.stop(0)

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// The README's known issues have this bug, so the child is expected to panic. A test that forks is not parallel.
+// docs/known-issues.md has this bug, so the child is expected to panic. A test that forks is not parallel.
 func TestKnownBugCompactionPanicsAtADamagedKey(t *testing.T) {
 	const childVariable = "OVGATE_TEST_STORE_DAMAGED_KEY"
 	if os.Getenv(childVariable) == "" {

@@ -251,7 +251,7 @@ func TestResumedVMWorksOffItsBacklogOnAPacedPath(t *testing.T) {
 	}
 }
 
-// The README's known issues have this bug, so the backlog is expected to remain.
+// docs/known-issues.md has this bug, so the backlog is expected to remain.
 func TestKnownBugPacingDelaysAFastTransfer(t *testing.T) {
 	s := newScript(t)
 	s.congestion.excessDelay = 175 * time.Millisecond

@@ -235,7 +235,7 @@ func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
 	}
 }
 
-// The README's known issues have this bug, so the duplicate is expected to arrive.
+// docs/known-issues.md has this bug, so the duplicate is expected to arrive.
 func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
 	var guest movingGuest
 	guest.moveToNewHost(t)
@@ -255,7 +255,7 @@ func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
 	}
 }
 
-// The README's known issues have this bug, so the retransmission is expected to arrive.
+// docs/known-issues.md has this bug, so the retransmission is expected to arrive.
 func TestKnownBugRetransmissionPrecedesTheUnreadAbort(t *testing.T) {
 	var guest movingGuest
 	guest.moveToNewHost(t)

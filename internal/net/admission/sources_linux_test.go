@@ -41,7 +41,7 @@ func TestCopiedHintTakesNoOtherAddressesTurn(t *testing.T) {
 	}
 }
 
-// The README's known issues have this bug, so the refusal is expected.
+// docs/known-issues.md has this bug, so the refusal is expected.
 func TestKnownBugCopiedHintFillsTheQueueFromManyAddresses(t *testing.T) {
 	if isServedInAFlood(t, 100) {
 		t.Error("the tenant's client was served; if the bug is fixed, update the known issues")
