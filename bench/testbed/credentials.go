@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/ovgate/ovgate/client"
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 )
 
 const (

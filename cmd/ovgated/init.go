@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 )
 
 func newInitCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 )
 
 func (app *application) newNodeCommand() *cobra.Command {

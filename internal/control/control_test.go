@@ -18,8 +18,8 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )

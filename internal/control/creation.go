@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/control/store"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )

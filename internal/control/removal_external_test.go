@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 	"github.com/ovgate/ovgate/internal/control/store/storetest"
 )
 

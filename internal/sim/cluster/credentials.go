@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 )
 
 // CreateCredentials writes a CA, an operator token and the credentials of config's nodes to directory.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ovgate/ovgate/internal/cluster/enrollment"
+	"github.com/ovgate/ovgate/internal/control/enrollment"
 )
 
 // NodeCommand is the first argument of a node process. The state directory, the node's name and
