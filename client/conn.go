@@ -25,8 +25,9 @@ type Info struct {
 	// VM and VMID identify the VM, which for a service is the chosen backend.
 	VM   string
 	VMID string
-	// Tenant owns the VM.
-	Tenant string
+	// Tenant owns the VM. TenantID is empty if the broker predates it.
+	Tenant   string
+	TenantID string
 	// IngressEndpoint is the source IP:PORT that the guest sees.
 	IngressEndpoint string
 }

@@ -32,7 +32,7 @@ var errNotResumed = errors.New("the gateway did not resume the TLS session")
 // computeTicketKey identifies everything on which the broker's answer for target depends.
 func (client *Client) computeTicketKey(target Target) string {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%q %q %q %d %s", client.credential.token, client.selectTenant(target), target.Name, target.Port, client.ca)
+	fmt.Fprintf(hash, "%q %q %q %d %s%s", client.credential.token, client.selectTenant(target), target.Name, target.Port, client.ca, target.TenantID)
 	return fmt.Sprintf("%.16x", hash.Sum(nil))
 }
 

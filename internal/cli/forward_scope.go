@@ -26,10 +26,10 @@ type scopedDialer struct {
 	dialer  *client.Client
 	token   string
 	brokers []string
-	// tenant is that of the first token or session, and empty until one of them has shown it.
-	tenant string
-	// identifiedToken is a token whose identity a broker has stated, and identifiedTenant is its tenant.
-	identifiedToken, identifiedTenant string
+	// tenant and tenantID are those of the first token or session, and empty until one of them has shown them.
+	tenant, tenantID string
+	// boundToken is a token that a broker has stated to belong to that tenant, and so reaches no other.
+	boundToken string
 	// foreignCA belongs to another cluster.
 	foreignCA string
 }
@@ -46,55 +46,60 @@ func (scope *scopedDialer) openSession(ctx context.Context, target client.Target
 		return nil, err
 	}
 	// Concurrent first sessions resolve the name independently.
-	if tenant := scope.pinTenant(conn.Info().Tenant); tenant != conn.Info().Tenant {
+	if info := conn.Info(); !scope.pinTenant(info.Tenant, info.TenantID) {
 		conn.Abort()
-		return nil, &client.Error{Code: client.CodeNotFound, Message: fmt.Sprintf("%q does not exist in tenant %q", target.Name, tenant)}
+		return nil, &client.Error{Code: client.CodeNotFound, Message: fmt.Sprintf("%q does not exist in the first tenant of this forward", target.Name)}
 	}
 	dialer = scope.selectTenant(&target)
 	dialer.PrepareSessions(target)
 	return conn, nil
 }
 
-// selectTenant sets target.Tenant for the client that it returns.
+// selectTenant sets the tenant of target for the client that it returns.
 func (scope *scopedDialer) selectTenant(target *client.Target) *client.Client {
 	scope.mutex.Lock()
 	defer scope.mutex.Unlock()
-	target.Tenant = scope.tenant
-	if scope.token == scope.identifiedToken && scope.tenant == scope.identifiedTenant {
+	target.Tenant, target.TenantID = scope.tenant, scope.tenantID
+	if scope.token == scope.boundToken {
 		// The token implies the tenant, and the standby connections of the start remain usable.
-		target.Tenant = scope.app.tenant
+		target.Tenant, target.TenantID = scope.app.tenant, ""
 	}
 	return scope.dialer
 }
 
-// pinTenant returns the first tenant.
-func (scope *scopedDialer) pinTenant(tenant string) string {
+// pinTenant reports whether the given tenant is the first. id is empty from a broker that predates it.
+func (scope *scopedDialer) pinTenant(name, id string) bool {
 	scope.mutex.Lock()
 	defer scope.mutex.Unlock()
-	scope.tenant = cmp.Or(scope.tenant, tenant)
-	return scope.tenant
+	if scope.tenant = cmp.Or(scope.tenant, name); scope.tenant != name {
+		return false
+	}
+	scope.tenantID = cmp.Or(scope.tenantID, id)
+	return id == "" || id == scope.tenantID
 }
 
 // identifyToken pins the present token's tenant. It fails unless a broker has accepted or refused the token.
 func (scope *scopedDialer) identifyToken(ctx context.Context, dialer *client.Client, token string) error {
-	identity, err := dialer.WithToken(token).Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{})
+	identity, err := dialer.WithToken(token).Admin().GetIdentity(ctx, &ovgatev1.GetIdentityRequest{Tenant: scope.app.tenant})
 	if connect.CodeOf(err) == connect.CodeUnauthenticated {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	scope.pinTenant(identity.GetToken().GetTenant())
-	scope.mutex.Lock()
-	defer scope.mutex.Unlock()
-	scope.identifiedToken, scope.identifiedTenant = token, identity.GetToken().GetTenant()
+	tenant := identity.GetToken().GetTenant()
+	if scope.pinTenant(cmp.Or(tenant, scope.app.tenant), identity.TenantId) && tenant != "" {
+		scope.mutex.Lock()
+		defer scope.mutex.Unlock()
+		scope.boundToken = token
+	}
 	return nil
 }
 
 // applyConfig changes nothing unless config is known to stay in the scope. The next connection tries again.
 func (scope *scopedDialer) applyConfig(ctx context.Context, config client.Config) {
 	scope.mutex.Lock()
-	previous, token, isPinned, isForeign := scope.dialer, scope.token, scope.tenant != "", config.CA == scope.foreignCA
+	previous, token, isPinned, isForeign := scope.dialer, scope.token, scope.tenantID != "", config.CA == scope.foreignCA
 	needsNewClient := config.CA != previous.CA() || !slices.Equal(config.Brokers, scope.brokers)
 	scope.mutex.Unlock()
 	if isForeign || !needsNewClient && config.Token == token {

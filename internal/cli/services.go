@@ -28,7 +28,7 @@ func (app *application) newServiceCommand() *cobra.Command {
 			return &ovgatev1.UpdateServiceBackendsRequest{Remove: vms}
 		}))
 	return newParentCommand("service", "Manage load-balanced services", app.newServiceCreateCommand(),
-		newListCommand(app, "service", listServices, "name", "tenant", "overlay", "port", "backends", "publication"), remove, backend,
+		newListCommand(app, "service", listServices, "name", "tenant", "overlay", "port", "backends", "publication", "unserved_reason"), remove, backend,
 		app.newPublishCommand(), app.newUnpublishCommand())
 }
 

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// maxNamedHosts keeps the summary on one screen.
+	// maxNamedHosts and maxNamedServices keep the summary on one screen.
 	maxNamedHosts      = 10
+	maxNamedServices   = 5
 	brokerCheckTimeout = 3 * time.Second
 )
 
@@ -50,6 +51,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			var gateways []*ovgatev1.Gateway
 			var hosts []*ovgatev1.Host
 			var misplaced *ovgatev1.ListVMsResponse
+			var unserved *ovgatev1.ListServicesResponse
 			var group errgroup.Group
 			group.Go(func() (err error) {
 				identity, err = callAdmin(ctx, app, adminClient.GetIdentity, &ovgatev1.GetIdentityRequest{})
@@ -59,6 +61,10 @@ func (app *application) newStatusCommand() *cobra.Command {
 			group.Go(func() (err error) { hosts, err = listHosts(ctx, app); return err })
 			group.Go(func() (err error) {
 				misplaced, err = callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{Tenant: app.tenant, Misplaced: true})
+				return err
+			})
+			group.Go(func() (err error) {
+				unserved, err = callAdmin(ctx, app, adminClient.ListServices, &ovgatev1.ListServicesRequest{Tenant: app.tenant, Unserved: true})
 				return err
 			})
 			if err := group.Wait(); err != nil {
@@ -71,6 +77,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
 			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
 			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
+			status.Problems = append(status.Problems, listServiceProblems(unserved.Services)...)
 			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
 			return app.printStatus(status, gateways)
 		}),
@@ -156,6 +163,21 @@ func listRemovedHostProblems(hosts []*ovgatev1.Host, vms []*ovgatev1.VM) (proble
 	}
 	if len(names) > maxNamedHosts {
 		problems = append(problems, fmt.Sprintf("unregistered hosts with VMs: %d; see 'ovgate vm list'", len(names)))
+	}
+	return problems
+}
+
+// listServiceProblems returns one problem for each reason for which some of services are not served.
+func listServiceProblems(services []*ovgatev1.Service) (problems []string) {
+	namesByReason := map[string][]string{}
+	for _, service := range services {
+		if reason := service.UnservedReason; reason != "" {
+			namesByReason[reason] = append(namesByReason[reason], service.Tenant+"/"+service.Name)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		names := namesByReason[reason]
+		problems = append(problems, fmt.Sprintf("unserved published services: %d (%s); %s", len(names), strings.Join(names[:min(len(names), maxNamedServices)], ", "), reason))
 	}
 	return problems
 }

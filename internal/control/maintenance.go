@@ -181,6 +181,7 @@ func (n *node) removeExpired(ctx context.Context) error {
 	n.janitorMutex.Lock()
 	n.mirror.Read(func(state *directory.State) {
 		mutations = append(n.janitor.FindExpired(state, time.Now()), n.portJanitor.FindExpired(state, n.config.PublicQuarantine, time.Now())...)
+		mutations = append(mutations, n.revocationJanitor.FindExpired(state, n.fleet.GetFeedTime(state, time.Now()), time.Now())...)
 	})
 	n.janitorMutex.Unlock()
 	return n.writeMutations(ctx, mutations)

@@ -32,6 +32,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 				inc.mesh.RemovePeer(host.Incarnation)
 			}
 		},
+		TokenRevocation:        func(name string) { inc.gate.revokeToken(name, inc.getTime()) },
 		Location:               func(location model.Location) { inc.locations.applyLocation(location) },
 		ControlNames:           func(names map[string]bool) { inc.mesh.RemoveUnlistedControls(names) },
 		Existence:              inc.locations.undoDeletion,
@@ -72,6 +73,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		SessionCapacity:     uint32(inc.gate.capacity),
 		Overloaded:          status.isRefusingAll(),
 		RefusedTenants:      status.listRefusedTenants(),
+		FullTenants:         inc.gate.listFullTenants(),
 		FeedLagMs:           uint64(inc.subscription.Lag().Milliseconds()),
 		OverlayRevision:     inc.subscription.OverlayRevision(),
 		HeardHostsVersion:   hosts.version,

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +16,21 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
+const (
+	// tenantShareFactor is the number of sessions that a tenant may hold for each that then remains free.
+	// So one tenant gets 31/32 of the capacity, the next 31/32 of the rest, and many small ones all of it.
+	tenantShareFactor = 31
+	// revocationRetention outlasts every ticket without conditions that a broker has issued before a token's deletion.
+	revocationRetention = time.Minute
+)
+
 // The refusals of a gate.
 var (
 	errStarting      = errors.New("the gateway has not applied the directory yet")
 	errDraining      = errors.New("the gateway is draining")
 	errFull          = errors.New("the gateway has no session capacity")
+	errTenantFull    = errors.New("the tenant has used its share of the gateway's session capacity")
+	errTokenRevoked  = errors.New("the token has been deleted")
 	errOverloaded    = errors.New("the gateway's event loops are overloaded")
 	errTicketExpired = errors.New("the ticket has expired")
 	errTicketUsed    = errors.New("the ticket has been used")
@@ -51,12 +63,17 @@ type gate struct {
 	hintTenants map[string]string
 	// usedConditional replaces usedTickets for conditional tickets.
 	usedConditional *replayFilter
+	// tenantCounts and tokenCounts divide status.sessionCount by name. They hold no zero.
+	tenantCounts, tokenCounts map[string]int
+	// revokedTokens holds the time of each token's latest revocation, until it has neither a session nor a valid ticket.
+	revokedTokens map[string]time.Duration
 }
 
 func newGate(capacity int) *gate {
 	return &gate{
 		capacity: capacity, usedTickets: map[uint64]time.Duration{}, usedConditional: newReplayFilter(maxReplayFilterSize),
 		overlays: map[model.VNI]*ovgatev1.OverlayRecord{}, hintTenants: map[string]string{},
+		tenantCounts: map[string]int{}, tokenCounts: map[string]int{}, revokedTokens: map[string]time.Duration{},
 	}
 }
 
@@ -182,13 +199,17 @@ func (g *gate) admitPublic(description *ovgatev1.Ticket) error {
 }
 
 func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
-	switch {
+	switch _, isRevoked := g.revokedTokens[ticket.Token]; {
+	case isRevoked:
+		return errTokenRevoked
 	case !g.status.isReady:
 		return errStarting
 	case g.status.isDraining():
 		return errDraining
 	case g.status.sessionCount >= g.capacity:
 		return errFull
+	case g.tenantCounts[ticket.Tenant] > g.getTenantShareLocked():
+		return errTenantFull
 	case g.status.isOverloaded && g.status.isLimited(ticket.Tenant):
 		return errOverloaded
 	}
@@ -197,14 +218,72 @@ func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
 			return fmt.Errorf("the gateway has no overlay with VNI %d for tenant %q", target.Vni, ticket.Tenant)
 		}
 	}
-	g.status.sessionCount++
+	g.countSessionsLocked(ticket.Tenant, ticket.Token, 1)
 	return nil
 }
 
-func (g *gate) releaseSession() {
+// releaseSession ends a session of the named tenant and token.
+func (g *gate) releaseSession(tenant, token string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.status.sessionCount--
+	g.countSessionsLocked(tenant, token, -1)
+}
+
+func (g *gate) countSessionsLocked(tenant, token string, delta int) {
+	g.status.sessionCount += delta
+	addCount(g.tenantCounts, tenant, delta)
+	addCount(g.tokenCounts, token, delta)
+}
+
+func addCount(counts map[string]int, name string, delta int) {
+	if counts[name] += delta; counts[name] == 0 {
+		delete(counts, name)
+	}
+}
+
+// getTenantShareLocked returns the most sessions with which a tenant may open another. Only a tenant without any gets the last.
+func (g *gate) getTenantShareLocked() int {
+	return tenantShareFactor * (g.capacity - g.status.sessionCount - 1)
+}
+
+// listFullTenants returns the largest of the tenants that have used their share.
+func (g *gate) listFullTenants() (names []string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	share := g.getTenantShareLocked()
+	if share < 0 || share >= g.status.sessionCount {
+		return nil
+	}
+	for name, count := range g.tenantCounts {
+		if count > share {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(g.tenantCounts[b], g.tenantCounts[a]) })
+	return names[:min(len(names), maxLimitedTenantCount)]
+}
+
+// revokeToken refuses the named token's tickets from now on.
+func (g *gate) revokeToken(name string, uptime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.revokedTokens[name] = uptime
+}
+
+// collectRevokedTokens returns the revoked tokens that have sessions, also ones that no event loop has yet.
+// It forgets the others after revocationRetention.
+func (g *gate) collectRevokedTokens(uptime time.Duration) map[string]bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	names := map[string]bool{}
+	for name, revokedAt := range g.revokedTokens {
+		if g.tokenCounts[name] > 0 {
+			names[name] = true
+		} else if uptime-revokedAt >= revocationRetention {
+			delete(g.revokedTokens, name)
+		}
+	}
+	return names
 }
 
 // expireTickets keeps a margin, because a concurrent call of admitTicket may have read the clock earlier.

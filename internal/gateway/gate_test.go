@@ -9,7 +9,7 @@ import (
 )
 
 func TestGateAdmission(t *testing.T) {
-	g := newGate(2)
+	g := newGate(3)
 	newTicket := func(id uint64) *ovgatev1.Ticket {
 		return &ovgatev1.Ticket{Id: id, ExpiresUptimeMs: 5000, Tenant: "a", Targets: []*ovgatev1.Target{{Vni: 7}}}
 	}
@@ -33,15 +33,20 @@ func TestGateAdmission(t *testing.T) {
 	g.expireTickets(5 * time.Second)
 	expect(1, 0, errTicketUsed)
 	expect(2, 0, nil)
+	expect(3, 0, errTenantFull)
+	if err := g.admitPublic(&ovgatev1.Ticket{Tenant: "b"}); err != nil {
+		t.Errorf("the first session of tenant b: %v", err)
+	}
 	expect(3, 0, errFull)
-	g.releaseSession()
+	g.releaseSession("b", "")
+	g.releaseSession("a", "")
 	g.updateLoad(loadSample{isOverloaded: true})
 	expect(3, 0, errOverloaded)
 	g.updateLoad(loadSample{isOverloaded: true, causes: []string{"a"}})
 	expect(3, 0, errOverloaded)
 	g.updateLoad(loadSample{isOverloaded: true, causes: []string{"b"}})
 	expect(5, 0, nil)
-	g.releaseSession()
+	g.releaseSession("a", "")
 	g.updateLoad(loadSample{})
 	g.applyDrain(&ovgatev1.Drain{Draining: true, DecidedUnixUs: 5000, Revision: 5})
 	g.applyDrain(&ovgatev1.Drain{DecidedUnixUs: 4000, Revision: 6})
@@ -49,7 +54,7 @@ func TestGateAdmission(t *testing.T) {
 	g.applyDrain(&ovgatev1.Drain{DecidedUnixUs: 6000, Revision: 4})
 	g.applyDrain(&ovgatev1.Drain{Draining: true, DeadlineUnixMs: 5, Revision: 7})
 	expect(3, 0, nil)
-	g.releaseSession()
+	g.releaseSession("a", "")
 	g.markTerminating()
 	expect(4, 0, errDraining)
 	if g.expireTickets(time.Minute); len(g.usedTickets) != 0 {

@@ -86,14 +86,14 @@ func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 func (inc *incarnation) StartPublicSession(request loop.Request, descriptor int) bool {
 	err := inc.selectLoop().StartPlain(request, descriptor)
 	if err != nil {
-		inc.gate.releaseSession()
+		inc.ReleasePublicSession(request.Tenant)
 		slog.Warn("session not started", "error", err)
 	}
 	return err == nil
 }
 
 // ReleasePublicSession implements public.Gateway.
-func (inc *incarnation) ReleasePublicSession() { inc.gate.releaseSession() }
+func (inc *incarnation) ReleasePublicSession(tenant string) { inc.gate.releaseSession(tenant, "") }
 
 // CheckHealth implements public.Gateway.
 func (inc *incarnation) CheckHealth(request loop.Request) {

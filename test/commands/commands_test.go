@@ -126,7 +126,7 @@ func TestLoginAndTokenRenewalInForward(t *testing.T) {
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
 
 	for _, token := range harness.DecodeRows[struct{ Name, User string }](t, cluster.RunOvgate("token", "list", "--tenant", "demo", "--output", "json")) {
-		cluster.RunOvgate("token", "delete", token.Name)
+		cluster.RunOvgate("token", "delete", token.Name, "--keep-sessions")
 	}
 	// The reset can arrive before the connect call returns.
 	conn, err := net.Dial("tcp", address)
@@ -142,7 +142,7 @@ func TestLoginAndTokenRenewalInForward(t *testing.T) {
 	login("bob")
 	expectText(t, readLine(t, dialLocal(t, address)), "web demo")
 	for _, user := range []string{"alice", "bob"} {
-		if rows := harness.DecodeRows[harness.Session](t, cluster.RunOvgate("session", "list", "--user", user, "--output", "json")); len(rows) != 1 {
+		if rows := harness.DecodeRows[harness.Session](t, cluster.RunOvgate("session", "list", "--tenant", "demo", "--user", user, "--output", "json")); len(rows) != 1 {
 			t.Errorf("user %s has %d sessions, expected 1", user, len(rows))
 		}
 	}

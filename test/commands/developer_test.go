@@ -95,9 +95,9 @@ func TestDeveloperUsesOpenSSHTools(t *testing.T) {
 	defer tunnel.Close()
 	check(t, tunnel.SetDeadline(time.Now().Add(ioTimeout)))
 
-	// Revocation refuses the next session, and the open one survives it and a migration.
+	// Revocation with --keep-sessions refuses the next session, and the open one survives it and a migration.
 	for _, row := range harness.DecodeRows[struct{ Name string }](t, cluster.RunOvgate("token", "list", "--tenant", "demo", "--output", "json")) {
-		cluster.RunOvgate("token", "delete", row.Name)
+		cluster.RunOvgate("token", "delete", row.Name, "--keep-sessions")
 	}
 	_, err = harness.Run(alice.newCommand("", "ssh", "-F", relativeConfig, host, "true"))
 	expectFailure(t, err, "ovgate: unauthenticated: ")

@@ -147,6 +147,42 @@ func TestOperatorsForwardStaysInItsFirstTenant(t *testing.T) {
 	expectForwardReset(t, address)
 }
 
+func TestForwardDoesNotFollowARecreatedTenant(t *testing.T) {
+	cluster := startCluster(t)
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	createTenant := func() {
+		cluster.RunOvgate("tenant", "create", "acme")
+		cluster.RunOvgate("overlay", "create", "private", "--tenant", "acme", "--cidr", "10.0.0.0/24")
+		cluster.RunSim("vm", "create", "db", "--overlay", "private")
+		token := cluster.RunOvgate("token", "create", "--tenant", "acme")
+		_, err := runWithInput(cluster, token, "login", "--config", path, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
+		check(t, err)
+	}
+	startForward := func(flags ...string) string {
+		return strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand(append([]string{"forward", "db", "0:79"}, flags...)...)))[2]
+	}
+	createTenant()
+	// The first two have had no session when the tenant is deleted.
+	addresses := []string{
+		startForward("--tenant", "acme"), startForward("--config", path),
+		startForward(), startForward("--tenant", "acme"), startForward("--config", path),
+	}
+	for _, address := range addresses[2:] {
+		expectText(t, readLine(t, dialLocal(t, address)), "db acme")
+	}
+	cluster.RunSim("vm", "delete", "db")
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		_, err := harness.Run(cluster.NewOvgateCommand("overlay", "delete", "private", "--tenant", "acme"))
+		return err
+	})
+	cluster.RunOvgate("tenant", "delete", "acme")
+	createTenant()
+	expectText(t, readLine(t, dialLocal(t, startForward("--config", path))), "db acme")
+	for _, address := range addresses {
+		expectForwardReset(t, address)
+	}
+}
+
 func TestForwardStaysInItsClusterAfterALogin(t *testing.T) {
 	cluster := startCluster(t)
 	// The other cluster has no VM, so only the first can answer.

@@ -92,15 +92,24 @@ func TestCoverageRequiresUndrainedGateway(t *testing.T) {
 }
 
 func TestCoverageRequiresSessionCapacity(t *testing.T) {
-	test := startCoverageTest(t, "--gateway-flag=--max-sessions=2")
-	first, second := test.OpenEchoSession("web", ""), test.OpenEchoSession("web", "")
-	// The broker may not have the report yet, and then the gateway refuses.
-	if _, err := test.NewClient(client.Options{}).DialOnce(t.Context(), client.Target{Name: "web", Port: harness.EchoPort}); client.GetCode(err) != client.CodeIngressUnavailable {
-		t.Fatalf("the third session returned %v, expected ingress_unavailable", err)
+	test := startCoverageTest(t, "--gateway-flag=--max-sessions=3")
+	test.RunOvgate("tenant", "create", "other")
+	test.RunOvgate("overlay", "create", "private", "--tenant=other", "--cidr=10.9.0.0/24")
+	test.RunSim("vm", "create", "db", "--overlay=private")
+	expectRefusal := func(target, reason string) {
+		// The broker may not have the report yet, and then the gateway refuses.
+		if _, err := test.NewClient(client.Options{}).DialOnce(t.Context(), client.Target{Name: target, Port: harness.EchoPort}); client.GetCode(err) != client.CodeIngressUnavailable {
+			t.Fatalf("a further session to %s returned %v, expected ingress_unavailable", target, err)
+		}
+		test.waitForRefusal(target, reason, maxReportAge)
 	}
-	test.waitForRefusal("web", "no_session_capacity", maxReportAge)
+	first, second := test.OpenEchoSession("web", ""), test.OpenEchoSession("web", "")
+	expectRefusal("web", "tenant_share_used")
+	last := test.OpenEchoSession("db", "")
+	expectRefusal("db", "no_session_capacity")
 	harness.RequireEcho(t, first)
 	second.Abort()
+	last.Abort()
 	test.OpenEchoSession("web", "")
 }
 

@@ -99,7 +99,7 @@ func TestPortQuarantineOutlastsARollbackAndEveryGatewayProcess(t *testing.T) {
 
 			rollBack()
 			// No running node knows the lost use, so the store accepts this until a gateway reports it.
-			test.RunOvgate("service", "publish", "other", "--public-port=20001")
+			test.requireRefusal("port 20001 is stored", "service", "publish", "other", "--public-port=20001")
 			test.RunSim("node", "start", "gateways")
 			harness.WaitUntil(t, harness.IOTimeout, func() error {
 				if listed := test.RunOvgate("service", "list"); strings.Contains(listed, "20001") || !strings.Contains(listed, "20000") {

@@ -116,8 +116,8 @@ func TestOperatorFindsTheCauseOfAStall(t *testing.T) {
 	openUserSession(t, cluster, "bob", "db")
 	control, gateway := cluster.GetNode("control-0"), cluster.GetNode("gateway-0")
 	waitForStatus(t, cluster, "2 open, 0 stalled")
-	for filter, expected := range map[string]string{"--user=bob": "bob", "--vm=web": "alice", "--gateway=gateway-0": "alice bob", "--stalled": ""} {
-		if users := listUsers(t, cluster, filter); users != expected {
+	for filter, expected := range map[string]string{"--user=bob --tenant=demo": "bob", "--vm=web": "alice", "--gateway=gateway-0": "alice bob", "--stalled": ""} {
+		if users := listUsers(t, cluster, strings.Fields(filter)...); users != expected {
 			t.Errorf("session list %s shows users %q, expected %q", filter, users, expected)
 		}
 	}

@@ -62,6 +62,7 @@ func TestGatewayRefusesBeyondItsDescriptorCapacity(t *testing.T) {
 	c := harness.Start(t, "--controls", "1", "--gateways", "1", "--hosts", "1", "--gateway-cores", "2")
 	restartNode(t, c, "gateway-0", fmt.Sprint("ulimit -n ", descriptorLimit))
 	gateway, owner := c.GetNode("gateway-0"), createTenant(t, c, "acme")
+	second, last := createTenant(t, c, "second"), createTenant(t, c, "last")
 	target := owner.recordServers(t)["gateway-0"]
 	capacity := int(readMetric(t, gateway, "ovgate_gateway_session_capacity"))
 	if capacity == 0 || capacity >= descriptorLimit {
@@ -72,14 +73,15 @@ func TestGatewayRefusesBeyondItsDescriptorCapacity(t *testing.T) {
 	for range descriptorLimit {
 		target.openTLS(t, frame.ALPN)
 	}
-	conns := owner.openSessions(t, capacity-1)
+	ownerShare := capacity * 31 / 32
+	conns := append(owner.openSessions(t, ownerShare), second.openSessions(t, capacity-1-ownerShare)...)
 	waitForSessionCount(t, gateway, capacity-1)
 
 	// The broker still offers the gateway, so the gateway itself has to refuse all but one.
 	results := make(chan error, descriptorLimit)
 	for range descriptorLimit {
 		go func() {
-			conn, err := owner.DialOnce(t.Context(), owner.getTarget())
+			conn, err := last.DialOnce(t.Context(), last.getTarget())
 			if err == nil {
 				t.Cleanup(conn.Abort)
 			}

@@ -95,8 +95,9 @@ func TestWaitingClientReachesARestartedOrNewBackend(t *testing.T) {
 }
 
 func TestWaitingClientsLeaveCapacityForOtherSessions(t *testing.T) {
+	// The gateway has one further session, which only another tenant may use.
 	const capacity = 20
-	c, names := createSilentVMs(t, 1, "--gateway-flag=--loops=1", fmt.Sprint("--gateway-flag=--max-sessions=", capacity))
+	c, names := createSilentVMs(t, 1, "--gateway-flag=--loops=1", fmt.Sprint("--gateway-flag=--max-sessions=", capacity+1))
 	c.RunSim("vm", "create", "server")
 	_, filtered := publishService(t, c, "filtered", echoPort, names, 1, "--health-interval", "0")
 	_, healthy := publishService(t, c, "healthy", echoPort, []string{"server"}, 1, "--health-interval", "0")

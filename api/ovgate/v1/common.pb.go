@@ -601,6 +601,8 @@ type Registration struct {
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// Gateways with a public address: the most services that the process can serve. Zero from an older version.
+	PublicListenerLimit uint32 `protobuf:"varint,60,opt,name=public_listener_limit,json=publicListenerLimit,proto3" json:"public_listener_limit,omitempty"`
 	// Control nodes: the number of members of the embedded store, which may not all have registered.
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Hosts: the agent answers the probes from a gateway's data ports with receipts.
@@ -713,6 +715,13 @@ func (x *Registration) GetPublicAddress() string {
 		return x.PublicAddress
 	}
 	return ""
+}
+
+func (x *Registration) GetPublicListenerLimit() uint32 {
+	if x != nil {
+		return x.PublicListenerLimit
+	}
+	return 0
 }
 
 func (x *Registration) GetMemberCount() uint32 {
@@ -1044,7 +1053,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xbb\x04\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xef\x04\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1058,7 +1067,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"data_ports\x18\b \x03(\rR\tdataPorts\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
 	"\x0epublic_address\x18\n" +
-	" \x01(\tR\rpublicAddress\x12!\n" +
+	" \x01(\tR\rpublicAddress\x122\n" +
+	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12!\n" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12%\n" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +

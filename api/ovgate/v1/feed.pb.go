@@ -275,6 +275,7 @@ type FeedRecord struct {
 	//	*FeedRecord_Revocation
 	//	*FeedRecord_Publication
 	//	*FeedRecord_Access
+	//	*FeedRecord_TokenRevocation
 	//	*FeedRecord_RevocationList
 	//	*FeedRecord_ReleasedPort
 	//	*FeedRecord_QuarantineEnd
@@ -402,6 +403,15 @@ func (x *FeedRecord) GetAccess() *AccessRecord {
 	return nil
 }
 
+func (x *FeedRecord) GetTokenRevocation() string {
+	if x != nil {
+		if x, ok := x.Body.(*FeedRecord_TokenRevocation); ok {
+			return x.TokenRevocation
+		}
+	}
+	return ""
+}
+
 func (x *FeedRecord) GetRevocationList() *Signed {
 	if x != nil {
 		if x, ok := x.Body.(*FeedRecord_RevocationList); ok {
@@ -480,6 +490,11 @@ type FeedRecord_Access struct {
 	Access *AccessRecord `protobuf:"bytes,20,opt,name=access,proto3,oneof"`
 }
 
+type FeedRecord_TokenRevocation struct {
+	// The name of a deleted token whose sessions must end.
+	TokenRevocation string `protobuf:"bytes,60,opt,name=token_revocation,json=tokenRevocation,proto3,oneof"`
+}
+
 type FeedRecord_RevocationList struct {
 	// A signed RevocationList with every revocation of the store.
 	RevocationList *Signed `protobuf:"bytes,21,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -516,6 +531,8 @@ func (*FeedRecord_Revocation) isFeedRecord_Body() {}
 func (*FeedRecord_Publication) isFeedRecord_Body() {}
 
 func (*FeedRecord_Access) isFeedRecord_Body() {}
+
+func (*FeedRecord_TokenRevocation) isFeedRecord_Body() {}
 
 func (*FeedRecord_RevocationList) isFeedRecord_Body() {}
 
@@ -748,7 +765,7 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12/\n" +
-	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xb7\x05\n" +
+	"\x14control_time_unix_ns\x18\x03 \x01(\x03R\x11controlTimeUnixNs\"\xe4\x05\n" +
 	"\n" +
 	"FeedRecord\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.ovgate.v1.NodeRecordH\x00R\x04node\x12-\n" +
@@ -761,7 +778,8 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"revocation\x18\x0f \x01(\v2\x15.ovgate.v1.RevocationH\x00R\n" +
 	"revocation\x12@\n" +
 	"\vpublication\x18\a \x01(\v2\x1c.ovgate.v1.PublicationRecordH\x00R\vpublication\x121\n" +
-	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12<\n" +
+	"\x06access\x18\x14 \x01(\v2\x17.ovgate.v1.AccessRecordH\x00R\x06access\x12+\n" +
+	"\x10token_revocation\x18< \x01(\tH\x00R\x0ftokenRevocation\x12<\n" +
 	"\x0frevocation_list\x18\x15 \x01(\v2\x11.ovgate.v1.SignedH\x00R\x0erevocationList\x12>\n" +
 	"\rreleased_port\x18\x16 \x01(\v2\x17.ovgate.v1.ReleasedPortH\x00R\freleasedPort\x12'\n" +
 	"\x0equarantine_end\x18\x17 \x01(\rH\x00R\rquarantineEnd\x128\n" +
@@ -858,6 +876,7 @@ func file_ovgate_v1_feed_proto_init() {
 		(*FeedRecord_Revocation)(nil),
 		(*FeedRecord_Publication)(nil),
 		(*FeedRecord_Access)(nil),
+		(*FeedRecord_TokenRevocation)(nil),
 		(*FeedRecord_RevocationList)(nil),
 		(*FeedRecord_ReleasedPort)(nil),
 		(*FeedRecord_QuarantineEnd)(nil),

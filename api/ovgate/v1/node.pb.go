@@ -313,6 +313,8 @@ type ReportGatewayRequest struct {
 	Overloaded bool `protobuf:"varint,15,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The tenants whose sessions the gateway refuses for that reason, if it admits the others.
 	RefusedTenants []string `protobuf:"bytes,40,rep,name=refused_tenants,json=refusedTenants,proto3" json:"refused_tenants,omitempty"`
+	// The largest of the tenants that have used their share of session_capacity.
+	FullTenants []string `protobuf:"bytes,60,rep,name=full_tenants,json=fullTenants,proto3" json:"full_tenants,omitempty"`
 	// The operator's newest decision that the gateway knows.
 	Drain *Drain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// The uses of public ports that the gateway remembers and the store does not account for.
@@ -468,6 +470,13 @@ func (x *ReportGatewayRequest) GetOverloaded() bool {
 func (x *ReportGatewayRequest) GetRefusedTenants() []string {
 	if x != nil {
 		return x.RefusedTenants
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetFullTenants() []string {
+	if x != nil {
+		return x.FullTenants
 	}
 	return nil
 }
@@ -1692,7 +1701,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
-	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\x95\a\n" +
+	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\xb8\a\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1713,7 +1722,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x0f \x01(\bR\n" +
 	"overloaded\x12'\n" +
-	"\x0frefused_tenants\x18( \x03(\tR\x0erefusedTenants\x12&\n" +
+	"\x0frefused_tenants\x18( \x03(\tR\x0erefusedTenants\x12!\n" +
+	"\ffull_tenants\x18< \x03(\tR\vfullTenants\x12&\n" +
 	"\x05drain\x18\x1e \x01(\v2\x10.ovgate.v1.DrainR\x05drain\x126\n" +
 	"\n" +
 	"lost_ports\x18\x1f \x03(\v2\x17.ovgate.v1.ReleasedPortR\tlostPorts\x12>\n" +

@@ -32,6 +32,7 @@ type Record struct {
 	//	*Record_Vm
 	//	*Record_Tombstone
 	//	*Record_Service
+	//	*Record_TokenRevocation
 	//	*Record_Node
 	//	*Record_Gateway
 	//	*Record_Drain
@@ -134,6 +135,15 @@ func (x *Record) GetService() *Service {
 	if x != nil {
 		if x, ok := x.Body.(*Record_Service); ok {
 			return x.Service
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetTokenRevocation() *TokenRevocation {
+	if x != nil {
+		if x, ok := x.Body.(*Record_TokenRevocation); ok {
+			return x.TokenRevocation
 		}
 	}
 	return nil
@@ -256,6 +266,10 @@ type Record_Service struct {
 	Service *Service `protobuf:"bytes,6,opt,name=service,proto3,oneof"`
 }
 
+type Record_TokenRevocation struct {
+	TokenRevocation *TokenRevocation `protobuf:"bytes,60,opt,name=token_revocation,json=tokenRevocation,proto3,oneof"`
+}
+
 type Record_Node struct {
 	// A host or a control node.
 	Node *StoredNode `protobuf:"bytes,7,opt,name=node,proto3,oneof"`
@@ -308,6 +322,8 @@ func (*Record_Tombstone) isRecord_Body() {}
 
 func (*Record_Service) isRecord_Body() {}
 
+func (*Record_TokenRevocation) isRecord_Body() {}
+
 func (*Record_Node) isRecord_Body() {}
 
 func (*Record_Gateway) isRecord_Body() {}
@@ -326,6 +342,59 @@ func (*Record_ExpiredPortUseUnixMs) isRecord_Body() {}
 
 func (*Record_UnregisteredVm) isRecord_Body() {}
 
+// TokenRevocation replaces a deleted token whose sessions must end, until every gateway has received it.
+type TokenRevocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRevocation) Reset() {
+	*x = TokenRevocation{}
+	mi := &file_ovgate_v1_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRevocation) ProtoMessage() {}
+
+func (x *TokenRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRevocation.ProtoReflect.Descriptor instead.
+func (*TokenRevocation) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TokenRevocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TokenRevocation) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type StoredToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -336,7 +405,7 @@ type StoredToken struct {
 
 func (x *StoredToken) Reset() {
 	*x = StoredToken{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[1]
+	mi := &file_ovgate_v1_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +417,7 @@ func (x *StoredToken) String() string {
 func (*StoredToken) ProtoMessage() {}
 
 func (x *StoredToken) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[1]
+	mi := &file_ovgate_v1_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +430,7 @@ func (x *StoredToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredToken.ProtoReflect.Descriptor instead.
 func (*StoredToken) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredToken) GetToken() *Token {
@@ -393,7 +462,7 @@ type UnregisteredVM struct {
 
 func (x *UnregisteredVM) Reset() {
 	*x = UnregisteredVM{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	mi := &file_ovgate_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +474,7 @@ func (x *UnregisteredVM) String() string {
 func (*UnregisteredVM) ProtoMessage() {}
 
 func (x *UnregisteredVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[2]
+	mi := &file_ovgate_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +487,7 @@ func (x *UnregisteredVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnregisteredVM.ProtoReflect.Descriptor instead.
 func (*UnregisteredVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnregisteredVM) GetId() string {
@@ -483,7 +552,7 @@ type StoredVM struct {
 
 func (x *StoredVM) Reset() {
 	*x = StoredVM{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[3]
+	mi := &file_ovgate_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +564,7 @@ func (x *StoredVM) String() string {
 func (*StoredVM) ProtoMessage() {}
 
 func (x *StoredVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[3]
+	mi := &file_ovgate_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +577,7 @@ func (x *StoredVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVM.ProtoReflect.Descriptor instead.
 func (*StoredVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredVM) GetName() string {
@@ -606,7 +675,7 @@ type StoredNode struct {
 
 func (x *StoredNode) Reset() {
 	*x = StoredNode{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[4]
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +687,7 @@ func (x *StoredNode) String() string {
 func (*StoredNode) ProtoMessage() {}
 
 func (x *StoredNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[4]
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +700,7 @@ func (x *StoredNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNode.ProtoReflect.Descriptor instead.
 func (*StoredNode) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredNode) GetRegistration() *Registration {
@@ -669,7 +738,7 @@ type StoredGateway struct {
 
 func (x *StoredGateway) Reset() {
 	*x = StoredGateway{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	mi := &file_ovgate_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +750,7 @@ func (x *StoredGateway) String() string {
 func (*StoredGateway) ProtoMessage() {}
 
 func (x *StoredGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	mi := &file_ovgate_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +763,7 @@ func (x *StoredGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGateway.ProtoReflect.Descriptor instead.
 func (*StoredGateway) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredGateway) GetRegistration() *Registration {
@@ -750,14 +819,15 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb9\x06\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\x82\a\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
 	"\x05token\x18\x03 \x01(\v2\x16.ovgate.v1.StoredTokenH\x00R\x05token\x12%\n" +
 	"\x02vm\x18\x04 \x01(\v2\x13.ovgate.v1.StoredVMH\x00R\x02vm\x123\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x13.ovgate.v1.LocationH\x00R\ttombstone\x12.\n" +
-	"\aservice\x18\x06 \x01(\v2\x12.ovgate.v1.ServiceH\x00R\aservice\x12+\n" +
+	"\aservice\x18\x06 \x01(\v2\x12.ovgate.v1.ServiceH\x00R\aservice\x12G\n" +
+	"\x10token_revocation\x18< \x01(\v2\x1a.ovgate.v1.TokenRevocationH\x00R\x0ftokenRevocation\x12+\n" +
 	"\x04node\x18\a \x01(\v2\x15.ovgate.v1.StoredNodeH\x00R\x04node\x124\n" +
 	"\agateway\x18\b \x01(\v2\x18.ovgate.v1.StoredGatewayH\x00R\agateway\x12(\n" +
 	"\x05drain\x18\t \x01(\v2\x10.ovgate.v1.DrainH\x00R\x05drain\x127\n" +
@@ -771,7 +841,10 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x0funregistered_vm\x18) \x01(\v2\x19.ovgate.v1.UnregisteredVMH\x00R\x0eunregisteredVm\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
-	"\x04body\"Z\n" +
+	"\x04body\"=\n" +
+	"\x0fTokenRevocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"Z\n" +
 	"\vStoredToken\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.ovgate.v1.TokenR\x05token\x12#\n" +
 	"\rsecret_sha256\x18\x02 \x01(\fR\fsecretSha256\"\x8a\x01\n" +
@@ -825,52 +898,54 @@ func file_ovgate_v1_record_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_record_proto_rawDescData
 }
 
-var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ovgate_v1_record_proto_goTypes = []any{
-	(*Record)(nil),         // 0: ovgate.v1.Record
-	(*StoredToken)(nil),    // 1: ovgate.v1.StoredToken
-	(*UnregisteredVM)(nil), // 2: ovgate.v1.UnregisteredVM
-	(*StoredVM)(nil),       // 3: ovgate.v1.StoredVM
-	(*StoredNode)(nil),     // 4: ovgate.v1.StoredNode
-	(*StoredGateway)(nil),  // 5: ovgate.v1.StoredGateway
-	(*Tenant)(nil),         // 6: ovgate.v1.Tenant
-	(*Overlay)(nil),        // 7: ovgate.v1.Overlay
-	(*Location)(nil),       // 8: ovgate.v1.Location
-	(*Service)(nil),        // 9: ovgate.v1.Service
-	(*Drain)(nil),          // 10: ovgate.v1.Drain
-	(*Revocation)(nil),     // 11: ovgate.v1.Revocation
-	(*ReleasedPort)(nil),   // 12: ovgate.v1.ReleasedPort
-	(*Signed)(nil),         // 13: ovgate.v1.Signed
-	(*Token)(nil),          // 14: ovgate.v1.Token
-	(*Registration)(nil),   // 15: ovgate.v1.Registration
+	(*Record)(nil),          // 0: ovgate.v1.Record
+	(*TokenRevocation)(nil), // 1: ovgate.v1.TokenRevocation
+	(*StoredToken)(nil),     // 2: ovgate.v1.StoredToken
+	(*UnregisteredVM)(nil),  // 3: ovgate.v1.UnregisteredVM
+	(*StoredVM)(nil),        // 4: ovgate.v1.StoredVM
+	(*StoredNode)(nil),      // 5: ovgate.v1.StoredNode
+	(*StoredGateway)(nil),   // 6: ovgate.v1.StoredGateway
+	(*Tenant)(nil),          // 7: ovgate.v1.Tenant
+	(*Overlay)(nil),         // 8: ovgate.v1.Overlay
+	(*Location)(nil),        // 9: ovgate.v1.Location
+	(*Service)(nil),         // 10: ovgate.v1.Service
+	(*Drain)(nil),           // 11: ovgate.v1.Drain
+	(*Revocation)(nil),      // 12: ovgate.v1.Revocation
+	(*ReleasedPort)(nil),    // 13: ovgate.v1.ReleasedPort
+	(*Signed)(nil),          // 14: ovgate.v1.Signed
+	(*Token)(nil),           // 15: ovgate.v1.Token
+	(*Registration)(nil),    // 16: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
-	6,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
-	7,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
-	1,  // 2: ovgate.v1.Record.token:type_name -> ovgate.v1.StoredToken
-	3,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
-	8,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
-	9,  // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
-	4,  // 6: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
-	5,  // 7: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
-	10, // 8: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	11, // 9: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
-	12, // 10: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
-	13, // 11: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
-	2,  // 12: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
-	14, // 13: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	8,  // 14: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	13, // 15: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
-	15, // 16: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	13, // 17: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	15, // 18: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	13, // 19: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	13, // 20: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
+	8,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
+	2,  // 2: ovgate.v1.Record.token:type_name -> ovgate.v1.StoredToken
+	4,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
+	9,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
+	10, // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
+	1,  // 6: ovgate.v1.Record.token_revocation:type_name -> ovgate.v1.TokenRevocation
+	5,  // 7: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
+	6,  // 8: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
+	11, // 9: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
+	12, // 10: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	13, // 11: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
+	14, // 12: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
+	3,  // 13: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
+	15, // 14: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	9,  // 15: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	14, // 16: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	16, // 17: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	14, // 18: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	16, // 19: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	14, // 20: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	14, // 21: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -888,6 +963,7 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_Vm)(nil),
 		(*Record_Tombstone)(nil),
 		(*Record_Service)(nil),
+		(*Record_TokenRevocation)(nil),
 		(*Record_Node)(nil),
 		(*Record_Gateway)(nil),
 		(*Record_Drain)(nil),
@@ -904,7 +980,7 @@ func file_ovgate_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_record_proto_rawDesc), len(file_ovgate_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,7 +31,10 @@ type Ticket struct {
 	ExpiresUptimeMs uint64 `protobuf:"varint,3,opt,name=expires_uptime_ms,json=expiresUptimeMs,proto3" json:"expires_uptime_ms,omitempty"`
 	Tenant          string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	User            string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
-	Port            uint32 `protobuf:"varint,6,opt,name=port,proto3" json:"port,omitempty"`
+	// The name of the token for which the ticket was issued.
+	Token    string `protobuf:"bytes,60,opt,name=token,proto3" json:"token,omitempty"`
+	TenantId string `protobuf:"bytes,61,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Port     uint32 `protobuf:"varint,6,opt,name=port,proto3" json:"port,omitempty"`
 	// The VM, or the service's backends in the order in which the gateway tries them.
 	Targets []*Target `protobuf:"bytes,7,rep,name=targets,proto3" json:"targets,omitempty"`
 	Service string    `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
@@ -105,6 +108,20 @@ func (x *Ticket) GetTenant() string {
 func (x *Ticket) GetUser() string {
 	if x != nil {
 		return x.User
+	}
+	return ""
+}
+
+func (x *Ticket) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Ticket) GetTenantId() string {
+	if x != nil {
+		return x.TenantId
 	}
 	return ""
 }
@@ -580,13 +597,15 @@ var File_ovgate_v1_session_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc2\x02\n" +
+	"\x17ovgate/v1/session.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xf5\x02\n" +
 	"\x06Ticket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12*\n" +
 	"\x11expires_uptime_ms\x18\x03 \x01(\x04R\x0fexpiresUptimeMs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04user\x12\x12\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
+	"\x05token\x18< \x01(\tR\x05token\x12\x1b\n" +
+	"\ttenant_id\x18= \x01(\tR\btenantId\x12\x12\n" +
 	"\x04port\x18\x06 \x01(\rR\x04port\x12+\n" +
 	"\atargets\x18\a \x03(\v2\x11.ovgate.v1.TargetR\atargets\x12\x18\n" +
 	"\aservice\x18\b \x01(\tR\aservice\x12\x16\n" +

@@ -114,6 +114,8 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		callHandler(receiver.handler.Revocation, body.Revocation)
 	case *ovgatev1.FeedRecord_Access:
 		receiver.access.applyRecord(body.Access, receiver.number)
+	case *ovgatev1.FeedRecord_TokenRevocation:
+		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
 	case *ovgatev1.FeedRecord_HostRemoval:
 		delete(receiver.hosts, body.HostRemoval)
 		callHandler(receiver.handler.HostRemoval, body.HostRemoval)

@@ -52,6 +52,8 @@ type Handler struct {
 	// Only gateways receive the following.
 
 	HostRemoval func(name string)
+	// TokenRevocation names a deleted token whose sessions must end.
+	TokenRevocation func(name string)
 	// Location receives records in any order. A snapshot includes the deletions of the last hour.
 	Location func(model.Location)
 	// Existence precedes each location of a snapshot that is no deletion. The store has had the VM

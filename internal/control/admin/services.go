@@ -20,9 +20,15 @@ func (server *Server) CreateService(ctx context.Context, request *ovgatev1.Creat
 func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListServicesRequest) (*ovgatev1.ListServicesResponse, error) {
 	response := &ovgatev1.ListServicesResponse{}
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
+		gateways := server.listPublicGateways(state)
 		for _, service := range state.Services {
-			if directory.MatchesFilter(tenant, service.Tenant) {
-				response.Services = append(response.Services, getCaller(ctx).DescribeService(service))
+			if !directory.MatchesFilter(tenant, service.Tenant) {
+				continue
+			}
+			if reason := explainUnservedPort(service.Publication, gateways); reason != "" || !request.Unserved {
+				described := getCaller(ctx).DescribeService(service)
+				described.UnservedReason = reason
+				response.Services = append(response.Services, described)
 			}
 		}
 	})
@@ -43,21 +49,5 @@ func (server *Server) UpdateServiceBackends(ctx context.Context, request *ovgate
 func (server *Server) DeleteService(ctx context.Context, request *ovgatev1.DeleteServiceRequest) (*ovgatev1.DeleteServiceResponse, error) {
 	return &ovgatev1.DeleteServiceResponse{}, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) error {
 		return transaction.DeleteService(tenant, request.Name)
-	})
-}
-
-// PublishService implements AdminService.
-func (server *Server) PublishService(ctx context.Context, request *ovgatev1.PublishServiceRequest) (*ovgatev1.PublishServiceResponse, error) {
-	response := &ovgatev1.PublishServiceResponse{}
-	return response, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) (err error) {
-		response.Service, err = transaction.PublishService(tenant, request.Name, request.Publication, server.PublicationPolicy)
-		return err
-	})
-}
-
-// UnpublishService implements AdminService.
-func (server *Server) UnpublishService(ctx context.Context, request *ovgatev1.UnpublishServiceRequest) (*ovgatev1.UnpublishServiceResponse, error) {
-	return &ovgatev1.UnpublishServiceResponse{}, server.writeTenant(ctx, request.Tenant, request.Name, func(transaction *directory.Transaction, tenant string) error {
-		return transaction.UnpublishService(tenant, request.Name)
 	})
 }

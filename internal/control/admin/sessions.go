@@ -76,6 +76,9 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	if err := server.readTenant(ctx, request.Tenant, func(_ *directory.State, tenant string) { filter.Tenant = tenant }); err != nil {
 		return nil, err
 	}
+	if filter.User != "" && filter.Tenant == "" {
+		return nil, directory.NewError(connect.CodeInvalidArgument, "user %.80q needs its tenant, since other tenants may have a user of that name: select one with --tenant", filter.User)
+	}
 	response := &ovgatev1.ListSessionsResponse{}
 	var mutex sync.Mutex
 	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {

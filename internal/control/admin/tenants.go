@@ -12,17 +12,21 @@ import (
 
 // CreateTenant implements AdminService.
 func (server *Server) CreateTenant(ctx context.Context, request *ovgatev1.CreateTenantRequest) (*ovgatev1.CreateTenantResponse, error) {
-	err := server.writeTenant(ctx, request.Name, request.Name, (*directory.Transaction).CreateTenant)
-	return &ovgatev1.CreateTenantResponse{Tenant: &ovgatev1.Tenant{Name: request.Name}}, err
+	response := &ovgatev1.CreateTenantResponse{}
+	return response, server.writeTenant(ctx, request.Name, request.Name, func(transaction *directory.Transaction, name string) error {
+		err := transaction.CreateTenant(name)
+		response.Tenant = transaction.DescribeTenant(name)
+		return err
+	})
 }
 
 // ListTenants implements AdminService.
 func (server *Server) ListTenants(ctx context.Context, _ *ovgatev1.ListTenantsRequest) (*ovgatev1.ListTenantsResponse, error) {
 	response := &ovgatev1.ListTenantsResponse{}
 	err := server.readTenant(ctx, "", func(state *directory.State, filter string) {
-		for name, tenant := range state.Tenants {
+		for name := range state.Tenants {
 			if directory.MatchesFilter(filter, name) {
-				response.Tenants = append(response.Tenants, tenant)
+				response.Tenants = append(response.Tenants, state.DescribeTenant(name))
 			}
 		}
 	})

@@ -3,19 +3,26 @@ package admin
 import (
 	"cmp"
 	"context"
+	"log/slog"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
 
 // CreateToken implements AdminService. An admin's new token expires no later than its own.
 func (server *Server) CreateToken(ctx context.Context, request *ovgatev1.CreateTokenRequest) (*ovgatev1.CreateTokenResponse, error) {
 	caller := getCaller(ctx)
-	template := &ovgatev1.Token{User: request.User, Role: cmp.Or(request.Role, directory.RoleMember), Vms: request.Vms}
+	template := &ovgatev1.Token{
+		User: request.User, Role: cmp.Or(request.Role, directory.RoleMember), Vms: request.Vms,
+		CreatorToken: caller.Name, CreatorUser: caller.User, CreatedAt: timestamppb.Now(),
+	}
 	err := caller.RequireRole(template.Role)
 	if err == nil && template.Role != directory.RoleOperator {
 		template.Tenant, err = caller.SelectTenant(request.Tenant)
@@ -55,15 +62,33 @@ func (server *Server) ListTokens(ctx context.Context, request *ovgatev1.ListToke
 
 // DeleteToken implements AdminService.
 func (server *Server) DeleteToken(ctx context.Context, request *ovgatev1.DeleteTokenRequest) (*ovgatev1.DeleteTokenResponse, error) {
-	return &ovgatev1.DeleteTokenResponse{}, server.writeTenant(ctx, "", request.Name, func(transaction *directory.Transaction, tenant string) error {
-		return transaction.DeleteToken(tenant, request.Name)
+	tenant := getCaller(ctx).Tenant
+	if err := server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
+		return describeChange(tenant, request.Name, slog.Bool("keep_sessions", request.KeepSessions)), transaction.DeleteToken(tenant, request.Name, request.KeepSessions)
+	}); err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.DeleteTokenResponse{}
+	server.Mirror.Read(func(state *directory.State) {
+		// The token creates no other after its deletion, so this list is complete.
+		response.CreatedTokens = state.ListCreatedTokens(request.Name)
+		for _, gateway := range server.Fleet.ListGateways(state) {
+			if !request.KeepSessions && time.Since(gateway.GetFeedTime()) > feed.MaxAccessAge {
+				response.LaggingGateways = append(response.LaggingGateways, gateway.Record.Registration.Name)
+			}
+		}
 	})
+	sortByTenantAndName(response.CreatedTokens)
+	slices.Sort(response.LaggingGateways)
+	response.LaggingGateways = slices.Compact(response.LaggingGateways)
+	return response, nil
 }
 
 // GetIdentity implements AdminService.
-func (server *Server) GetIdentity(ctx context.Context, _ *ovgatev1.GetIdentityRequest) (*ovgatev1.GetIdentityResponse, error) {
+func (server *Server) GetIdentity(ctx context.Context, request *ovgatev1.GetIdentityRequest) (*ovgatev1.GetIdentityResponse, error) {
 	response := &ovgatev1.GetIdentityResponse{Token: getCaller(ctx).Token}
 	server.Mirror.Read(func(state *directory.State) {
+		response.TenantId = state.GetTenantID(cmp.Or(response.Token.Tenant, request.Tenant))
 		response.Brokers = state.ListBrokers()
 		response.Revocations = state.ListServerRevocations()
 	})

@@ -191,6 +191,7 @@ func TestEachCoverageConditionRefusesAndRecovers(t *testing.T) {
 		"stored drain":     {"draining", func(f *fixture, _ *observedGateway) { setDrain(f, true) }},
 		"full":             {"no_session_capacity", func(_ *fixture, gateway *observedGateway) { gateway.Report.SessionCount = 1000 }},
 		"overloaded":       {"overloaded", func(_ *fixture, gateway *observedGateway) { gateway.Report.Overloaded = true }},
+		"tenant share":     {"tenant_share_used", func(_ *fixture, gateway *observedGateway) { gateway.Report.FullTenants = []string{"red"} }},
 		"overlay":          {"overlay_not_applied", func(_ *fixture, gateway *observedGateway) { gateway.Report.OverlayRevision-- }},
 		"feed lag":         {"feed_lag", func(_ *fixture, gateway *observedGateway) { gateway.Report.FeedLagMs = 20001 }},
 		"host unheard":     {"host_not_heard", func(_ *fixture, gateway *observedGateway) { delete(gateway.HeardHosts, "host-0") }},

@@ -38,7 +38,8 @@ func planConditionalOffer(offer plannedOffer, state *directory.State, caller dir
 	}
 	offer.ticket = &ovgatev1.Ticket{
 		Id: random.Uint64(), Incarnation: original.Incarnation, ExpiresUptimeMs: conditions.IssuedUptimeMs + uint64(lifetime.Milliseconds()),
-		Tenant: original.Tenant, User: original.User, Port: original.Port, Service: original.Service, Targets: original.Targets, Conditions: conditions,
+		Tenant: original.Tenant, TenantId: original.TenantId, User: original.User, Token: original.Token,
+		Port: original.Port, Service: original.Service, Targets: original.Targets, Conditions: conditions,
 	}
 	return &offer
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ const (
 	ReasonOverloaded        Reason = "overloaded"
 	ReasonFeedLag           Reason = "feed_lag"
 	ReasonListenerUnreached Reason = "listener_unreached"
+	ReasonTenantFull        Reason = "tenant_share_used"
 	ReasonOverlayPending    Reason = "overlay_not_applied"
 	ReasonHostUnheard       Reason = "host_not_heard"
 )
@@ -79,6 +81,25 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 	return ""
 }
 
+// GetFeedTime returns a time before which the gateway has received every change of the directory. It is zero without a report.
+func (gateway *Gateway) GetFeedTime() time.Time {
+	return gateway.ReportedAt.Add(-gateway.reportDelay - time.Duration(gateway.Report.GetFeedLagMs())*time.Millisecond)
+}
+
+// IsListening reports whether the gateway listens on a public port.
+func (gateway *Gateway) IsListening(port uint32) bool {
+	ports := gateway.Report.GetPublicPorts()
+	return int(port/8) < len(ports) && ports[port/8]&(1<<(port%8)) != 0
+}
+
+// CountListeners returns the number of public ports on which the gateway listens.
+func (gateway *Gateway) CountListeners() (count int) {
+	for _, ports := range gateway.Report.GetPublicPorts() {
+		count += bits.OnesCount8(ports)
+	}
+	return count
+}
+
 // GetState returns the gateway's state as operators see it.
 func (gateway *Gateway) GetState(now time.Time) string {
 	switch gateway.CheckAvailability(now) {
@@ -105,6 +126,8 @@ func (gateway *Gateway) checkCoverage(overlayRevision int64, vm *ovgatev1.Stored
 	switch {
 	case slices.Contains(gateway.Report.RefusedTenants, vm.Tenant):
 		return ReasonOverloaded
+	case slices.Contains(gateway.Report.FullTenants, vm.Tenant):
+		return ReasonTenantFull
 	case gateway.Report.OverlayRevision < overlayRevision, gateway.revisionLimit != 0 && gateway.revisionLimit < overlayRevision:
 		return ReasonOverlayPending
 	case !gateway.hearsHosts(vm.Location):

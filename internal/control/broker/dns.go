@@ -119,11 +119,9 @@ func newRecordHeader(name string, recordType uint16) dns.RR_Header {
 // selectPublicGateways draws from the gateways that listen on the service's port and cover one of its backends.
 func selectPublicGateways(state *directory.State, service *ovgatev1.Service, gateways []Gateway, now time.Time) []*Gateway {
 	var candidates []*Gateway
-	port := int(service.Publication.PublicPort)
 	for index := range gateways {
 		gateway := &gateways[index]
-		ports := gateway.Report.GetPublicPorts()
-		if port/8 < len(ports) && ports[port/8]&(1<<(port%8)) != 0 && slices.ContainsFunc(service.Backends, func(name string) bool {
+		if gateway.IsListening(service.Publication.PublicPort) && slices.ContainsFunc(service.Backends, func(name string) bool {
 			vm := state.GetBackend(service, name)
 			return vm != nil && gateway.checkCoverage(state.Overlays[vm.Vni].Revision, vm, now) == ""
 		}) {

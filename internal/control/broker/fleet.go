@@ -147,12 +147,22 @@ func (fleet *Fleet) ListGateways(state *directory.State) []Gateway {
 		if observed := fleet.incarnations[incarnation]; observed != nil && observed.name == record.Registration.Name {
 			gateway.Observation = observed.Observation
 		}
-		if feedLag := time.Duration(gateway.Report.GetFeedLagMs()) * time.Millisecond; gateway.ReportedAt.Add(-feedLag - gateway.reportDelay).Before(fleet.openedAt) {
+		if gateway.GetFeedTime().Before(fleet.openedAt) {
 			gateway.revisionLimit = fleet.openingRevision
 		}
 		gateways = append(gateways, gateway)
 	}
 	return gateways
+}
+
+// GetFeedTime returns a time before which every live gateway has received every change of the directory.
+func (fleet *Fleet) GetFeedTime(state *directory.State, now time.Time) time.Time {
+	for _, gateway := range fleet.ListGateways(state) {
+		if feedTime := gateway.GetFeedTime(); feedTime.Before(now) {
+			now = feedTime
+		}
+	}
+	return now
 }
 
 // isReturning reports that an outage has just ended, and that most of gateways have yet to be heard.

@@ -56,6 +56,7 @@ func newConnectionRefused(format string, arguments ...any) *refusal {
 type destination struct {
 	vms             []*ovgatev1.StoredVM // never empty; all of one overlay
 	overlayRevision int64
+	tenantID        string
 	service         string
 	port            uint32
 }
@@ -102,12 +103,17 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		}
 		resolved.vms = append(resolved.vms, vm)
 	}
+	tenant = resolved.vms[0].Tenant
+	if resolved.tenantID = state.GetTenantID(tenant); !directory.MatchesFilter(request.TenantId, resolved.tenantID) {
+		return destination{}, newMiss(directory.NewError(connect.CodeNotFound,
+			"tenant %q has the ID %s, expected %.80q: it may have been deleted and created again", tenant, resolved.tenantID, request.TenantId))
+	}
 	resolved.overlayRevision = state.Overlays[resolved.vms[0].Vni].Revision
 	return removeStoppedVMs(resolved)
 }
 
 // planOffers selects the covering gateways. A paused VM is as eligible as a running one.
-func planOffers(target destination, user string, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
+func planOffers(target destination, caller directory.Caller, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
 	candidates := make([]*Gateway, 0, len(gateways))
 	for index := range gateways {
 		gateway := &gateways[index]
@@ -124,7 +130,7 @@ func planOffers(target destination, user string, gateways []Gateway, now time.Ti
 	for _, gateway := range selectGateways(candidates, random) {
 		ticket := &ovgatev1.Ticket{
 			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
-			Tenant: target.vms[0].Tenant, User: user, Port: target.port, Service: target.service,
+			Tenant: target.vms[0].Tenant, TenantId: target.tenantID, User: caller.User, Token: caller.Name, Port: target.port, Service: target.service,
 		}
 		for _, vm := range target.vms {
 			if len(ticket.Targets) < maxTargetCount && gateway.hearsHosts(vm.Location) {

@@ -192,7 +192,7 @@ func TestBootstrapTokenStaysRevoked(t *testing.T) {
 	transaction := NewState().Begin()
 	secret, first := NewToken(&ovgatev1.Token{Role: RoleOperator}, "PIN")
 	_, second := NewToken(&ovgatev1.Token{Role: RoleOperator}, "PIN")
-	deleteFirst := func(transaction *Transaction) error { return transaction.DeleteToken("", first.Token.Name) }
+	deleteFirst := func(transaction *Transaction) error { return transaction.DeleteToken("", first.Token.Name, false) }
 	requireCode(t, "bootstrap", transaction.Bootstrap(first), success)
 	requireCode(t, "delete the only operator token", transaction.Apply(deleteFirst), connect.CodeFailedPrecondition)
 	requireCode(t, "create another", transaction.CreateToken(second), success)

@@ -34,6 +34,8 @@ func newFeedRecord(entry Entry) *ovgatev1.FeedRecord {
 		if body.Vm.Location.State != ovgatev1.State_STATE_UNSPECIFIED {
 			return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Location{Location: body.Vm.Location}}
 		}
+	case *ovgatev1.Record_TokenRevocation:
+		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_TokenRevocation{TokenRevocation: body.TokenRevocation.Name}}
 	case *ovgatev1.Record_Tombstone:
 		return &ovgatev1.FeedRecord{Body: &ovgatev1.FeedRecord_Location{Location: body.Tombstone}}
 	case *ovgatev1.Record_Node:

@@ -33,7 +33,7 @@ func TestOneTenantCannotFillTheStore(t *testing.T) {
 
 	_, err = createLargeToken("blue")
 	requireCode(t, "another tenant's token", err, success)
-	requireCode(t, "delete token", transaction.DeleteToken("red", first), success)
+	requireCode(t, "delete token", transaction.DeleteToken("red", first, false), success)
 	_, err = createLargeToken("red")
 	requireCode(t, "token after a deletion", err, success)
 	if transaction.Rollback(); len(transaction.quotaUsage) != 0 {

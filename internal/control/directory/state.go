@@ -79,6 +79,8 @@ type State struct {
 	vmCountByVNI      map[uint32]int
 	quotaUsage        map[string]int // bytes by tenant
 	tokensByHint      map[string]*ovgatev1.StoredToken
+	tokenRevocations  map[string]*ovgatev1.TokenRevocation // by token name
+	revocationCounts  map[string]int                       // of tokenRevocations, by tenant
 	publications      publicationIndex
 	vmSpellings       spellingIndex
 	unregistered      unregisteredIndex
@@ -112,6 +114,8 @@ func NewState() *State {
 		vmCountByVNI:      map[uint32]int{},
 		quotaUsage:        map[string]int{},
 		tokensByHint:      map[string]*ovgatev1.StoredToken{},
+		tokenRevocations:  map[string]*ovgatev1.TokenRevocation{},
+		revocationCounts:  map[string]int{},
 		publications:      newPublicationIndex(),
 		vmSpellings:       spellingIndex{},
 		unregistered:      newUnregisteredIndex(),
@@ -164,6 +168,9 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 	case *ovgatev1.Record_Token:
 		updateIndex(state.Tokens, body.Token.Token.GetName(), body.Token, add)
 		updateIndex(state.tokensByHint, admission.TokenHint(body.Token.SecretSha256), body.Token, add)
+	case *ovgatev1.Record_TokenRevocation:
+		updateIndex(state.tokenRevocations, body.TokenRevocation.Name, body.TokenRevocation, add)
+		updateCount(state.revocationCounts, body.TokenRevocation.Tenant, add)
 	case *ovgatev1.Record_Vm:
 		state.updateVMIndexes(body.Vm, add)
 	case *ovgatev1.Record_UnregisteredVm:

@@ -1,12 +1,18 @@
 package directory
 
 import (
+	"crypto/rand"
+	"encoding/hex"
+
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
-// CreateTenant adds a tenant.
+// tenantIDSize is the number of bytes that a tenant's ID encodes.
+const tenantIDSize = 16
+
+// CreateTenant adds a tenant with a random ID.
 func (transaction *Transaction) CreateTenant(name string) error {
 	if err := ValidateName("tenant", name); err != nil {
 		return err
@@ -17,8 +23,25 @@ func (transaction *Transaction) CreateTenant(name string) error {
 	if err := transaction.checkDomainUnused(name); err != nil {
 		return err
 	}
-	transaction.setRecord(tenantKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: &ovgatev1.Tenant{Name: name}}})
+	var id [tenantIDSize]byte
+	rand.Read(id[:])
+	transaction.setRecord(tenantKey+name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: &ovgatev1.Tenant{Name: name, Id: hex.EncodeToString(id[:])}}})
 	return nil
+}
+
+// GetTenantID returns the ID of the named tenant, or "" if there is none. A tenant that was stored
+// without an ID has one that follows from its name, and so differs from that of any successor.
+func (state *State) GetTenantID(name string) string {
+	if tenant := state.Tenants[name]; tenant == nil || tenant.Id != "" {
+		return tenant.GetId()
+	}
+	digest := computeDigest(tenantKey, name)
+	return hex.EncodeToString(digest[:tenantIDSize])
+}
+
+// DescribeTenant returns the API's form of the named tenant.
+func (state *State) DescribeTenant(name string) *ovgatev1.Tenant {
+	return &ovgatev1.Tenant{Name: name, Id: state.GetTenantID(name)}
 }
 
 // CheckTenant fails unless the named tenant exists.
@@ -32,8 +55,8 @@ func (state *State) CheckTenant(name string) error {
 	return nil
 }
 
-// DeleteTenant removes a tenant without overlays, and its tokens. It makes at most maxWriteCount
-// writes, and the caller repeats it until done. The tenant goes last, so that no token outlives it.
+// DeleteTenant removes a tenant without overlays, and revokes its tokens. It makes at most maxWriteCount
+// writes, which is 2 or more, and the caller repeats it until done. The tenant goes last, so that no token outlives it.
 func (transaction *Transaction) DeleteTenant(name string, maxWriteCount int) (done bool, err error) {
 	if err := transaction.CheckTenant(name); err != nil {
 		return false, err
@@ -43,10 +66,10 @@ func (transaction *Transaction) DeleteTenant(name string, maxWriteCount int) (do
 			return false, NewError(connect.CodeFailedPrecondition, "tenant %q still has overlay %q: delete it first", name, overlay.Name)
 		}
 	}
-	for tokenName, stored := range transaction.Tokens {
+	for _, stored := range transaction.Tokens {
 		if stored.Token.Tenant == name {
-			transaction.setRecord(tokenKey+tokenName, nil)
-			if maxWriteCount--; maxWriteCount == 0 {
+			transaction.removeToken(stored.Token, false)
+			if maxWriteCount -= 2; maxWriteCount < 2 {
 				return false, nil
 			}
 		}

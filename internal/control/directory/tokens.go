@@ -65,6 +65,9 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 			return err
 		}
 	}
+	if err := transaction.checkRevocationCount(token.Tenant); err != nil {
+		return err
+	}
 	return transaction.setTenantRecord(tokenKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Token{Token: stored}})
 }
 
@@ -77,14 +80,14 @@ func (transaction *Transaction) Bootstrap(stored *ovgatev1.StoredToken) error {
 	return transaction.CreateToken(stored)
 }
 
-// DeleteToken revokes a token of tenant. An empty tenant matches every token. The last operator
-// token without an expiry stays, since only an operator can create another.
-func (transaction *Transaction) DeleteToken(tenant, name string) error {
+// DeleteToken removes a token of tenant, and ends its sessions unless keepsSessions. An empty tenant matches
+// every token. The last operator token without an expiry stays, since only an operator can create another.
+func (transaction *Transaction) DeleteToken(tenant, name string, keepsSessions bool) error {
 	token := transaction.Tokens[name].GetToken()
 	if token == nil || !MatchesFilter(tenant, token.Tenant) {
 		return newNotFoundError("token", name)
 	}
-	transaction.setRecord(tokenKey+name, nil)
+	transaction.removeToken(token, keepsSessions)
 	if !isPermanentOperator(token) {
 		return nil
 	}
@@ -94,6 +97,29 @@ func (transaction *Transaction) DeleteToken(tenant, name string) error {
 		}
 	}
 	return NewError(connect.CodeFailedPrecondition, "token %s is the last operator token without an expiry: create another first", name)
+}
+
+// removeToken makes at most two writes.
+func (transaction *Transaction) removeToken(token *ovgatev1.Token, keepsSessions bool) {
+	transaction.setRecord(tokenKey+token.Name, nil)
+	if !keepsSessions {
+		revocation := &ovgatev1.TokenRevocation{Name: token.Name, Tenant: token.Tenant}
+		transaction.setRecord(tokenRevocationKey+token.Name, &ovgatev1.Record{Body: &ovgatev1.Record_TokenRevocation{TokenRevocation: revocation}})
+	}
+}
+
+// ListCreatedTokens returns the tokens that the named one created, directly or through one of the result.
+func (state *State) ListCreatedTokens(name string) []*ovgatev1.Token {
+	byCreator := map[string][]*ovgatev1.Token{}
+	for _, stored := range state.Tokens {
+		byCreator[stored.Token.CreatorToken] = append(byCreator[stored.Token.CreatorToken], stored.Token)
+	}
+	// A token is newer than its creator, so there is no cycle.
+	created := byCreator[name]
+	for index := 0; index < len(created); index++ {
+		created = append(created, byCreator[created[index].Name]...)
+	}
+	return created
 }
 
 func isPermanentOperator(token *ovgatev1.Token) bool {

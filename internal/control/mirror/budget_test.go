@@ -60,7 +60,7 @@ func TestRewritesWithinTheQuotaSucceed(t *testing.T) {
 		err := mirror.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error { return transaction.CreateToken(stored) })
 		requireSuccess(t, err)
 		requireSuccess(t, mirror.Catalog.Write(t.Context(), func(transaction *directory.Transaction) error {
-			return transaction.DeleteToken("red", stored.Token.Name)
+			return transaction.DeleteToken("red", stored.Token.Name, false)
 		}))
 	}
 }

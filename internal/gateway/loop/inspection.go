@@ -152,6 +152,7 @@ func (s *relay) buildSummary() *ovgatev1.Session {
 		Port:           uint32(s.request.Port),
 		MigrationCount: s.migrationCount,
 		User:           s.request.User,
+		Token:          s.request.Token,
 		Service:        s.request.Service,
 		ClientEndpoint: s.request.Client.String(),
 		State:          s.getStateName(),

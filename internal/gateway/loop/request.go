@@ -26,6 +26,8 @@ type Request struct {
 	Tenant, User, Service string
 	Port                  uint16
 	Client                netip.AddrPort
+	// Token names the token of the session's ticket. It is empty for a published service.
+	Token string
 	// Targets is not empty. The session tries them in order.
 	Targets []Target
 	// Plain is set unless the client leg is TLS.

@@ -14,7 +14,7 @@ def check_reset(directory):
     gateway = list_resources("session")[0]["gateway"]
     with interrupt_network(client):
         if not IS_CONTROL:
-            run_shell("ovgate token delete " + next(token["name"] for token in list_resources("token") if token["tenant"] == "acme"))
+            run_shell("ovgate token delete --keep-sessions " + next(token["name"] for token in list_resources("token") if token["tenant"] == "acme"))
         for step in "add", "activate":
             run_shell(f"ovgated ca {step} --dir {directory}/cluster")
             time.sleep(RELOAD_TIME_S)

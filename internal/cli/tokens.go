@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+)
+
+func listTokens(ctx context.Context, app *application) ([]*ovgatev1.Token, error) {
+	response, err := callAdmin(ctx, app, adminClient.ListTokens, &ovgatev1.ListTokensRequest{Tenant: app.tenant})
+	return response.GetTokens(), err
+}
+
+func (app *application) newTokenCommand() *cobra.Command {
+	request := &ovgatev1.CreateTokenRequest{}
+	var role choice
+	var lifetime time.Duration
+	create := &cobra.Command{
+		Use:   "create",
+		Short: "Create a token and print it",
+		Long: `Create a token and print only the token, which cannot be shown again. A member connects, an
+admin also manages its tenant, and an operator manages the fleet.`,
+		Example: `  ovgate token create --tenant acme --user alice --ttl 12h
+  ovgate token create --tenant acme --user backup --vm db-1`,
+		Args: cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			if role.value == "operator" && app.globalFlags.Changed("tenant") {
+				return newUsageError("--tenant is %q, but an operator's token applies to all tenants; use --role admin, or omit --tenant", app.tenant)
+			}
+			return nil
+		},
+		RunE: app.runAdmin(func(ctx context.Context, _ []string) error {
+			request.Tenant, request.Role, request.Ttl = app.tenant, role.value, durationpb.New(lifetime)
+			response, err := callAdmin(ctx, app, adminClient.CreateToken, request)
+			if err != nil {
+				return err
+			}
+			return app.printResult(response, "%s", response.Secret)
+		}),
+	}
+	create.Flags().StringVar(&request.User, "user", "", "the `USER` that audit records and session listings name")
+	create.Flags().StringSliceVar(&request.Vms, "vm", nil, "restrict the token to this `VM` (repeatable)")
+	create.Flags().DurationVar(&lifetime, "ttl", 0, "the token's lifetime (default: unlimited)")
+	role.defineFlag(create, create.Flags(), "role", "", "the token's `ROLE`", "member", "admin", "operator")
+	return newParentCommand("token", "Manage tokens", create, newListCommand(app, "token", listTokens, tokenColumns...), app.newTokenDeleteCommand())
+}
+
+var tokenColumns = []string{"name", "tenant", "user", "role", "vms", "expires_at", "created_at", "creator_token", "creator_user"}
+
+func (app *application) newTokenDeleteCommand() *cobra.Command {
+	request := &ovgatev1.DeleteTokenRequest{}
+	command := &cobra.Command{
+		Use:     "delete NAME",
+		Aliases: []string{"revoke"},
+		Short:   "Revoke a token by its name in 'token list', and end its sessions",
+		Long: `Revoke a token by its name in 'token list'. Its sessions end within 5 s. The tokens that it created
+stay valid, and are listed.`,
+		Example: `  ovgate token delete 3f9a1c07d2e4b856
+  ovgate token delete 3f9a1c07d2e4b856 --keep-sessions`,
+		Args:              expectArguments("NAME"),
+		ValidArgsFunction: completeFirstName(app, listTokens),
+		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
+			request.Name = arguments[0]
+			if err := app.checkTokenTenant(ctx, request.Name); err != nil {
+				return err
+			}
+			response, err := callAdmin(ctx, app, adminClient.DeleteToken, request)
+			if err != nil {
+				return err
+			}
+			if gateways := response.LaggingGateways; len(gateways) > 0 {
+				fmt.Fprintln(app.Err, "ovgate: warning: these gateways end the token's sessions only once they reach the control plane again:", flattenText(strings.Join(gateways, ", ")))
+			}
+			if len(response.CreatedTokens) == 0 || app.isJSON() {
+				return app.printResult(response, "deleted token %s", request.Name)
+			}
+			if err := app.printResult(response, "deleted token %s; these tokens were created with it, and remain valid:", request.Name); err != nil {
+				return err
+			}
+			return printRows(app, response.CreatedTokens, tokenColumns)
+		}),
+	}
+	command.Flags().BoolVar(&request.KeepSessions, "keep-sessions", false, "leave the token's sessions open, as when it is only being replaced")
+	return command
+}
