@@ -8,6 +8,6 @@
 
 **Not chosen.** Comparing the brokers' addresses fails for a cluster that is rebuilt under the same name.
 
-**Left.** A tenant has no ID, so one that is deleted and created again counts as the same.
+**Later.** A tenant had no ID, so one that was deleted and created again counted as the same. [It has one now](../token-revocation.md#tenants).
 
 **Tests.** `TestOperatorsForwardStaysInItsFirstTenant` and `TestForwardStaysInItsClusterAfterALogin` in `test/commands`.
