@@ -451,11 +451,11 @@ func TestScripts(t *testing.T) {
 		"a guest's RST waits 10 s for a client that does not read": {
 			"connected blocked guest-data guest-rst 9900ms => GuestReset", "100ms => connection_reset Failed",
 		},
-		"a guest's RST waits 10 s for a published client with undeliverable bytes": {
-			"plain published connected data guest-data queued guest-rst 9900ms => guest-data data GuestReset", "100ms => connection_reset release:connection_reset Closed",
+		"a guest's RST waits until the client timeout for a remote published client with undeliverable bytes": {
+			"plain published connected data guest-data queued guest-rst 119900ms => guest-data data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
-		"a guest's RST follows 10 s after a published client's first write": {
-			"plain published connected guest-data queued guest-rst 1m data 5s data 4900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
+		"a remote published client's writes do not shorten the wait of a guest's RST": {
+			"plain published connected guest-data queued guest-rst 1m data 5s data 54900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
 		"a guest's RST waits for any other remote published client until the client timeout": {
 			"plain published connected guest-data queued guest-rst 119s => data GuestReset", "1s => connection_reset release:connection_reset Closed",
