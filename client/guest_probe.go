@@ -6,15 +6,22 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
-const guestProbeInterval = 500 * time.Millisecond
+const (
+	guestProbeInterval = 500 * time.Millisecond
+	// maxGuestProbeDelay is the time after which an unanswered probe outdates the previous answer, and is repeated.
+	maxGuestProbeDelay = 2 * time.Second
+)
 
-// ProbeGuest reports whether the guest has only half-closed, or is paused, according to the gateway's last
-// answer. It asks again without blocking, so the caller polls it after the end of the guest's stream.
+// ProbeGuest reports whether the guest has only half-closed, has bytes to acknowledge or is paused, according to the
+// gateway's last answer, or whether the next answer is 2 s late. It asks again without blocking, so the caller polls
+// it after the end of the guest's stream. After 5 s of false results without a write, every byte has been acknowledged.
 // Only the open socket of a Linux guest with SACK can be detected.
 func (conn *Conn) ProbeGuest() (mayRead bool) {
 	now := readClock()
 	conn.mutex.Lock()
-	// A gateway that predates the frame never answers.
+	if conn.isGuestProbePending && now >= conn.nextGuestProbe-guestProbeInterval+maxGuestProbeDelay {
+		conn.isGuestProbePending, conn.mayGuestRead = false, true
+	}
 	isDue := conn.finReceived && !conn.finSent && !conn.isGuestProbePending && now >= conn.nextGuestProbe
 	if isDue {
 		conn.isGuestProbePending, conn.nextGuestProbe = true, now+guestProbeInterval
