@@ -14,7 +14,7 @@ linters:
           deny:
             - {pkg: github.com/ovgate/ovgate, desc: model imports no other package of the project}
         client:
-          files: ["**/client/*.go", "**/cmd/ovgate/*.go", "**/internal/cli/*.go", "!$test"]
+          files: ["**/client/*.go", "**/cmd/ovgate/*.go", "**/internal/cli/**", "!$test"]
           deny:
             - {pkg: go.etcd.io, desc: the client does not import etcd}
             - {pkg: gvisor.dev, desc: the client does not import gVisor}

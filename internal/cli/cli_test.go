@@ -36,7 +36,7 @@ func TestMistakesAreOneLineWithACode(t *testing.T) {
 	for line, expectedStatus := range map[string]int{
 		"conect": 2, "tenant creat": 2, "connect a": 2, "connect a 0": 2, "connect a 7 extra": 2, "forward a 70000:7": 2, "forward a :7": 2,
 		"vm list -o yaml": 2, "vm list --connect-timeout 0": 2, "overlay create a": 2, "token create --role root": 2, "token create --vm=": 2,
-		"ssh a;b": 2, "ssh -- -oProxyCommand=x": 2, "ssh @a": 2, "login --token-stdin": 2,
+		"ssh a;b": 2, "ssh -- -oProxyCommand=x": 2, "ssh @a": 2, "ssh -l a": 2, "ssh --tenat a b": 2, "login --token-stdin": 2,
 		"backup -": 2, "service publish a --allow=": 2, "service publish a --allow 10.0.0.0/8 --allow=": 2,
 		"connect a 7": 1, "vm list": 1, "ssh a": 1,
 	} {
@@ -103,7 +103,7 @@ func TestConfigSSH(t *testing.T) {
 	if content := configure("--dry-run"); content != original {
 		t.Fatalf("--dry-run changed the file to %q", content)
 	}
-	if first, second := configure(), configure(); first != second || !strings.HasSuffix(first, blockEnd+"\r\n"+original) {
+	if first, second := configure(), configure(); first != second || !strings.HasSuffix(first, "# END ovgate\r\n"+original) {
 		t.Fatalf("got %q and then %q, expected the block once, before the original lines", first, second)
 	}
 	getSetting := func(host, name string) string {
@@ -118,9 +118,9 @@ func TestConfigSSH(t *testing.T) {
 	if proxy, user := getSetting("other", "proxycommand"), getSetting("other", "user"); proxy != "other" || user != "alice" {
 		t.Fatalf("another host has ProxyCommand %q and User %q, expected the user's settings", proxy, user)
 	}
-	expanded := strings.NewReplacer("%%", "%", "%n", "Web-1.ovgate", "%p", "22").Replace(getSetting("Web-1.ovgate", "proxycommand"))
+	expanded := strings.NewReplacer("%%", "%", "%h", "web-1.ovgate", "%p", "22").Replace(getSetting("Web-1.ovgate", "proxycommand"))
 	output, err := exec.Command("sh", "-c", `printf '%s\n' `+expanded).Output()
-	expected := []string{"connect", "--config", configPath, "--ssh-host", "--", "Web-1.ovgate", "22", ""}
+	expected := []string{"connect", "--config", configPath, "--ssh-host", "--", "web-1.ovgate", "22", ""}
 	if words := strings.Split(string(output), "\n")[1:]; err != nil || !slices.Equal(words, expected) {
 		t.Fatalf("the shell got arguments %q with error %v, expected %q", words, err, expected)
 	}
@@ -132,27 +132,19 @@ func TestConfigSSH(t *testing.T) {
 	}
 }
 
-func TestDamagedBlockIsRefused(t *testing.T) {
-	begin, end := blockBegin+"\n", blockEnd+"\n"
-	for _, content := range []string{begin + "Host a\n", "Host a\n" + end, end + begin, begin + begin + end, begin + end + begin + end} {
-		if _, err := replaceBlock(content, nil); err == nil {
-			t.Errorf("%q was accepted", content)
+func TestSSHOptionsMoveBehindTheVM(t *testing.T) {
+	for line, expected := range map[string]string{
+		"ssh -l root web rsync --server -e.L .":           "ssh web -l root rsync --server -e.L .",
+		"--tenant acme ssh -G -o SendEnv=A -p22 root@web": "ssh --tenant acme root@web -G -o SendEnv=A -p22",
+		"ssh -vi key --tenant=acme -o json -A web -N":     "ssh --tenant=acme -o json web -vi key -A -N",
+		"ssh -lalice -l ssh -- web -- ls":                 "ssh -- web -lalice -l ssh -- ls",
+		"ssh --tenant acme web -L 1:a:1 --tenant b":       "ssh --tenant acme web -L 1:a:1 --tenant b",
+		"ssh -h": "ssh -h", "ssh -p": "ssh", "help ssh": "help ssh", "vm list --name ssh -o json": "vm list --name ssh -o json",
+	} {
+		if moved := strings.Join(moveSSHOptions((&application{}).newRootCommand(), strings.Fields(line)), " "); moved != expected {
+			t.Errorf("%q became %q, expected %q", line, moved, expected)
 		}
 	}
-}
-
-func FuzzReplaceBlock(f *testing.F) {
-	f.Add(byteOrderMark + "Host a\r\n" + blockBegin + "\r\nold\r\n" + blockEnd + "\r\nHost b")
-	f.Fuzz(func(t *testing.T, content string) {
-		expected, err := replaceBlock(content, nil)
-		if err != nil {
-			return
-		}
-		added, _ := replaceBlock(content, []string{blockBegin, "x", blockEnd})
-		if removed, err := replaceBlock(added, nil); err != nil || removed != expected {
-			t.Fatalf("adding and removing the block gives %q with error %v, expected %q", removed, err, expected)
-		}
-	})
 }
 
 func TestParseVMFile(t *testing.T) {

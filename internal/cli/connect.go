@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/cli/relay"
+	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 )
 
 // hangupTimeout is the time for which a session may still end in order after SIGHUP, with --ssh-host.
@@ -45,22 +47,20 @@ and received every byte of stdin that was read.`,
 				return newUsageError("--half-close-timeout is %v, expected zero or more", halfCloseTimeout)
 			}
 			if isSSHHost {
-				target.Name = strings.TrimSuffix(target.Name, sshHostSuffix)
+				target.Name = strings.TrimSuffix(target.Name, sshconfig.HostSuffix)
 			}
-			isDefaultTimeout := !command.Flags().Changed("half-close-timeout")
-			// Neither a terminal's user nor SSH continues after the guest's end.
-			probesGuest := isDefaultTimeout && !isTerminal(app.In) && !isSSHHost
-			if isTerminal(app.In) && isDefaultTimeout {
-				halfCloseTimeout = idlePollInterval
+			halfClose := relay.HalfClose{Timeout: halfCloseTimeout, EndsInput: command.Flags().Changed("half-close-timeout")}
+			if isTerminal(app.In) && !halfClose.EndsInput {
+				halfClose = relay.TerminalHalfClose
 			}
 			return app.runWithQueuedMessages(func() error {
-				return app.runConnect(command.Context(), target, halfCloseTimeout, probesGuest, isSSHHost)
+				return app.runConnect(command.Context(), target, halfClose, isSSHHost)
 			})
 		},
 	}
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
-		"after the guest's stream has ended, exit once stdin has been idle for this long; 0 waits for its end; by default, a terminal exits at once, and a Linux guest that has only half-closed is awaited")
-	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshHostSuffix)
+		"after the guest's stream has ended, send EOF once stdin has been idle for this long; 0 waits for its end; without the flag, the timeout resets the session instead, a Linux guest that has only half-closed is awaited, and a terminal exits at once")
+	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshconfig.HostSuffix)
 	return command
 }
 
@@ -73,31 +73,26 @@ func isTerminal(stream io.Reader) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-func (app *application) runConnect(ctx context.Context, target client.Target, halfCloseTimeout time.Duration, probesGuest, isSSHHost bool) error {
+func (app *application) getClientTimeout() time.Duration {
+	return cmp.Or(app.clientTimeout, client.DefaultClientTimeout)
+}
+
+func (app *application) runConnect(ctx context.Context, target client.Target, halfClose relay.HalfClose, isSSHHost bool) error {
 	app.opensOneSession = true
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	local, err := newStandardEnd(app.Streams, func() { cancel(fmt.Errorf("read stdin: %w", syscall.ECONNRESET)) })
+	local, err := relay.NewStandard(app.In, app.Out, halfClose, app.getClientTimeout(), func() { cancel(fmt.Errorf("read stdin: %w", syscall.ECONNRESET)) })
 	if err != nil {
 		return err
 	}
-	local.halfCloseTimeout, local.probesGuest = halfCloseTimeout, probesGuest
 	dialer, err := app.newClient()
 	if err != nil {
 		return err
 	}
-	conn, sent, err := dialer.DialEarly(ctx, target, func(buffer []byte) int { return peekInput(app.In, buffer) })
+	conn, err := local.Dial(ctx, dialer, target)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	// A refused session leaves the streams unchanged for the next command.
-	if local.openOutput != nil {
-		if err := local.openOutput(); err != nil {
-			conn.Abort()
-			return err
-		}
-	}
-	local.reader = &sentPrefixReader{Reader: local.reader, prefix: sent}
 	hangups := make(chan os.Signal, 1)
 	// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest.
 	removeSignalHandlers(syscall.SIGINT, syscall.SIGTERM)
@@ -108,11 +103,14 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 		defer signal.Stop(hangups)
 	}
 	result := make(chan error, 1)
-	go func() { result <- relayStreams(conn, local) }()
+	go func() { result <- local.Relay(conn) }()
 	select {
 	case err := <-result:
 		if errors.Is(err, syscall.EPIPE) && client.GetCode(err) == "" {
 			return exitStatus(128 + int(syscall.SIGPIPE)) // The reader of stdout has exited, as head does.
+		}
+		if inputErr, ok := errors.AsType[*relay.InputError](err); ok {
+			return newFailure(codeLocal, inputErr.NextStep, "%s", inputErr.Message)
 		}
 		return err
 	case <-ctx.Done():

@@ -1,23 +1,18 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os/signal"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/cli/relay"
 )
-
-// acceptRetryDelay follows a failed accept, which usually means that no descriptor is free.
-const acceptRetryDelay = 250 * time.Millisecond
 
 // portMapping is one [LOCAL_PORT:]PORT argument.
 type portMapping struct {
@@ -68,13 +63,6 @@ func (app *application) parsePortMapping(targetName, text string) (portMapping, 
 	return portMapping{localPort, target}, err
 }
 
-// forwarder holds what the listeners of one forward command share.
-type forwarder struct {
-	app     *application
-	running sync.WaitGroup
-	scope   *scopedDialer
-}
-
 // runForward serves until ctx ends, and then resets the open sessions. It prints nothing unless
 // it can listen on every port.
 func (app *application) runForward(ctx context.Context, mappings []portMapping) error {
@@ -87,22 +75,27 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 		return err
 	}
 	dialer = dialer.WithToken(config.Token)
-	shared := &forwarder{app: app, scope: &scopedDialer{app: app, dialer: dialer, token: config.Token, brokers: config.Brokers, tenant: app.tenant}}
-	defer func() { shared.scope.dialer.Close() }()
-	targets := map[*net.TCPListener]client.Target{}
+	scope := &scopedDialer{app: app, dialer: dialer, token: config.Token, brokers: config.Brokers, tenant: app.tenant}
+	defer func() { scope.dialer.Close() }()
+	forwarders := map[*net.TCPListener]*relay.Forwarder{}
 	defer func() {
-		for listener := range targets {
+		for listener := range forwarders {
 			listener.Close()
 		}
 	}()
 	var lines strings.Builder
 	for _, mapping := range mappings {
-		listeners, err := listenLoopback(ctx, mapping.localPort)
+		listeners, err := relay.ListenLoopback(ctx, mapping.localPort)
 		if err != nil {
 			return newFailure(codeLocal, fmt.Sprintf("choose another local port, or 0:%d for a free one", mapping.target.Port), "%v", err)
 		}
+		forwarder := &relay.Forwarder{
+			OpenSession:   func(ctx context.Context) (*client.Conn, error) { return scope.openSession(ctx, mapping.target) },
+			ClientTimeout: app.getClientTimeout(),
+			ReportError:   app.printError,
+		}
 		for _, listener := range listeners {
-			targets[listener] = mapping.target
+			forwarders[listener] = forwarder
 		}
 		fmt.Fprintln(&lines, "listening on", listeners[0].Addr())
 	}
@@ -112,61 +105,12 @@ func (app *application) runForward(ctx context.Context, mappings []portMapping) 
 	for _, mapping := range mappings {
 		dialer.PrepareSessions(mapping.target)
 	}
+	var running sync.WaitGroup
 	// After a failure, a change of the token repeats the request.
-	shared.running.Go(func() { _ = shared.scope.identifyToken(ctx, dialer, config.Token) })
-	for listener, target := range targets {
-		shared.running.Go(func() { shared.acceptConnections(ctx, listener, target) })
+	running.Go(func() { _ = scope.identifyToken(ctx, dialer, config.Token) })
+	for listener, forwarder := range forwarders {
+		running.Go(func() { forwarder.Serve(ctx, listener) })
 	}
-	shared.running.Wait()
-	return nil
-}
-
-// acceptConnections returns when ctx ends.
-func (shared *forwarder) acceptConnections(ctx context.Context, listener *net.TCPListener, target client.Target) {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for {
-		socket, err := listener.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			shared.app.printError(err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		shared.running.Go(func() {
-			// A local program that resets its own connection needs no message.
-			if err := forwardConnection(ctx, shared.scope, target, socket); client.GetCode(err) != "" {
-				shared.app.printError(err)
-			}
-		})
-	}
-}
-
-// forwardConnection returns context.Canceled if ctx or a reset of socket ended the session.
-func forwardConnection(ctx context.Context, scope *scopedDialer, target client.Target, socket *net.TCPConn) error {
-	defer socket.Close()
-	// Until the orderly end, every way of closing the socket sends a reset, even this process's death.
-	if err := socket.SetLinger(0); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	local, err := newLocalConn(socket, cancel)
-	if err != nil {
-		return err
-	}
-	conn, err := scope.openSession(ctx, target)
-	if err != nil {
-		return cmp.Or(ctx.Err(), err)
-	}
-	defer context.AfterFunc(ctx, func() {
-		conn.Abort()
-		socket.Close()
-	})()
-	if err := relayStreams(conn, local.newEnd()); err != nil {
-		resetIfAcknowledged(local.raw)
-		return cmp.Or(ctx.Err(), err)
-	}
+	running.Wait()
 	return nil
 }

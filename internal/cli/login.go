@@ -14,11 +14,15 @@ import (
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
 
-const maxTokenSize = 4 << 10
+const (
+	maxTokenSize  = 4 << 10
+	byteOrderMark = "\uFEFF"
+)
 
 func (app *application) newLoginCommand() *cobra.Command {
 	var brokers []string
@@ -90,6 +94,9 @@ func (app *application) runLogin(ctx context.Context, brokers []string, caFile s
 		return err
 	}
 	if err := config.Save(path); err != nil {
+		return err
+	}
+	if err := sshconfig.RemoveControlSockets(getSSHHome(), app.getSSHScope().ConfigPath); err != nil {
 		return err
 	}
 	return app.printResult(identity.Token, "logged in with %s; wrote %s", describeToken(identity.Token), path)

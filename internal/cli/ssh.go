@@ -8,36 +8,30 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
-	"runtime"
+	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ovgate/ovgate/internal/cli/sshconfig"
 )
 
-const (
-	// sshHostSuffix turns a VM's name into its SSH host name.
-	sshHostSuffix = ".ovgate"
-	// originalHostToken is the host name as typed. hostNameToken is an alias's HostName, in lower case.
-	originalHostToken = "%n"
-	hostNameToken     = "%h"
-)
+// sshOptionsWithValue has the letters of the options of ssh that take a value.
+const sshOptionsWithValue = "BDEFIJLOPQRSWbceilmopw"
 
-var (
-	// vmNamePattern admits nothing that ssh or a shell would interpret.
-	vmNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-	plainWord     = regexp.MustCompile(`^[A-Za-z0-9/._-]+$`)
-)
+// vmNamePattern admits nothing that ssh or a shell would interpret.
+var vmNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 func (app *application) newSSHCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "ssh [USER@]VM [ARG...]",
+		Use:   "ssh [SSH_OPTION...] [USER@]VM [ARG...]",
 		Short: "Run OpenSSH to a VM",
-		Long: `Run the ssh program through 'ovgate connect'. The arguments after the VM go to ssh: its options
-first, then the remote command. Flags of ovgate come before the VM. The host key is checked as
-usual, under the name VM.ovgate.`,
+		Long: `Run the ssh program through 'ovgate connect'. It takes the arguments of ssh: options before or
+after the VM, and then the remote command. Flags of ovgate come before the VM. The host key is
+checked as usual, under the name VM.ovgate.`,
 		Example: `  ovgate ssh alice@web-1
-  ovgate ssh web-1 -L 8080:localhost:80 -N
+  ovgate ssh -L 8080:localhost:80 -N web-1
+  rsync -e 'ovgate ssh' report.pdf alice@web-1:
   ovgate ssh --tenant acme web-1 uptime`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeFirstName(app, listVMs),
@@ -53,31 +47,62 @@ usual, under the name VM.ovgate.`,
 	return command
 }
 
+// moveSSHOptions returns the command line with the options of ssh after the VM, if it runs the ssh command.
+// The flag parser then sees only flags of ovgate, and ssh takes its options in both places.
+func moveSSHOptions(root *cobra.Command, arguments []string) []string {
+	command, words, err := root.Find(arguments)
+	if err != nil || command.Parent() != root || command.Name() != "ssh" {
+		return arguments
+	}
+	flags, options := []string{command.Name()}, []string{}
+	for len(words) > 0 && strings.HasPrefix(words[0], "-") && words[0] != "--" {
+		word, count := words[0], 1
+		name, isLong := strings.CutPrefix(word, "--")
+		flag := root.PersistentFlags().Lookup(name)
+		if isLong && flag != nil || !isLong && strings.IndexAny(word, sshOptionsWithValue) == len(word)-1 {
+			count = min(2, len(words))
+		}
+		// ssh has no -h, and its -o needs a keyword with a value.
+		if isLong || word == "-h" || slices.Contains([]string{"-ojson", "-otable"}, strings.Join(words[:count], "")) {
+			flags = append(flags, words[:count]...)
+		} else {
+			options = append(options, words[:count]...)
+		}
+		words = words[count:]
+	}
+	if len(words) > 0 && words[0] == "--" {
+		flags, words = append(flags, "--"), words[1:]
+	}
+	if len(words) == 0 {
+		return flags
+	}
+	return slices.Concat(flags, words[:1], options, words[1:])
+}
+
 func (app *application) buildSSHArguments(destination string, extra []string) ([]string, error) {
 	separator := strings.LastIndex(destination, "@")
 	vm := destination[separator+1:]
 	if !vmNamePattern.MatchString(vm) || separator == 0 {
 		return nil, newUsageError("destination is %q, expected VM or USER@VM", destination)
 	}
-	proxyCommand, err := app.formatProxyCommand(originalHostToken)
+	command, err := app.formatConnectCommand()
 	if err != nil {
 		return nil, err
 	}
 	// The argument names a VM, so no alias of that name may select another VM's host key.
-	arguments := []string{"-o", "ProxyCommand=" + proxyCommand, "-o", "HostName=" + vm + sshHostSuffix}
+	arguments := []string{"-o", "ProxyCommand=" + command.FormatProxyCommand(sshconfig.OriginalHostToken), "-o", "HostName=" + vm + sshconfig.HostSuffix}
 	if app.tenant != "" {
 		// VMs of different tenants can have the same name, but not the same host key.
-		arguments = append(arguments, "-o", "HostKeyAlias="+vm+"."+app.tenant+sshHostSuffix)
+		arguments = append(arguments, "-o", "HostKeyAlias="+vm+"."+app.tenant+sshconfig.HostSuffix)
 	}
 	if separator > 0 {
 		arguments = append(arguments, "-l", destination[:separator])
 	}
-	arguments = append(append(arguments, vm+sshHostSuffix), extra...)
-	config, err := app.loadConfig()
-	if err != nil {
+	arguments = append(append(arguments, vm+sshconfig.HostSuffix), extra...)
+	if _, err := app.loadConfig(); err != nil {
 		return nil, err
 	}
-	return append(scopeControlPath(arguments, app.getScope(config), vm), arguments...), nil
+	return append(app.getSSHScope().ListSharingOptions(arguments, vm), arguments...), nil
 }
 
 // runSSH returns the exit status of ssh, and passes on the signals that would end this process.
@@ -105,12 +130,6 @@ func (app *application) runSSH(arguments []string) error {
 	}
 }
 
-// formatProxyCommand returns the ProxyCommand that runs this program with the current settings.
-func (app *application) formatProxyCommand(hostToken string) (string, error) {
-	command, err := app.formatOwnCommand("connect", append(app.listChangedSessionFlags(), "--ssh-host", "--")...)
-	return command + " " + quoteWord(hostToken) + " %p", err
-}
-
 // findOwnPath prefers the path by which this program was started. That may be a package manager's
 // symbolic link, whose target an upgrade removes.
 func findOwnPath() (string, error) {
@@ -127,14 +146,13 @@ func findOwnPath() (string, error) {
 	return filepath.Abs(invoked)
 }
 
-// formatOwnCommand returns a command of this program with the current configuration file and tenant,
-// for OpenSSH to run through the shell.
-func (app *application) formatOwnCommand(name string, arguments ...string) (string, error) {
+// formatConnectCommand returns the command that opens a session with the settings of this run.
+func (app *application) formatConnectCommand() (sshconfig.ConnectCommand, error) {
 	executable, err := findOwnPath()
 	if err != nil {
 		return "", err
 	}
-	words := []string{executable, name}
+	words := []string{executable, "connect"}
 	if path := cmp.Or(app.configPath, os.Getenv(configVariable)); path != "" {
 		if path, err = filepath.Abs(path); err != nil {
 			return "", err
@@ -147,38 +165,14 @@ func (app *application) formatOwnCommand(name string, arguments ...string) (stri
 		}
 		words = append(words, "--tenant", app.tenant)
 	}
-	return formatShellCommand(append(words, arguments...))
-}
-
-// formatShellCommand protects words from the shell and from OpenSSH's tokens.
-func formatShellCommand(words []string) (string, error) {
-	for index, word := range words {
-		if strings.ContainsFunc(word, unicode.IsControl) {
-			return "", newFailure(codeInvalidArgument, "use another path", "%q has a control character, which a ProxyCommand cannot hold", word)
-		}
-		words[index] = strings.ReplaceAll(quoteWord(word), "%", "%%")
-	}
-	return strings.Join(words, " "), nil
-}
-
-// listChangedSessionFlags returns the global flags that connect needs to behave as this run would.
-func (app *application) listChangedSessionFlags() (words []string) {
 	for _, name := range []string{"connect-timeout", "client-timeout", "log-level"} {
 		if flag := app.globalFlags.Lookup(name); flag.Changed {
 			words = append(words, "--"+name, flag.Value.String())
 		}
 	}
-	return words
-}
-
-// quoteWord protects word from the shell, or on Windows from the splitting of a command line.
-func quoteWord(word string) string {
-	switch {
-	case plainWord.MatchString(word):
-		return word
-	case runtime.GOOS == "windows":
-		return `"` + word + `"`
+	command, err := sshconfig.NewConnectCommand(words...)
+	if err != nil {
+		return "", newFailure(codeInvalidArgument, "use another path", "%v", err)
 	}
-	// A backslash goes outside the quotes, because ssh's own parser treats one inside as an escape.
-	return "'" + strings.NewReplacer(`'`, `'\''`, `\`, `'\\'`).Replace(word) + "'"
+	return command, nil
 }

@@ -86,6 +86,10 @@ func TestDeveloperUsesOpenSSHTools(t *testing.T) {
 		t.Fatalf("scp, sftp and rsync returned %d bytes that differ from the original %d", len(copied), len(data))
 	}
 
+	// rsync puts -l USER before the host.
+	run("", "rsync", "-e", "./ovgate ssh -F "+relativeConfig, "original", "root@Box:"+remote+"/rsync")
+	run("", "cmp", "original", remote+"/rsync")
+
 	harness.StartProcess(t, cluster.NewSimCommand("vm", "exec", "Box", "--", os.Args[0], guestArgument))
 	socket := filepath.Join(t.TempDir(), "s")
 	harness.StartProcess(t, alice.newCommand("", "ssh", "-F", relativeConfig, "-N", "-L", fmt.Sprintf("%s:127.0.0.1:%d", socket, portLateReply),

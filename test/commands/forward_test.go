@@ -50,10 +50,10 @@ func TestForwardServesSeveralPortsOnBothLoopbackAddresses(t *testing.T) {
 	}
 }
 
-func TestForwardDropsAbortedSessionsOfAPausedVM(t *testing.T) {
+func TestForwardDropsAbortedSessionsOfAPausedVMAtTheClientTimeout(t *testing.T) {
 	const blackout = 12 * time.Second
 	cluster := startCluster(t)
-	address := cluster.StartForward("web", harness.EchoPort)
+	address := strings.Fields(harness.StartProcess(t, cluster.NewOvgateCommand("forward", "web", fmt.Sprint("0:", harness.EchoPort), "--client-timeout=4s")))[2]
 	waitForSessionCount := func(expected int) {
 		t.Helper()
 		harness.WaitUntil(t, harness.IOTimeout, func() error {

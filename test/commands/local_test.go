@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"bufio"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -134,7 +135,7 @@ func TestSharedSSHConnectionsStayInTheirTenant(t *testing.T) {
 
 	// With ControlPersist, ssh discards the stderr of its ProxyCommand.
 	const proxyFailure = "Connection closed by"
-	checkSharing := func(newCommand func(tenant string) *exec.Cmd) {
+	checkSharing := func(followsEnvironment bool, newCommand func(tenant string) *exec.Cmd) {
 		t.Helper()
 		if first, second := runProgram(t, newCommand("demo")), runProgram(t, newCommand("demo")); first != second {
 			t.Errorf("two commands used the connections %q and %q, expected a shared one", first, second)
@@ -143,13 +144,16 @@ func TestSharedSSHConnectionsStayInTheirTenant(t *testing.T) {
 		expectFailure(t, err, proxyFailure)
 		withToken := newCommand("demo")
 		withToken.Env = append(withToken.Env, stagingToken)
-		_, err = harness.Run(withToken)
-		expectFailure(t, err, proxyFailure)
+		if _, err = harness.Run(withToken); followsEnvironment {
+			expectFailure(t, err, proxyFailure)
+		} else if err != nil {
+			t.Errorf("ssh with another OVGATE_TOKEN failed with %v, expected the known issue that it uses the shared connection", err)
+		}
 	}
-	checkSharing(func(tenant string) *exec.Cmd {
+	checkSharing(true, func(tenant string) *exec.Cmd {
 		return cluster.NewOvgateCommand("ssh", "--tenant", tenant, "Box", "-F", server.ClientConfigFile, "echo $SSH_CONNECTION")
 	})
-	checkSharing(func(tenant string) *exec.Cmd {
+	checkSharing(false, func(tenant string) *exec.Cmd {
 		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run")
 		// OpenSSH takes the home directory from the password database.
 		path := filepath.Join(sockets, tenant)
@@ -197,5 +201,53 @@ func TestSSHAliasSharesNoConnectionAfterALogin(t *testing.T) {
 		}
 		_, err := harness.Run(newCommand("staging", host))
 		expectFailure(t, err, "Connection closed by")
+	}
+}
+
+func TestSSHSharesNoConnectionAfterALoginWithoutConfigSSH(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	cluster.RunOvgate("tenant", "create", "staging")
+	server, ovgate, config := cluster.StartSSHServer("Box"), harness.GetBinary(t, "ovgate"), filepath.Join(t.TempDir(), "config.yaml")
+	// OpenSSH takes the home directory from the password database, so each command gets a private mount of ~/.ssh.
+	sockets := t.TempDir()
+	run := func(input string, words ...string) (string, error) {
+		script := `directory=$(getent passwd "$(id -u)" | cut -d: -f6)/.ssh; mkdir -p "$directory"; mount --bind "$0" "$directory"; exec "$@"`
+		command := cluster.NewCommand("unshare", append([]string{"--mount", "sh", "-ec", script, sockets}, words...)...)
+		command.Stdin = strings.NewReader(input)
+		return harness.Run(command)
+	}
+	logIn := func(tenant string) {
+		token := cluster.RunOvgate("token", "create", "--tenant", tenant)
+		_, err := run(token, ovgate, "login", "--config", config, "--token-stdin", "--broker", cluster.GetNodeFlag("control-0", "listen"))
+		check(t, err)
+	}
+	ssh := []string{"ssh", "-F", server.ClientConfigFile, "-oControlMaster=auto", "-oControlPersist=10", server.HostName, "echo $SSH_CONNECTION"}
+	logIn("demo")
+	cluster.RunOvgate("config-ssh", "--config", config, "--ssh-config", server.ClientConfigFile)
+	first, firstErr := run("", ssh...)
+	second, secondErr := run("", ssh...)
+	if err := errors.Join(firstErr, secondErr); err != nil || first != second {
+		t.Fatalf("two commands used the connections %q and %q with error %v, expected a shared one", first, second, err)
+	}
+	logIn("staging")
+	_, err := run("", ssh...)
+	expectFailure(t, err, "Connection closed by")
+}
+
+// The program is upgraded before its user runs config-ssh again.
+func TestSSHBlockOfTheLastReleaseKeepsWorking(t *testing.T) {
+	testenv.RequireProgram(t, "ssh")
+	t.Parallel()
+	template, err := os.ReadFile("testdata/ssh_config_19bcf43")
+	check(t, err)
+	path := filepath.Join(t.TempDir(), "config")
+	content := strings.NewReplacer("PROGRAM", harness.GetBinary(t, "ovgate"), "ENCODED_PATH", base64.RawStdEncoding.EncodeToString([]byte(path))).Replace(string(template))
+	check(t, os.WriteFile(path, []byte(content), 0o600))
+	for host, expectedSuffix := range map[string]string{"web.ovgate": "'%n' %p", "database": "'%h' %p", "db.staging.ovgate": "staging-proxy", "other": "other-proxy"} {
+		output, err := exec.Command("ssh", "-G", "-T", "-F", path, host).CombinedOutput()
+		if settings := string(output); err != nil || !strings.Contains(settings, expectedSuffix+"\n") || strings.Contains(settings, "controlpath") || strings.Contains(settings, "ovgate: ") {
+			t.Errorf("ssh -G %s ended with %v, expected a ProxyCommand that ends in %q, no ControlPath and no message: %s", host, err, expectedSuffix, settings)
+		}
 	}
 }

@@ -9,9 +9,20 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ovgate/ovgate/test/harness"
 	"github.com/ovgate/ovgate/test/testenv"
 )
+
+func waitUntilSessionIsPaused(t *testing.T, c *harness.Cluster) {
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		if !strings.Contains(c.RunOvgate("session", "list", "--stalled"), "paused") {
+			return errors.New("the VM has not paused")
+		}
+		return nil
+	})
+}
 
 // A close with unread input, such as TLS 1.3's session tickets, sends a RST right after the last message.
 func TestMessageBeforeALocalResetSurvivesAMigration(t *testing.T) {
@@ -29,12 +40,7 @@ func TestMessageBeforeALocalResetSurvivesAMigration(t *testing.T) {
 		_, err := c.Migrate(g.name, 5*time.Second)
 		migrated <- err
 	}()
-	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		if !strings.Contains(c.RunOvgate("session", "list", "--stalled"), "paused") {
-			return errors.New("the VM has not paused")
-		}
-		return nil
-	})
+	waitUntilSessionIsPaused(t, c)
 	for _, user := range []clientEnd{forwarded, connected} {
 		socket := user.endpoint.(*net.TCPConn)
 		_, err := socket.Write(make([]byte, messageSize))
@@ -46,6 +52,78 @@ func TestMessageBeforeALocalResetSurvivesAMigration(t *testing.T) {
 		if byteCount, err := io.Copy(io.Discard, server); byteCount != messageSize || !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("%s: the guest read %d bytes with error %v, expected %d and a reset", name, byteCount, err, messageSize)
 		}
+	}
+}
+
+// These messages exceed the session's credit, so their ends wait in the command.
+func TestBlockedMessageBeforeALocalResetOutlastsAPause(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const messageSize, earlyMessageSize = 100_000, 1000
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	address := c.StartForward(g.name, guestPort)
+	uploads := map[string]*transfer{}
+	uploads["forward"], _ = newTransfers(dialLoopback(t, address), g.accept(t))
+	uploads["connect"], _ = newTransfers(openWithConnectOnSocket(t, c, g.name), g.accept(t))
+	waitForMigration := runAsync(func() error {
+		_, err := c.Migrate(g.name, 9*time.Second)
+		return err
+	})
+	waitUntilSessionIsPaused(t, c)
+	opening := &transfer{sender: dialLoopback(t, address)}
+	for upload, size := range map[*transfer]int64{uploads["forward"]: messageSize, uploads["connect"]: messageSize, opening: earlyMessageSize} {
+		require(t, upload.send(size))
+		abortAfterAcknowledgment(t, upload.sender.(clientEnd).endpoint.(*net.TCPConn))
+	}
+	require(t, waitForMigration())
+	opening.receiver, uploads["opening"] = g.accept(t), opening
+	for name, upload := range uploads {
+		if err := upload.receive(upload.sent.GetTotal()); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		requireSocketReset(t, upload.receiver)
+	}
+}
+
+// The guest reads only after its write, which the command must discard meanwhile.
+func TestBlockedUploadBeforeALocalResetReachesAGuestThatWritesFirst(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	user, server := dialLoopback(t, c.StartForward(g.name, guestPort)), g.accept(t)
+	upload, download := newTransfers(user, server)
+	runAsync(func() error { return upload.send(gibibyte) })
+	upload.waitUntilBlocked(t)
+	socket := user.endpoint.(*net.TCPConn)
+	require(t, errors.Join(socket.SetLinger(0), socket.Close()))
+	require(t, waitForResult(t, harness.IOTimeout, func() error { return download.send(64 * mebibyte) }))
+	requireSocketReset(t, server)
+}
+
+// Without D-SACK, no probe tells this guest's half-close from a close.
+func TestHalfCloseTimeoutResetsAfterTheLastAcknowledgment(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const halfCloseTimeout, size = 5 * time.Second, 100
+	c := startCluster(t)
+	g := createGuest(t, c, "box")
+	c.RunSim("vm", "exec", g.name, "--", "sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_dsack")
+	user, server := openWithConnect(t, c, g.name), g.accept(t)
+	upload, download := newTransfers(user, server)
+	require(t, download.run(1))
+	dropInput(t, server)
+	require(t, upload.send(size))
+	time.Sleep(halfCloseTimeout + 2*time.Second)
+	controlSocket(t, server, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	})
+	require(t, errors.Join(server.SetReadDeadline(time.Now().Add(harness.IOTimeout)), upload.receive(size)))
+	requireSocketReset(t, server)
+	require(t, user.wait())
+	if err := upload.send(1); !errors.Is(err, syscall.EPIPE) {
+		t.Errorf("a later write to stdin returned %v, expected EPIPE", err)
 	}
 }
 

@@ -1,7 +1,13 @@
-package cli
+// Package relay copies the streams of a session to and from a local program: the standard streams of
+// connect, or a connection that forward has accepted.
+//
+// EOF and reset stay distinct. Only the local program, or a half-close timeout that its user chose, ends the
+// upload in order. Only the client timeout discards bytes that the program sent before its reset.
+package relay
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -22,6 +28,11 @@ const (
 	idlePollInterval = 50 * time.Millisecond
 )
 
+// InputError reports bytes of stdin that the guest may have missed.
+type InputError struct{ Message, NextStep string }
+
+func (err *InputError) Error() string { return err.Message }
+
 // localEnd is the user's side of a session.
 type localEnd struct {
 	reader io.Reader
@@ -40,11 +51,7 @@ type localEnd struct {
 	isInputComplete func() bool
 	// isOneSocket is set if reader and writer are one localConn, which also ends a blocked upload after a reset.
 	isOneSocket bool
-	// halfCloseTimeout, if not zero, ends the session once the guest's stream has ended and reader
-	// has delivered nothing for this long.
-	halfCloseTimeout time.Duration
-	// probesGuest suspends halfCloseTimeout while the guest may still read.
-	probesGuest bool
+	halfClose   HalfClose
 }
 
 // idleReader counts the starts and ends of Read, so the count is odd while one blocks.
@@ -86,11 +93,13 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		}
 		if outputErr == nil || conn.Err() != nil || local.isInputComplete == nil || !local.isInputComplete() {
 			downloaded <- outputErr
-			return
+		} else {
+			downloaded <- nil
 		}
-		downloaded <- nil
-		// The guest may read only as fast as it can write. The loop below reports the session's error.
-		_, _ = conn.WriteTo(io.Discard)
+		if outputErr != nil && local.isOneSocket {
+			// The upload continues, and the guest may read only as fast as it can write. The loop below reports the session's error.
+			_, _ = conn.WriteTo(io.Discard)
+		}
 	}()
 
 	// Each channel becomes nil once its event has been handled.
@@ -106,15 +115,15 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 			uploading = nil
 		case err = <-downloading:
 			downloading, idleSince = nil, time.Now()
-			if local.halfCloseTimeout > 0 {
+			if local.halfClose.Timeout > 0 {
 				idlePolls = time.Tick(idlePollInterval)
 			}
 		case <-ended:
 			ended, err = nil, conn.Err()
 		case now := <-idlePolls:
-			if byteCount, count := input.byteCount.Load(), input.transitionCount.Load(); count != lastCount || count%2 == 0 || local.probesGuest && conn.ProbeGuest() {
+			if byteCount, count := input.byteCount.Load(), input.transitionCount.Load(); count != lastCount || count%2 == 0 || !local.halfClose.EndsInput && conn.ProbeGuest() {
 				lastCount, idleSince = count, now
-			} else if now.Sub(idleSince) >= local.halfCloseTimeout {
+			} else if now.Sub(idleSince) >= local.halfClose.Timeout {
 				uploading, byteCountAtTimeout = nil, byteCount
 			}
 		}
@@ -132,12 +141,18 @@ func relayStreams(conn *client.Conn, local localEnd) error {
 		}
 		return err
 	}
-	if err := closeSession(conn); err != nil {
+	if byteCountAtTimeout != math.MaxInt64 && !local.halfClose.EndsInput {
+		// The probes have shown that the guest acknowledged every byte. A FIN would state that the input is complete.
+		if err := conn.Err(); err != nil {
+			return err
+		}
+		conn.Abort()
+	} else if err := closeSession(conn); err != nil {
 		return err
 	}
 	if lateByteCount := input.byteCount.Load() - byteCountAtTimeout; lateByteCount > 0 {
-		return newFailure(codeLocal, "connect again with --half-close-timeout 0",
-			"%d bytes of stdin arrived after the half-close timeout of %v, and may not have reached the guest", lateByteCount, local.halfCloseTimeout)
+		message := fmt.Sprintf("%d bytes of stdin arrived after the half-close timeout of %v, and may not have reached the guest", lateByteCount, local.halfClose.Timeout)
+		return &InputError{message, "connect again with --half-close-timeout 0"}
 	}
 	return outputErr
 }

@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"context"
@@ -22,10 +22,10 @@ func listenTCP(ctx context.Context, address netip.Addr, port uint16) (*net.TCPLi
 	return listener.(*net.TCPListener), nil
 }
 
-// listenLoopback returns listeners with one port on 127.0.0.1 and, if the machine has it, on ::1.
+// ListenLoopback returns listeners with one port on 127.0.0.1 and, if the machine has it, on ::1.
 // Port 0 picks a free one. It fails if another program has the port on either address, since
 // "localhost" would then reach that program.
-func listenLoopback(ctx context.Context, port uint16) ([]*net.TCPListener, error) {
+func ListenLoopback(ctx context.Context, port uint16) ([]*net.TCPListener, error) {
 	for range maxFreePortAttempts {
 		first, err := listenTCP(ctx, netip.AddrFrom4([4]byte{127, 0, 0, 1}), port)
 		if err != nil {

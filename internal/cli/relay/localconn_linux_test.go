@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"errors"
@@ -39,7 +39,7 @@ func TestLocalConnTellsEOFFromReset(t *testing.T) {
 			for test.writeTakesError && err == nil {
 				_, err = io.WriteString(socket, "response")
 			}
-			local, err := newLocalConn(socket, func() {})
+			local, err := newLocalConn(socket, resetPolicy{clientTimeout: time.Hour, abort: func() {}, reportWait: func() {}})
 			requireNoError(err)
 			time.Sleep(2 * resetPollInterval)
 			data, err := io.ReadAll(local)

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cli
+package relay
 
 import (
 	"syscall"
@@ -12,6 +12,7 @@ import (
 const canFindFin = false
 
 func hasReceivedFin(syscall.RawConn) bool   { return false }
+func hasUnreadInput(syscall.RawConn) bool   { return false }
 func enlargeOutput(syscall.RawConn)         {}
 func waitUntilAcknowledged(syscall.RawConn) {}
 func resetIfAcknowledged(syscall.RawConn)   {}

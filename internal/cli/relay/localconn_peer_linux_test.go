@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ func connectLoopback(t *testing.T, address string) (*net.TCPConn, *localConn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = peer.Close(), accepted.Close() })
-	local, err := newLocalConn(accepted.(*net.TCPConn), func() {})
+	local, err := newLocalConn(accepted.(*net.TCPConn), resetPolicy{clientTimeout: time.Hour, abort: func() {}, reportWait: func() {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,22 +62,5 @@ func TestSmallReadCountsAsProgress(t *testing.T) {
 				t.Errorf("the peer's read returned %v, and shows no progress", err)
 			}
 		})
-	}
-}
-
-func TestResetWaitsForAnUploadThatHasJustBlocked(t *testing.T) {
-	peer, local := connectLoopback(t, "127.0.0.1:0")
-	_, writeErr := peer.Write([]byte("message"))
-	_, readErr := local.Read(make([]byte, 1))
-	if err := errors.Join(writeErr, readErr, peer.SetLinger(0), peer.Close()); err != nil {
-		t.Fatal(err)
-	}
-	for isConnected(local.raw) {
-		time.Sleep(time.Millisecond)
-	}
-	for range 3 {
-		if local.pollReset() {
-			t.Fatal("a poll has ended the session before the rest of the message")
-		}
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ func (reader *sentPrefixReader) Read(buffer []byte) (int, error) {
 	sentCount := min(count, len(reader.prefix))
 	isTruncated := err != nil && sentCount < len(reader.prefix)
 	if isTruncated || !bytes.HasPrefix(reader.prefix, buffer[:sentCount]) {
-		return 0, newFailure(codeLocal, "let no other process read or change it", "stdin no longer has the first bytes that the guest received")
+		return 0, &InputError{"stdin no longer has the first bytes that the guest received", "let no other process read or change it"}
 	}
 	reader.prefix = reader.prefix[sentCount:]
 	if sentCount == 0 {

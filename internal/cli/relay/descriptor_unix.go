@@ -1,6 +1,6 @@
 //go:build unix
 
-package cli
+package relay
 
 import (
 	"cmp"
@@ -133,11 +133,11 @@ func (writer *timedWriter) getStartTime() time.Time {
 	return *cmp.Or(writer.startTime.Load(), &time.Time{})
 }
 
-// newStandardEnd returns the local end of a session on the standard streams. handleReset is that of newLocalConn.
-func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
-	local := localEnd{reader: streams.In, writer: streams.Out, closeWrite: streams.Out.Close}
-	inputFile, isInputFile := streams.In.(*os.File)
-	outputFile, isOutputFile := streams.Out.(*os.File)
+// newStandardEnd returns the local end of a session on the standard streams. policy applies if stdin is a TCP socket.
+func newStandardEnd(stdin io.Reader, stdout io.WriteCloser, policy resetPolicy) (localEnd, error) {
+	local := localEnd{reader: stdin, writer: stdout, closeWrite: stdout.Close}
+	inputFile, isInputFile := stdin.(*os.File)
+	outputFile, isOutputFile := stdout.(*os.File)
 	if !isInputFile || !isOutputFile {
 		return local, nil
 	}
@@ -165,7 +165,7 @@ func newStandardEnd(streams Streams, handleReset func()) (localEnd, error) {
 		local.closeWrite = output.CloseWrite // Stdin keeps the socket open, so a close would send no EOF.
 	}
 	if input.isTCP() {
-		conn, err := newLocalConn(input, handleReset)
+		conn, err := newLocalConn(input, policy)
 		if err != nil {
 			return local, err
 		}

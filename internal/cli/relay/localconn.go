@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"errors"
@@ -11,8 +11,14 @@ import (
 // resetPollInterval separates the checks of a local connection that is not being read.
 const resetPollInterval = 250 * time.Millisecond
 
-// blockedUploadTimeout is the time for which the bytes before a reset may wait for a slow uplink or a migration.
-const blockedUploadTimeout = 4 * time.Second
+// resetPolicy says what happens if a local program resets its connection while its last bytes wait for the session.
+type resetPolicy struct {
+	// clientTimeout is the time without progress after which abort discards those bytes.
+	clientTimeout time.Duration
+	abort         func()
+	// reportWait is called once, when that wait begins.
+	reportWait func()
+}
 
 // localSocket is a connection that forward has accepted, or a standard stream of connect.
 type localSocket interface {
@@ -28,15 +34,17 @@ type localSocket interface {
 // A socket reports a reset only once, and then EOF. So the poll, Read and a concurrent write must
 // share what they learn, or the guest would see the orderly end of a truncated stream.
 type localConn struct {
-	socket      localSocket
-	raw         syscall.RawConn
-	handleReset func()
+	socket localSocket
+	raw    syscall.RawConn
+	policy resetPolicy
 
 	// readMutex is held during Read, and precedes mutex.
 	readMutex sync.Mutex
 	mutex     sync.Mutex
 	timer     *time.Timer
-	readAt    time.Time // of the last successful Read
+	// abortAt is the end of the wait after a reset, and zero before it. Each successful Read postpones it.
+	abortAt   time.Time
+	hasRead   bool
 	isPolling bool
 	isReading bool
 	isReset   bool
@@ -45,38 +53,43 @@ type localConn struct {
 	isWriteClosed bool
 }
 
-// newLocalConn calls handleReset if it finds a reset between reads. It stops when socket is closed.
-func newLocalConn(socket localSocket, handleReset func()) (*localConn, error) {
+// newLocalConn applies policy if it finds a reset between reads. It stops when socket is closed.
+func newLocalConn(socket localSocket, policy resetPolicy) (*localConn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	local := &localConn{socket: socket, raw: raw, handleReset: handleReset, isPolling: true}
+	local := &localConn{socket: socket, raw: raw, policy: policy, isPolling: true}
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
 	local.timer = time.AfterFunc(resetPollInterval, func() {
 		if local.pollReset() {
-			local.handleReset()
+			policy.abort()
 		}
 	})
 	return local, nil
 }
 
+// pollReset reports whether the session must be aborted.
 func (local *localConn) pollReset() bool {
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
 	local.isPolling = false
-	if local.isReading || local.isComplete {
+	if local.isReading || local.isComplete || local.collectError() != nil {
 		return false
 	}
-	if time.Since(local.readAt) < blockedUploadTimeout {
-		local.startPolling()
-		return false
+	if local.isReset && local.abortAt.IsZero() {
+		if !local.hasRead && !hasUnreadInput(local.raw) {
+			return true
+		}
+		local.abortAt = time.Now().Add(local.policy.clientTimeout)
+		local.policy.reportWait()
 	}
-	if err := local.collectError(); err == nil && !local.isReset {
-		local.startPolling()
+	if local.isReset && time.Now().After(local.abortAt) {
+		return true
 	}
-	return local.isReset
+	local.startPolling()
+	return false
 }
 
 // startPolling requires the mutex.
@@ -121,7 +134,9 @@ func (local *localConn) Read(buffer []byte) (int, error) {
 	defer local.mutex.Unlock()
 	local.isReading = false
 	if err == nil {
-		local.readAt = time.Now()
+		if local.hasRead = true; !local.abortAt.IsZero() {
+			local.abortAt = time.Now().Add(local.policy.clientTimeout)
+		}
 		local.startPolling()
 	} else if errors.Is(err, io.EOF) && !local.checkOrderlyEnd() {
 		err = syscall.ECONNRESET

@@ -1,4 +1,4 @@
-package cli
+package relay
 
 import (
 	"syscall"
@@ -16,6 +16,16 @@ const canFindFin = true
 func hasReceivedFin(raw syscall.RawConn) (hasFin bool) {
 	err := raw.Control(func(descriptor uintptr) { hasFin = rawsocket.HasReceivedFin(int(descriptor)) })
 	return err == nil && hasFin
+}
+
+// hasUnreadInput also counts the bytes that preceded a reset, which only Linux keeps readable.
+func hasUnreadInput(raw syscall.RawConn) bool {
+	var size int
+	err := controlDescriptor(raw, func(descriptor int) (err error) {
+		size, err = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+		return err
+	})
+	return err == nil && size > 0
 }
 
 func getTCPInfo(raw syscall.RawConn) (info *unix.TCPInfo, err error) {

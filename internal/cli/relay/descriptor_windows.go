@@ -1,7 +1,8 @@
-package cli
+package relay
 
 import (
 	"errors"
+	"io"
 	"syscall"
 )
 
@@ -35,6 +36,6 @@ func takeSocketError(raw syscall.RawConn) (syscall.Errno, error) {
 func isConnected(syscall.RawConn) bool { return true }
 
 // newStandardEnd returns the local end of a session on the standard streams.
-func newStandardEnd(streams Streams, _ func()) (localEnd, error) {
-	return localEnd{reader: streams.In, writer: streams.Out, closeWrite: streams.Out.Close}, nil
+func newStandardEnd(stdin io.Reader, stdout io.WriteCloser, _ resetPolicy) (localEnd, error) {
+	return localEnd{reader: stdin, writer: stdout, closeWrite: stdout.Close}, nil
 }

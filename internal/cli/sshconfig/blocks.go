@@ -1,0 +1,146 @@
+package sshconfig
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+const (
+	allVMs = "*" + HostSuffix
+	// maxPatternCount keeps a Host line within the 1,024 bytes that libssh reads.
+	maxPatternCount = 8
+	// quoteExclusion keeps a name with a single quote from the shell. OpenSSH and paramiko read the first
+	// pattern, and take the other two as one. Net::SSH does not know quotes, and reads those.
+	quoteExclusion = `"!*'*" !*'* !*'*`
+)
+
+// route is what the managed blocks set for a name. An empty field sets nothing.
+type route struct {
+	controlPath controlPath
+	hostToken   string
+}
+
+type controlPath uint8
+
+const (
+	controlPathOfUser controlPath = iota
+	controlPathNone
+	controlPathScoped
+)
+
+// findRoute takes a name or a pattern. ssh names a control socket after the HostName, so a name gets the
+// scope's sockets only if its HostName alone selects the VM.
+func (config *userConfig) findRoute(name string) route {
+	hostName := strings.ReplaceAll(cmp.Or(config.findSetting("hostname", name).value, name), hostNameToken, name)
+	isVMName, hasVMHostName := strings.HasSuffix(name, HostSuffix), strings.HasSuffix(strings.ToLower(hostName), HostSuffix)
+	proxy := config.findSetting("proxycommand", name)
+	// A proxy for all hosts, such as a company's jump host, cannot reach VM.ovgate. Any other may select another tenant or cluster.
+	isGeneralProxy := proxy.appliesTo("*.invalid")
+	hasOwnProxy := proxy.value != "" && !strings.EqualFold(proxy.value, "none") && (!isVMName || !isGeneralProxy)
+	switch {
+	case hasOwnProxy && hasVMHostName && config.findSetting("controlpath", name).value == "":
+		// After a "Match final", ssh would match the block against the HostName.
+		return route{controlPath: controlPathNone}
+	case hasOwnProxy:
+	case hasVMHostName:
+		return route{controlPathScoped, hostNameToken}
+	case isVMName:
+		return route{controlPathNone, OriginalHostToken}
+	}
+	return route{}
+}
+
+// section is a Host line of the blocks.
+type section struct {
+	route
+	patterns []string
+	// exclusions has the negated patterns, each after a space.
+	exclusions string
+}
+
+func (next section) canJoin(other section) bool {
+	return other.route == next.route && other.exclusions == next.exclusions && len(other.patterns) < maxPatternCount
+}
+
+// listSections returns a section for the VMs' names, and for each pattern that has a HostName or a proxy and a route.
+func (config *userConfig) listSections() (sections []section) {
+	patterns := []string{allVMs}
+	for _, setting := range config.settings {
+		if setting.keyword != "controlpath" {
+			patterns = append(patterns, setting.hosts...)
+		}
+	}
+	for _, pattern := range removeDuplicates(patterns) {
+		next := section{route: config.findRoute(pattern), patterns: []string{pattern}}
+		if next.route == (route{}) || !isListable(pattern) {
+			continue
+		}
+		if hasWildcard(pattern) {
+			for _, narrower := range removeDuplicates(config.patterns) {
+				if isListable(narrower) && matchPattern(pattern, narrower) && config.findRoute(narrower) != next.route {
+					next.exclusions += " !" + narrower
+				}
+			}
+			next.exclusions += " " + quoteExclusion
+		}
+		if index := slices.IndexFunc(sections, next.canJoin); index >= 0 {
+			sections[index].patterns = append(sections[index].patterns, pattern)
+		} else {
+			sections = append(sections, next)
+		}
+	}
+	return sections
+}
+
+// isListable reports whether pattern is not negated, and needs no quotes in a Host line.
+func isListable(pattern string) bool {
+	return pattern != "" && !strings.ContainsAny(pattern[:1], "!#") && !strings.ContainsAny(pattern, " \t\r\"'\\")
+}
+
+func removeDuplicates(values []string) (unique []string) {
+	isSeen := map[string]bool{}
+	for _, value := range values {
+		if !isSeen[value] {
+			unique, isSeen[value] = append(unique, value), true
+		}
+	}
+	return unique
+}
+
+// Options are the inputs of the managed blocks.
+type Options struct {
+	// Home is the directory for which ssh has "~", and Path is that of the file with the blocks.
+	Home, Path string
+	Command    ConnectCommand
+	Scope      Scope
+}
+
+// WriteBlocks returns content, which is that of the file at options.Path, with the managed blocks added or replaced.
+func WriteBlocks(content string, options Options) (string, error) {
+	config, contents := readUserConfig(options.Home, options.Path), map[block][]string{}
+	controlPaths := map[controlPath]string{controlPathNone: "none", controlPathScoped: options.Scope.formatControlPath(options.Home)}
+	for _, section := range config.listSections() {
+		host := "Host " + strings.Join(section.patterns, " ") + section.exclusions
+		contents[firstBlock] = append(contents[firstBlock], host, "    ControlPath "+controlPaths[section.controlPath])
+		if section.hostToken == "" {
+			continue
+		}
+		// In the last block, the proxy yields to one that the user adds later. It must not yield to a general one.
+		proxy := "    ProxyCommand " + options.Command.FormatProxyCommand(section.hostToken)
+		if slices.ContainsFunc(section.patterns, func(pattern string) bool { return config.findSetting("proxycommand", pattern).value != "" }) {
+			contents[firstBlock] = append(contents[firstBlock], proxy)
+		} else {
+			contents[lastBlock] = append(contents[lastBlock], host, proxy)
+		}
+	}
+	return replaceBlocks(content, contents)
+}
+
+// CheckAlias answers the "Match exec" lines in the block of release 19bcf43, which is in the file at path.
+// isAlias means that name has another VM's HostName and no proxy.
+func CheckAlias(home, path, name string) (isAlias, hasOwnProxy bool) {
+	config := readUserConfig(home, path)
+	hostToken := config.findRoute(name).hostToken
+	return hostToken == hostNameToken && config.findSetting("hostname", name).value != "", hostToken == ""
+}

@@ -1,0 +1,37 @@
+# Static blocks in the ssh configuration
+
+## Problem
+
+The block of 19bcf43 decided at each run of `ssh` whether a host was an alias of a VM. Its `Match exec` lines ran `ovgate`, which read its caller's command line and ran `ssh -G` two to six times. Six entries in `bugs/` repaired it, and these faults remained:
+
+- go-git's parser rejected the whole file, paramiko needed `invoke`, and ssh failed for every host with a missing `SHELL`.
+- Windows used `Match final`, which gave other hosts the settings of their `HostName`.
+- libssh sent an alias with its own proxy to the block's tenant.
+- The code for macOS had never run.
+
+The common cause is that the file has many readers, and they agree only on `Host` lines and fixed values.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Another `Match` line for each reader | That is how the block grew. |
+| One static block at the top | It overrides a proxy that the user adds later, which may select another tenant. |
+| Two static blocks, with `ControlPath none` | No shared connection is ever wrong. But editors and Ansible depend on sharing. |
+| Two static blocks, with a `ControlPath` that has the scope | Chosen. |
+
+To find the aliases, `ssh -G` for each name would be exact. It would run the user's `Match exec` commands for every host, and cannot resolve a pattern such as `Host vm-*` with `HostName %h.ovgate`. So the command reads the `Host` sections and `Include` lines itself, and resolves a pattern as if it were a name. It misses aliases in `Match` sections, which then fail with an unknown host. Two wildcards that overlap only in part, such as `vm-*` and `*-old`, are not separated.
+
+## What the plan had missed
+
+- **A general proxy.** With `ProxyCommand` last, `Host *` with a company's `ProxyJump` would have captured every VM. `commands.TestDeveloperUsesOpenSSHTools` has such a file. The line now goes into the first block if a setting of the file would override it.
+- **Last does not stay last.** People append to the file. A name `VM.ovgate` with its own proxy below the last block gets the block's proxy until `config-ssh` runs again.
+- **A fixed scope outlasts a login.** The socket would have carried commands into the previous tenant. A `ProxyCommand` that refuses another scope would break every daily token renewal, and is not even run while a socket exists. So `login` removes the sockets of its configuration file, whose digest starts their names.
+- **The environment.** No token of `ControlPath` follows `OVGATE_TOKEN`: `${NAME}` is an error if the variable is unset. So plain `ssh` with `ControlMaster` shares a connection across values of that variable, which 19bcf43 did not. `ovgate ssh` computes its path at each run, and is right. Only `ControlPath none` would end this.
+- **The old block outlasts the upgrade.** Without its hidden flags, every `ssh` would print errors, and its negated check would override an alias's own proxy. The flags stay, and the new reader answers them.
+
+`%n` in the socket's name would separate all aliases, but a name of 63 characters exceeds a socket's path, and ssh then fails. The blocks therefore use `%C`, and select the VM by `%h`, which libssh and paramiko expand too. A name `VM.ovgate` with an address as its `HostName` keeps `%n`, and gets no socket.
+
+## Tests
+
+`internal/cli/sshconfig` compares all of `ssh -G` before and after, for eight ways to save one file, and asks libssh 0.10, paramiko 2.12 and Net::SSH 7.0. The parser of go-git (kevinburke/ssh_config 1.2.0) was checked once, outside the tests.
