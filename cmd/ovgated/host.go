@@ -5,6 +5,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/host"
+	"github.com/ovgate/ovgate/internal/util/configfile"
 )
 
 func newHostCommand() *cobra.Command {
@@ -32,6 +33,32 @@ migrations through --api-socket. Sessions wait while the agent restarts.`,
 	}
 	config.AddFlags(command.Flags())
 	daemon.BindConfig(command, &config, &config.Config)
-	command.AddCommand(newAttachCommand(), newOfferCommand(), newPrepareCommand(), newWithdrawCommand(), newDeleteCommand(), newStatusCommand())
+	command.AddCommand(newAttachCommand(), newOfferCommand(), newPrepareCommand(), newWithdrawCommand(), newDeleteCommand(), newStatusCommand(), newLibvirtHookCommand())
+	return command
+}
+
+func newLibvirtHookCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "libvirt-hook OPERATION",
+		Short: "Protect a domain's TAP devices, as libvirt's qemu hook",
+		Long: `Keep the session packets of the domain whose XML is on stdin from every bridge, switch and router.
+libvirt runs this through /etc/libvirt/hooks/qemu.d/ovgate. It needs no running agent.`,
+		Example: "  virsh dumpxml web-1 | ovgated host libvirt-hook --config /etc/ovgate/host.yaml started",
+		Args:    cobra.ExactArgs(1),
+	}
+	path := command.Flags().String("config", "", "the agent's YAML `file`, for its ingress-range and accept-persistent-taps")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		config := host.DefaultConfig()
+		if *path != "" {
+			if _, err := configfile.LoadDocument(*path, &config); err != nil {
+				return err
+			}
+		}
+		hook, err := config.NewLibvirtHook()
+		if err != nil {
+			return err
+		}
+		return hook.Run(arguments[0], command.InOrStdin())
+	}
 	return command
 }

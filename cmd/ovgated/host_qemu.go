@@ -138,8 +138,10 @@ From then on the VM outranks anything that the destination has announced.`,
 
 func newDeleteCommand() *cobra.Command {
 	return bindAgentCall(&cobra.Command{
-		Use:     "delete VM_ID",
-		Short:   "Report that a VM was destroyed here, which resets its sessions with vm_gone",
+		Use:   "delete VM_ID",
+		Short: "Report that a VM was destroyed here, which resets its sessions with vm_gone",
+		Long: `Report that a VM was destroyed here, which resets its sessions with vm_gone. An outstanding offer
+needs "ovgated host withdraw" first. If the agent has lost its files, use "ovgate vm delete".`,
 		Example: "  ovgated host delete 5f1c9a0e7b3d4c268a91e0d4b7c3f582",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, client *host.Client, arguments []string) error {

@@ -27,7 +27,7 @@ build_archive() {
   fi
 }
 
-build_archive linux "$ARCH" ./cmd/... deploy/systemd deploy/monitoring deploy/guest
+build_archive linux "$ARCH" ./cmd/... deploy/systemd deploy/libvirt deploy/monitoring deploy/guest
 "$NFPM" package --config deploy/package/nfpm.yaml --packager deb --target "$output/"
 for platform in $CLIENT_PLATFORMS; do
   build_archive "${platform%/*}" "${platform#*/}" ./cmd/ovgate

@@ -13,7 +13,7 @@
 //	evidence.go  whether a connection from a file is dead
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions
-//	destination.go whether a migration's destination has the guest of a VM to delete
+//	destination.go whether a migration's destination has a guest that another host asks for
 //
 // Lock order: the locks of package qemu, Agent.eventMutex, then as in package datapath, where Agent.mutex is the table's lock.
 package host

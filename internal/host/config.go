@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ovgate/ovgate/internal/daemon"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
@@ -25,15 +26,16 @@ const (
 
 // Config holds the settings of a host agent. AddFlags describes each.
 type Config struct {
-	daemon.Config `yaml:",inline"`
-	DataDirectory string   `yaml:"data-dir"`
-	Controls      []string `yaml:"controls"`
-	TunnelListen  string   `yaml:"tunnel-listen"`
-	APISocket     string   `yaml:"api-socket"`
-	MTU           int      `yaml:"mtu"`
-	IngressRanges []string `yaml:"ingress-range"`
-	Libvirt       bool     `yaml:"libvirt"`
-	LibvirtSocket string   `yaml:"libvirt-socket"`
+	daemon.Config         `yaml:",inline"`
+	DataDirectory         string   `yaml:"data-dir"`
+	Controls              []string `yaml:"controls"`
+	TunnelListen          string   `yaml:"tunnel-listen"`
+	APISocket             string   `yaml:"api-socket"`
+	MTU                   int      `yaml:"mtu"`
+	IngressRanges         []string `yaml:"ingress-range"`
+	Libvirt               bool     `yaml:"libvirt"`
+	LibvirtSocket         string   `yaml:"libvirt-socket"`
+	AcceptsPersistentTAPs bool     `yaml:"accept-persistent-taps"`
 }
 
 // DefaultConfig returns the defaults of an agent that is embedded in its hypervisor, and so has no API socket.
@@ -51,6 +53,8 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&config.IngressRanges, "ingress-range", config.IngressRanges, "the control nodes' ingress `prefixes`, whose traffic the agent takes from QEMU's TAP devices")
 	flags.BoolVar(&config.Libvirt, "libvirt", config.Libvirt, "follow the libvirt domains whose UUID is the provider_id of a VM")
 	flags.StringVar(&config.LibvirtSocket, "libvirt-socket", config.LibvirtSocket, "`path` of the read-write socket of libvirtd or virtqemud")
+	flags.BoolVar(&config.AcceptsPersistentTAPs, "accept-persistent-taps", config.AcceptsPersistentTAPs,
+		"accept persistent TAP devices of QEMU and libvirt, which states that each is deleted before another VM gets one")
 }
 
 // validate checks all settings and returns the tunnel endpoint.
@@ -67,11 +71,22 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(!config.Libvirt || config.LibvirtSocket != "", "libvirt-socket", "", "the path of libvirt's socket")
+	config.requireIngressRanges(&validator)
+	return endpoint, validator.Err()
+}
+
+func (config *Config) requireIngressRanges(validator *daemon.Validator) {
 	validator.RequireElements(func(text string) bool {
 		prefix, _ := netip.ParsePrefix(text)
 		return prefix.Addr().Is4()
 	}, "ingress-range", config.IngressRanges, "an IPv4 prefix such as "+model.DefaultIngressRange)
-	return endpoint, validator.Err()
+}
+
+// NewLibvirtHook checks only the settings that the hook uses.
+func (config *Config) NewLibvirtHook() (libvirt.Hook, error) {
+	var validator daemon.Validator
+	config.requireIngressRanges(&validator)
+	return libvirt.Hook{IngressRanges: config.parseIngressRanges(), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs}, validator.Err()
 }
 
 // parseIngressRanges returns the zero Prefix for an invalid element.

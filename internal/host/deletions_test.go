@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,4 +70,30 @@ func TestDeletionIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	requireSuccess(t, agent.Delete(t.Context(), vm.ID))
 	requireSuccess(t, agent.Close())
 	requireDeletionReports(t, cluster.startAgent(&config), vm, 1)
+}
+
+// The hypervisor has destroyed its VM while the agent was down, and so does not attach it again.
+func TestDeletionAfterARestartNeedsTheStateFile(t *testing.T) {
+	cluster := newTestCluster(t)
+	config, vm, gateway := cluster.newConfig("a"), newTestVM(), cluster.startGateway("gateway-0", ingressAddress)
+	agent := cluster.startAgent(&config)
+	gateway.greet(agent)
+	attachVM(t, agent, vm, 1, newRecordingGuest())
+	gateway.waitForLocation(vm, 1, model.StateRunning, agent)
+	restartAgent := func(dataDirectory string) {
+		requireSuccess(t, agent.Close())
+		config.DataDirectory = dataDirectory
+		agent = cluster.startAgent(&config)
+		gateway.greet(agent)
+	}
+	dataDirectory := config.DataDirectory
+	restartAgent(t.TempDir())
+	if err := agent.Delete(t.Context(), vm.ID); !errors.Is(err, ErrNotFound) || !strings.Contains(err.Error(), "no record") {
+		t.Fatalf("the deletion with an empty disk returned %v, expected ErrNotFound for a missing record", err)
+	}
+	// The second agent reads the snapshot of the first.
+	restartAgent(dataDirectory)
+	restartAgent(dataDirectory)
+	requireSuccess(t, agent.Delete(t.Context(), vm.ID))
+	waitUntil(t, "the gateway knows the deletion", func() bool { return gateway.getLocation(vm.ID).State == model.StateDeleted })
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
-	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
@@ -27,7 +26,8 @@ import (
 func (agent *Agent) createFollowers(ctx context.Context, config Config) {
 	agent.followers = qemu.NewSet(ctx, qemu.Config{
 		Agent: followerAgent{agent, ctx}, DataDirectory: config.DataDirectory, IngressRanges: config.parseIngressRanges(), Logger: agent.logger,
-		WaitForDomain: func(uuid string) { agent.domains.WaitForDomain(uuid) },
+		AcceptsPersistentTAPs: config.AcceptsPersistentTAPs,
+		WaitForDomain:         func(uuid string) { agent.domains.WaitForDomain(uuid) },
 	})
 }
 
@@ -42,9 +42,6 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	agent.goroutines.Go(agent.domains.ProcessMessages)
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
-		if err := redirect.ProtectBridges(); err != nil {
-			agent.logger.Warn("a bridge may flood the session packets of a domain that arrives while the agent is down", "error", err)
-		}
 		agent.goroutines.Go(func() { agent.domains.Run(exited) })
 	}
 	return err

@@ -14,10 +14,6 @@ func (agent followerAgent) FindLocation(ctx context.Context, id model.VMID) (mod
 	return agent.findLocation(ctx, id)
 }
 
-func (agent followerAgent) AskDestination(ctx context.Context, destination model.Host, id model.VMID, epoch model.Epoch) (mayHaveGuest, hasAnswer bool) {
-	return agent.askDestination(ctx, destination, id, epoch, "")
-}
-
 func (agent followerAgent) RequestGrant(id model.VMID, runID []byte) {
 	agent.mutex.Lock()
 	owner, isRefused := agent.table.FindRefusingOwner(id)

@@ -211,6 +211,12 @@ func (gateway *testGateway) handleMessage(sender *mesh.Peer, message *ovgatev1.M
 		default:
 		}
 	}
+	if probe := message.GetLocationProbe(); probe != nil {
+		if known := gateway.getLocation(model.VMID(probe.VmId)); known.State != 0 {
+			ack := &ovgatev1.LocationAck{Location: wire.EncodeLocation(known)}
+			gateway.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: ack}})
+		}
+	}
 	update := message.GetLocationUpdate()
 	location, err := wire.DecodeLocation(update.GetLocation())
 	if err != nil || int32(update.Cause) == gateway.ignoredCause.Load() {

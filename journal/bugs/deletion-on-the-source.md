@@ -15,3 +15,5 @@
 **Cost.** Two mesh messages. If the destination's agent is down or older, the deletion of a paused VM takes 1 s more, and after an offer it needs `withdraw`.
 
 **Test.** `TestUnusualRuns/deletion_on_the_source` and `TestDeletionAfterTheDestinationHasLostItsFiles` in `test/qemu`; `TestOfferExpiresOnlyAfterItsDestinationOwnsTheVM` in `internal/host/hypervisor/qemu`. `hosts/deletion_after_lost_files.py` in `test/knownbugs` shows what remains.
+
+**Later.** The rule in [host-deletion.md](../host-deletion.md) replaced this entry's remaining case and its reproduction.

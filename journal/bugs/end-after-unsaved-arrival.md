@@ -15,3 +15,5 @@ The source tells the directory of a migration that no destination claims. The di
 **Cost.** Once such a guest has ended, a host that knows the domain's UUID can begin a run. It learns that only from the XML, and a former host could [request a grant](revoked-offer-needs-source.md) already. One store write for each such migration.
 
 **Tests.** `TestEndOfAnUnrecordedRun` and `TestStaleCopyLeavesAnUnseenGuestAlone` in `test/qemu`; `TestOnlyALaterStartFollowsAnUnclaimedMigration` in `internal/control/directory`. `hosts/stop_after_unseen_arrival.py` in `test/knownbugs` shows what remains.
+
+**Later.** The rule in [host-deletion.md](../host-deletion.md) replaced this entry's remaining case and its reproduction.

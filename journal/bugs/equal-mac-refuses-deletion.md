@@ -9,3 +9,5 @@
 **Not fixed.** Such a process states neither a tenant nor a VM ID. Without the search, the deletion ends a living VM whose destination has lost its files, which is worse than a refusal.
 
 **Test.** `hosts/deletion_refused_for_equal_mac.py` in `test/knownbugs`.
+
+**Later.** The rule in [host-deletion.md](../host-deletion.md) replaced this entry's remaining case and its reproduction.

@@ -9,3 +9,5 @@
 **Fix.** It reads the chain's rules, and adds the table, the chain and the rule if there is none.
 
 **Test.** `TestRestartRestoresTheBridgeRule` in `test/qemu`.
+
+**Later.** The rule in [tap-devices.md](../tap-devices.md) replaced this entry's remaining case and its reproduction.

@@ -15,3 +15,5 @@
 **Cost.** Two system calls for each batch toward a persistent device. The next VM on that device fails to start while the agent is frozen within a write.
 
 **Test.** `TestDeviceIsNotReusedDuringAWrite` in `test/qemu`.
+
+**Later.** The rule in [tap-devices.md](../tap-devices.md) replaced this entry's remaining case and its reproduction.

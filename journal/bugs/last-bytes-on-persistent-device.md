@@ -13,3 +13,5 @@
 **Cost.** One netlink request for each device when it is connected, and for each batch after the exit.
 
 **Test.** `TestLastBytesOnAPersistentDevice` in `test/qemu`.
+
+**Later.** The rule in [tap-devices.md](../tap-devices.md) replaced this entry's remaining case and its reproduction.

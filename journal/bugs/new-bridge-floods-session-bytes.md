@@ -18,3 +18,5 @@
 **Cost.** One comparison for each frame that the host's bridges forward.
 
 **Test.** `TestNewBridgeFloodsNoSessionFrame` in `test/qemu`. `hosts/new_bridge_floods_session_bytes.py` in `test/knownbugs` shows what remains.
+
+**Later.** The rule in [tap-devices.md](../tap-devices.md) replaced this entry's remaining case and its reproduction.

@@ -52,6 +52,8 @@ func TestDebianPackage(t *testing.T) {
 	t.Parallel()
 	root := extractPackage(t)
 	findFile(t, root, "usr/share/ovgate/monitoring/alerts.yaml")
+	// libvirt ignores a hook that is not executable.
+	requireSuccess(t, exec.Command(findFile(t, root, "etc/libvirt/hooks/qemu.d/ovgate"), "web-1", "prepare", "begin", "-"))
 	findFile(t, root, "usr/share/doc/ovgate/deploy.md")
 	findFile(t, root, "usr/share/doc/ovgate/CHANGELOG.md")
 	checkInstalledPrograms(t, filepath.Join(root, "usr", "bin"), oldVersion)
@@ -71,6 +73,7 @@ func TestArchives(t *testing.T) {
 	}
 	findFile(t, output, "ovgate_0.0.0+abc1234+dirty_*.deb")
 	findFile(t, output, "*_linux_*/systemd/ovgate-gateway@.service")
+	findFile(t, output, "*_linux_*/libvirt/qemu-hook")
 	requireSuccess(t, exec.Command(findFile(t, output, "*_linux_*/ovgated"), "--version"))
 	darwin, err := macho.Open(findFile(t, output, "*_darwin_arm64/ovgate"))
 	requireNoError(t, err)

@@ -1,19 +1,24 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	hostagent "github.com/ovgate/ovgate/internal/host"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// TestBridgedAPIPort uses the neighbor as a guest whose port is on a bridge that the agent protects for libvirt.
+// TestBridgedAPIPort uses the neighbor as a guest whose port is on a bridge of libvirt's.
 func TestBridgedAPIPort(t *testing.T) {
 	t.Parallel()
 	s := startCore(t)
@@ -36,45 +41,106 @@ func TestBridgedAPIPort(t *testing.T) {
 	requireRefusal(t, s.newOvgateCommand("connect", "web-1", "7"), "refused the connection to port 7")
 }
 
-// TestNewBridgeFloodsNoSessionFrame uses the neighbor as a guest without filters, on a bridge that no agent has seen.
-func TestNewBridgeFloodsNoSessionFrame(t *testing.T) {
+// TestAPIRefusesAnUnidentifiableDescriptor runs an agent without CAP_NET_ADMIN, which could not notice a second VM on the device.
+func TestAPIRefusesAnUnidentifiableDescriptor(t *testing.T) {
 	t.Parallel()
-	s := startCore(t)
+	s := startSite(t)
 	h := s.hosts[0]
-	h.startAndKillLibvirtAgent(t)
-	s.runScript(t, h.namespace, `ip link add br1 up type bridge
-		for port in neighbor vxlan0; do ip link set $port master br1; done
-		nft "table netdev flood { chain to_peer { type filter hook egress device vxlan0 priority 0;
-			ether daddr 02:6f:76:67:01:01 counter; ether daddr 02:6f:76:67:00:02 counter; }; }"`)
-	var rules string
+	killProcess(t, h.agentPID)
+	s.startDaemon(t, h.namespace, h.name, append([]string{"setpriv", "--bounding-set=-all"}, h.listAgentArguments()...)...)
+	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+	vm := hostagent.VM{ID: model.NewVMID(), VNI: 5001, Address: netip.MustParseAddr(guestAddress)}
+	_, err := hostagent.NewClient(h.getPath(".sock")).Attach(t.Context(), vm, 0, hostagent.TAPPort{File: h.openDevice(t, "port0")})
+	if !errors.Is(err, hostagent.ErrInvalid) || !strings.Contains(err.Error(), "expected CAP_NET_ADMIN") {
+		t.Errorf("the attachment returned %v, expected a refusal that names CAP_NET_ADMIN", err)
+	}
+}
+
+// countRouterPackets makes the guest's router count the packets for the ingress range.
+func (s *site) countRouterPackets(t *testing.T) {
+	s.runScript(t, s.neighbor, `nft "table netdev leaks { chain from_guest { type filter hook ingress device eth0 priority 0; ip daddr $1 counter; }; }"`, model.DefaultIngressRange)
+}
+
+// requireNoLeak makes the guest send to the ingress range through its default route, and to an unknown MAC address, which a bridge floods.
+// The guest's other traffic has to pass, since the command arrives over the bridge.
+func (s *site) requireNoLeak(t *testing.T) {
+	t.Helper()
+	requireSuccess(t, s.newNeighborSSHCommand(`ip route add 198.19.255.254 dev eth0 && arp -s 198.19.255.254 02:00:00:00:00:77 &&
+		! ping -c 1 -W 1 198.19.255.254 && ! ping -c 1 -W 1 198.19.255.253 && ip route del 198.19.255.254`))
+	if rules := s.runScript(t, s.neighbor, `nft list ruleset`); !strings.Contains(rules, "packets 0 ") {
+		t.Errorf("the guest's router has received packets for the ingress range:\n%s", rules)
+	}
+}
+
+// TestDeviceWithoutFiltersLeaksNothing checks promise P2 while no agent can repair the filters.
+func TestDeviceWithoutFiltersLeaksNothing(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	s.countRouterPackets(t)
+	removeFilters := func(t *testing.T, m *machine) {
+		killProcess(t, m.host.agentPID)
+		s.runScript(t, m.host.namespace, `tc qdisc delete dev $1 clsact`, m.tap)
+	}
+	requireIsolation := func(t *testing.T) {
+		s.requireNoLeak(t)
+		s.guest.host.startAgent(t)
+		s.session.waitForEcho(t, time.Now())
+	}
+	runSteps(t, []step{
+		{"attached", func(t *testing.T) {
+			removeFilters(t, s.guest)
+			requireIsolation(t)
+		}},
+		{"reloaded firewall", func(t *testing.T) {
+			s.runScript(t, s.guest.host.namespace, `nft flush ruleset`)
+			s.guest.host.waitForDropRules(t, model.DefaultIngressRange)
+			removeFilters(t, s.guest)
+			requireIsolation(t)
+		}},
+		{"prepared", func(t *testing.T) {
+			source, destination := s.guest, s.guest.prepareMigration(t, faultNone)
+			removeFilters(t, destination)
+			source.startBlackout(t, destination)
+			source.switchOver(t, "completed")
+			s.guest = destination
+			requireIsolation(t)
+		}},
+	})
+}
+
+var dropRulePattern = regexp.MustCompile(`ip daddr (\S+) drop`)
+
+// waitForDropRules waits until the chains of all devices together have exactly the expected rules.
+func (h *host) waitForDropRules(t *testing.T, expected ...string) {
+	t.Helper()
 	harness.WaitUntil(t, waitTimeout, func() error {
-		s.runScript(t, s.neighbor, `for suffix in 01:01 00:02; do
-			ip neighbor replace 10.1.0.77 lladdr 02:6f:76:67:$suffix dev eth0; bash -c 'echo payload >/dev/udp/10.1.0.77/9'; done`)
-		if rules = s.runScript(t, h.namespace, `nft list table netdev flood`); strings.Contains(rules, "00:02 counter packets 0 ") {
-			return fmt.Errorf("expected the bridge to flood a frame for another address:\n%s", rules)
+		var prefixes []string
+		for _, match := range dropRulePattern.FindAllStringSubmatch(h.site.runScript(t, h.namespace, `nft list ruleset netdev`), -1) {
+			prefixes = append(prefixes, match[1])
+		}
+		if !slices.Equal(prefixes, expected) {
+			return fmt.Errorf("the chains of %s drop %v, expected %v", h.name, prefixes, expected)
 		}
 		return nil
 	})
-	if !strings.Contains(rules, "01:01 counter packets 0 ") {
-		t.Errorf("the bridge has flooded a frame for the agent:\n%s", rules)
-	}
 }
 
-func TestRestartRestoresTheBridgeRule(t *testing.T) {
+// TestHookUsesTheAgentsRanges also checks that the chains of deleted devices do not accumulate. It needs no agent and no booted guest.
+func TestHookUsesTheAgentsRanges(t *testing.T) {
 	t.Parallel()
-	s := startCore(t)
-	h := s.hosts[0]
-	for _, script := range []string{"nft flush ruleset", "true", "nft flush table bridge ovgate", "nft 'flush table bridge ovgate; delete chain bridge ovgate forward'"} {
-		s.runScript(t, h.namespace, script)
-		h.startAndKillLibvirtAgent(t)
-		if rules := s.runScript(t, h.namespace, `nft list table bridge ovgate`); strings.Count(rules, "ether daddr 02:6f:76:67:01:01 drop") != 1 {
-			t.Errorf("expected one rule after %q and a restart:\n%s", script, rules)
-		}
+	v := startHypervisor(t, startCore(t).hosts[0])
+	v.waitForLibvirt(t)
+	v.defineDomain(t)
+	v.writeHookConfig(t, "ingress-range: [198.19.240.0]")
+	requireRefusal(t, v.newVirshCommand("start", domainName, "--paused"), "expected an IPv4 prefix")
+	v.writeHookConfig(t, "ingress-range: [198.18.0.0/24, 198.18.8.0/21]")
+	for range 2 {
+		v.runVirsh(t, "start", domainName, "--paused")
+		v.waitForDropRules(t, "198.18.0.0/24", "198.18.8.0/21")
+		v.runVirsh(t, "destroy", domainName)
 	}
 }
 
-func (h *host) startAndKillLibvirtAgent(t *testing.T) {
-	pid := h.site.startDaemon(t, h.namespace, h.name, append(append(listRestrictionArguments(t), h.listAgentArguments()...), "--libvirt", "--libvirt-socket", h.getPath("-absent"))...)
-	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
-	killProcess(t, pid)
+func (v *hypervisor) writeHookConfig(t *testing.T, content string) {
+	requireNoError(t, os.WriteFile(v.getPath("-libvirt/host.yaml"), []byte(content), 0o600))
 }

@@ -1,8 +1,8 @@
 package qemu
 
 import (
+	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -33,11 +33,12 @@ func (s *scenario) testDeletionOnTheSource(t *testing.T) {
 	requireRefusedDeletion()
 	killProcess(t, destination.host.agentPID)
 	requireRefusedDeletion()
-	destination.host.startAgent(t)
 	killProcess(t, h.agentPID)
 	requireNoError(t, os.RemoveAll(h.getPath("/qemu")))
 	h.startAgent(t)
-	requireRefusedDeletion()
+	requireRefusal(t, h.newAgentCommand("delete", s.vmID), "no record of it")
+	destination.host.startAgent(t)
+	requireRefusal(t, h.newAgentCommand("delete", s.vmID), "no record of it")
 	destination.execute(t, "cont", "")
 	s.guest = destination
 	s.requireOwner(t, destination.host)
@@ -63,26 +64,62 @@ func TestDeletionBeforeTheStopEvent(t *testing.T) {
 
 func TestDeletionAfterAnUnusedOffer(t *testing.T) {
 	t.Parallel()
-	for name, hasAgent := range map[string]bool{"destination answers": true, "destination is down": false} {
+	for name, withdrawsBeforeExit := range map[string]bool{"withdrawal before the exit": true, "withdrawal after the exit": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startScenario(t)
 			h, other := s.guest.host, s.getOtherHost(s.guest.host)
+			// This process waits for another guest with the same MAC address.
+			other.startMachine(t, true)
 			requireSuccess(t, h.newAgentCommand("offer", s.vmID, "--to", other.name+"="+other.address+":6081"))
 			s.session.waitForEcho(t, time.Now())
 			s.guest.execute(t, "stop", "")
 			h.waitForRole(t, "paused")
+			withdrawOffer := func() {
+				requireRefusal(t, h.newAgentCommand("delete", s.vmID), "ovgated host withdraw")
+				for range 2 {
+					requireSuccess(t, h.newAgentCommand("withdraw", s.vmID))
+				}
+			}
+			if withdrawsBeforeExit {
+				withdrawOffer()
+			}
 			killProcess(t, s.guest.pid)
 			h.waitForRole(t, "forwarding")
-			if !hasAgent {
-				killProcess(t, other.agentPID)
-				requireRefusal(t, h.newAgentCommand("delete", s.vmID), "ovgated host withdraw")
-				requireSuccess(t, h.newAgentCommand("withdraw", s.vmID))
+			if !withdrawsBeforeExit {
+				withdrawOffer()
+				h.restartAgent(t)
 			}
 			requireSuccess(t, h.newAgentCommand("delete", s.vmID))
 			harness.WaitUntil(t, waitTimeout, s.session.checkVMGone)
 		})
 	}
+}
+
+// TestDeletionNeedsTheRecord restarts the agent after QEMU's exit. It needs no booted guest.
+func TestDeletionNeedsTheRecord(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	h := s.hosts[0]
+	guest := h.startMachine(t, false, "-S")
+	s.importVM(t, h)
+	requireSuccess(t, h.newAgentCommand(guest.listAttachArguments(s.vmID)...))
+	killProcess(t, guest.pid)
+	h.waitForListing(t, "unknown")
+	requireNoError(t, os.Rename(h.getPath("/qemu"), h.getPath("/lost")))
+	h.restartAgent(t)
+	requireRefusal(t, h.newAgentCommand("delete", s.vmID), "use 'ovgate vm delete'")
+	requireNoError(t, os.Rename(h.getPath("/lost"), h.getPath("/qemu")))
+	h.restartAgent(t)
+	for range 2 {
+		requireSuccess(t, h.newAgentCommand("delete", s.vmID))
+	}
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if listing := s.runOvgate(t, "vm", "list"); strings.Contains(listing, "web-1") {
+			return fmt.Errorf("the deleted VM is listed:\n%s", listing)
+		}
+		return nil
+	})
 }
 
 // TestDeletionAfterTheDestinationHasLostItsFiles needs no booted guest.
@@ -94,20 +131,10 @@ func TestDeletionAfterTheDestinationHasLostItsFiles(t *testing.T) {
 	s.importVM(t, h)
 	requireSuccess(t, h.newAgentCommand(source.listAttachArguments(s.vmID)...))
 	destination := source.prepareMigration(t, faultNone, "-S")
-	killProcess(t, other.agentPID)
 	requireNoError(t, os.RemoveAll(other.getPath("/qemu")))
-	other.startAgent(t)
-	// The source also refuses, with another message, until the new agent answers.
-	harness.WaitUntil(t, waitTimeout, func() error {
-		_, err := harness.Run(h.newAgentCommand("delete", s.vmID))
-		if err == nil {
-			t.Fatal("the deletion has succeeded, expected a refusal")
-		}
-		if strings.Contains(err.Error(), "end the QEMU process there") {
-			return nil
-		}
-		return err
-	})
+	other.restartAgent(t)
+	requireRefusal(t, h.newAgentCommand("delete", s.vmID), "ovgated host withdraw")
 	killProcess(t, destination.pid)
-	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("delete", s.vmID) })
+	requireSuccess(t, h.newAgentCommand("withdraw", s.vmID))
+	requireSuccess(t, h.newAgentCommand("delete", s.vmID))
 }

@@ -16,11 +16,14 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// TestReusedDevice checks promise P2 for a TAP device that passes from the guest to another holder.
+const virtioHeaderSize = 10
+
+// TestReusedDevice checks promise P2 for a TAP device that passes from the guest to another holder, against the statement of the agent's flag.
 func TestReusedDevice(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
 	h := s.guest.host
+	h.restartAgent(t, "--accept-persistent-taps")
 	s.configureRepluggedInterfaces(t)
 	testRestart := func(t *testing.T) {
 		killProcess(t, h.agentPID)
@@ -73,7 +76,7 @@ func (h *host) openDevice(t *testing.T, name string) (device *os.File) {
 	defer namespaceFile.Close()
 	request, err := unix.NewIfreq(name)
 	requireNoError(t, err)
-	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	descriptor, result := 0, make(chan error)
 	go func() {
 		// The thread ends with the goroutine, because it stays locked.
@@ -93,7 +96,7 @@ func (h *host) openDevice(t *testing.T, name string) (device *os.File) {
 }
 
 // requireNoAgentFrame dials the VM, checks that device gets nothing from the agent, and closes it.
-func (s *scenario) requireNoAgentFrame(t *testing.T, device *os.File) {
+func (s *site) requireNoAgentFrame(t *testing.T, device *os.File) {
 	t.Helper()
 	defer device.Close()
 	dial := s.newOvgateCommand("connect", "web-1", "22")
@@ -106,7 +109,7 @@ func (s *scenario) requireNoAgentFrame(t *testing.T, device *os.File) {
 			return
 		}
 		requireNoError(t, err)
-		if bytes.Equal(frame[6:12], tap.RedirectMAC[:]) {
+		if bytes.Equal(frame[virtioHeaderSize:][6:12], tap.RouterMAC[:]) {
 			t.Fatalf("the next holder of the device got the agent's frame %x", frame[:size])
 		}
 	}
@@ -114,13 +117,14 @@ func (s *scenario) requireNoAgentFrame(t *testing.T, device *os.File) {
 
 // requireRepluggedInterface gives the guest a persistent device with the attached name, and checks that the session continues.
 func (s *scenario) requireRepluggedInterface(t *testing.T) {
+	s.runScript(t, s.guest.host.namespace, `ip link show $1 || ip tuntap add $1 mode tap`, s.guest.tap)
 	s.replugInterface(t)
 	s.session.waitForEcho(t, time.Now())
 }
 
 func (s *scenario) replugInterface(t *testing.T) {
-	s.runScript(t, s.guest.host.namespace, `ip link show $1 || ip tuntap add $1 mode tap; ip link set $1 up master br0`, s.guest.tap)
 	s.guest.execute(t, "netdev_add", `"type": "tap", "id": "net0", "script": "no", "downscript": "no", "ifname": "`+s.guest.tap+`"`)
+	s.runScript(t, s.guest.host.namespace, `ip link set $1 up master br0`, s.guest.tap)
 	s.guest.execute(t, "device_add", `"driver": "virtio-net-pci", "id": "nic0", "netdev": "net0", "romfile": "", "mac": "`+guestMAC+`"`)
 }
 
@@ -137,8 +141,7 @@ func TestReusedDeviceWithOnlyNetworkCapabilities(t *testing.T) {
 	killProcess(t, h.agentPID)
 	startAgent()
 	s.session.waitForEcho(t, time.Now())
-	// The first device is transient, and the others are persistent.
-	for _, restartsAgent := range []bool{true, true, false} {
+	for _, restartsAgent := range []bool{true, false} {
 		if restartsAgent {
 			killProcess(t, h.agentPID)
 		}

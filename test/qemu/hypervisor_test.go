@@ -45,7 +45,8 @@ func startHypervisor(t *testing.T, h *host) *hypervisor {
 	requireNoError(t, os.Mkdir(h.getPath("-libvirt"), 0o700))
 	v := &hypervisor{host: h}
 	v.initPID = v.startProcess(t, "unshare", "--pid", "--fork", "--kill-child", "sh", "-c", printOuterPID, h.name+"-init",
-		"unshare", "--uts", "--mount-proc", "sh", "-c", hypervisorScript, "sh", h.name, domainUUID[:35]+h.name[len(h.name)-1:], h.getPath("-libvirt"))
+		"unshare", "--uts", "--mount-proc", "sh", "-c", hypervisorScript, "sh", h.name, domainUUID[:35]+h.name[len(h.name)-1:], h.getPath("-libvirt"),
+		filepath.Join(harness.GetRepositoryRoot(t), "deploy/libvirt/qemu-hook"), harness.GetBinary(t, "ovgated"))
 	v.waitForLog(t, "-init.log", "ready", 1)
 	// A VXLAN device holds its UDP port on every address, as the Geneve device of OVN does.
 	h.site.runScript(t, h.namespace, `ip link add occupant up type vxlan external dstport 6081`)
@@ -108,11 +109,15 @@ func formatInterface(bridge, mac string) string {
 }
 
 func (v *hypervisor) defineDomain(t *testing.T) {
+	v.defineDomainWithInterface(t, formatInterface("br0", guestMAC))
+}
+
+func (v *hypervisor) defineDomainWithInterface(t *testing.T, interfaceXML string) {
 	image := v.site.image
 	// libvirt would give QEMU every processor, whatever the affinity of the test.
 	_, affinity, _ := strings.Cut(string(readFile(t, "/proc/self/status")), "Cpus_allowed_list:")
 	replacer := strings.NewReplacer("$CPUS", strings.Fields(affinity)[0],
-		"$UUID", domainUUID, "$KERNEL", image.kernel, "$INITRAMFS", image.initramfs, "$INTERFACE", formatInterface("br0", guestMAC))
+		"$UUID", domainUUID, "$KERNEL", image.kernel, "$INITRAMFS", image.initramfs, "$INTERFACE", interfaceXML)
 	v.runVirsh(t, "define", v.writeXML(t, replacer.Replace(domainTemplate)))
 }
 

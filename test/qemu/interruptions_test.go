@@ -48,7 +48,7 @@ func (s *libvirtScenario) testBackupBeforeFirstReport(t *testing.T) {
 	s.waitForOffer(t)
 	killProcess(t, s.current.agentPID)
 	s.restoreStore(t, "unreported.backup")
-	s.other.waitForListing(t, "running")
+	s.other.waitForListing(t, "unknown")
 	// The host reports its domains at the first of the two rounds that make a finding.
 	s.waitForDisownedVM(t)
 	s.current.startAgent(t)

@@ -13,7 +13,7 @@ func TestReplacedIngressRange(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
 	h := s.guest.host
-	s.runScript(t, s.neighbor, `nft "table netdev leaks { chain from_guest { type filter hook ingress device eth0 priority 0; ip daddr 198.19.240.0/20 counter; }; }"`)
+	s.countRouterPackets(t)
 	restartAgent := func(t *testing.T) {
 		h.agentPID = s.startDaemon(t, h.namespace, h.name, slices.Concat(listRestrictionArguments(t), h.listAgentArguments(), []string{"--ingress-range", "198.19.224.0/20"})...)
 		s.session.waitForEcho(t, time.Now())

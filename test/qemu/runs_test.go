@@ -3,7 +3,6 @@ package qemu
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -45,19 +44,14 @@ func TestLibvirtRuns(t *testing.T) {
 	})
 }
 
-// testArrivalWithoutAgent checks promise P2 on a bridge whose guest has no filters.
+// testArrivalWithoutAgent checks promise P2 on a host that has nothing from an agent, as after its boot.
 func (s *libvirtScenario) testArrivalWithoutAgent(t *testing.T) {
 	s.waitForOffer(t)
 	killProcess(t, s.other.agentPID)
+	s.runScript(t, s.other.namespace, `nft flush ruleset`)
+	s.countRouterPackets(t)
 	s.migrateDomain(t, "--live")
-	for mac, expectsFlood := range map[string]bool{"02:6f:76:67:01:01": false, "02:6f:76:67:00:02": true} {
-		s.runScript(t, s.current.namespace, `nft flush ruleset
-			nft "table netdev flood { chain to_peer { type filter hook egress device vxlan0 priority 0; ether daddr $1 counter; }; }"`, mac)
-		requireSuccess(t, s.newNeighborSSHCommand("arp -s 10.1.0.77 "+mac+" && ! ping -c 1 -W 1 10.1.0.77"))
-		if rules := s.runScript(t, s.current.namespace, `nft list ruleset`); strings.Contains(rules, "packets 0 ") == expectsFlood {
-			t.Errorf("expected the bridge to flood the frame for %s: %t; found:\n%s", mac, expectsFlood, rules)
-		}
-	}
+	s.requireNoLeak(t)
 	s.migrateDomain(t, "--live")
 	s.other.startAgent(t)
 	s.waitForOffer(t)

@@ -59,6 +59,8 @@ type host struct {
 	site          *site
 	name, address string
 	agentPID      int
+	// agentFlags are additional flags of the next agent.
+	agentFlags []string
 }
 
 func (s *site) createNamespace() namespace {
@@ -228,8 +230,8 @@ func (h *host) waitForListing(t *testing.T, expectedState string) {
 func (h *host) getPath(suffix string) string { return filepath.Join(h.site.directory, h.name+suffix) }
 
 func (h *host) listAgentArguments() []string {
-	return []string{harness.GetBinary(h.site.owner, "ovgated"), "host", "--credentials", "cluster/nodes/" + h.name,
-		"--controls", controls, "--tunnel-listen", h.address, "--data-dir", h.getPath(""), "--api-socket", h.getPath(".sock")}
+	return append([]string{harness.GetBinary(h.site.owner, "ovgated"), "host", "--credentials", "cluster/nodes/" + h.name,
+		"--controls", controls, "--tunnel-listen", h.address, "--data-dir", h.getPath(""), "--api-socket", h.getPath(".sock")}, h.agentFlags...)
 }
 
 // listRestrictionArguments returns a command prefix that leaves only the capabilities of the agent's packaged unit.
@@ -242,6 +244,12 @@ func listRestrictionArguments(t *testing.T) []string {
 func (h *host) startAgent(t *testing.T) {
 	h.agentPID = h.site.startDaemon(t, h.namespace, h.name, slices.Concat(listRestrictionArguments(t), h.listAgentArguments())...)
 	waitForSuccess(t, func() *exec.Cmd { return h.newAgentCommand("status") })
+}
+
+func (h *host) restartAgent(t *testing.T, flags ...string) {
+	killProcess(t, h.agentPID)
+	h.agentFlags = flags
+	h.startAgent(t)
 }
 
 // startCommand returns a channel that receives the result of command.

@@ -30,6 +30,8 @@ func TestEndOfAnUnrecordedRun(t *testing.T) {
 			s.current.runVirsh(t, "destroy", domainName)
 			s.other.waitForDeparture(t, s.vmID)
 			s.current.startAgent(t)
+			// libvirt describes a leftover definition in the same way, so nothing shows a stop.
+			s.other.waitForListing(t, "unknown")
 			s.current.runVirsh(t, "start", domainName)
 			s.waitForState(t, "running")
 		}},

@@ -31,6 +31,8 @@ const (
 	State_STATE_DELETED     State = 3
 	// Only in a listing of VMs. A stopped VM has no location.
 	State_STATE_STOPPED State = 4
+	// Only in a listing of VMs. The recorded host denies having the VM, which may have stopped or moved.
+	State_STATE_UNKNOWN State = 5
 )
 
 // Enum value maps for State.
@@ -41,6 +43,7 @@ var (
 		2: "STATE_RUNNING",
 		3: "STATE_DELETED",
 		4: "STATE_STOPPED",
+		5: "STATE_UNKNOWN",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -48,6 +51,7 @@ var (
 		"STATE_RUNNING":     2,
 		"STATE_DELETED":     3,
 		"STATE_STOPPED":     4,
+		"STATE_UNKNOWN":     5,
 	}
 )
 
@@ -1092,13 +1096,14 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12-\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*i\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*|\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x11\n" +
 	"\rSTATE_DELETED\x10\x03\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x04*O\n" +
+	"\rSTATE_STOPPED\x10\x04\x12\x11\n" +
+	"\rSTATE_UNKNOWN\x10\x05*O\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_CONTROL\x10\x01\x12\x10\n" +

@@ -1474,6 +1474,8 @@ type VMConnections struct {
 	Placement *Signed `protobuf:"bytes,10,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The Grants with which the VM has arrived, if the directory may lack them. Replaces the earlier value, if present.
 	ArrivalGrants []*Signed `protobuf:"bytes,15,rep,name=arrival_grants,json=arrivalGrants,proto3" json:"arrival_grants,omitempty"`
+	// HostService has connected the VM, so its hypervisor may delete it after the agent's restart.
+	HasApiPort    bool `protobuf:"varint,40,opt,name=has_api_port,json=hasApiPort,proto3" json:"has_api_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1536,13 @@ func (x *VMConnections) GetArrivalGrants() []*Signed {
 		return x.ArrivalGrants
 	}
 	return nil
+}
+
+func (x *VMConnections) GetHasApiPort() bool {
+	if x != nil {
+		return x.HasApiPort
+	}
+	return false
 }
 
 var File_ovgate_v1_host_proto protoreflect.FileDescriptor
@@ -1632,13 +1641,15 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +
 	"\x0fHostStateRecord\x127\n" +
 	"\bgateways\x18\x01 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12*\n" +
-	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"\xb1\x01\n" +
+	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"\xd3\x01\n" +
 	"\rVMConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12/\n" +
 	"\tplacement\x18\n" +
 	" \x01(\v2\x11.ovgate.v1.SignedR\tplacement\x128\n" +
-	"\x0earrival_grants\x18\x0f \x03(\v2\x11.ovgate.v1.SignedR\rarrivalGrants2\xbf\x05\n" +
+	"\x0earrival_grants\x18\x0f \x03(\v2\x11.ovgate.v1.SignedR\rarrivalGrants\x12 \n" +
+	"\fhas_api_port\x18( \x01(\bR\n" +
+	"hasApiPort2\xbf\x05\n" +
 	"\vHostService\x12=\n" +
 	"\x06Attach\x12\x18.ovgate.v1.AttachRequest\x1a\x19.ovgate.v1.AttachResponse\x12:\n" +
 	"\x05Offer\x12\x17.ovgate.v1.OfferRequest\x1a\x18.ovgate.v1.OfferResponse\x12@\n" +

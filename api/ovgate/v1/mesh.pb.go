@@ -1607,10 +1607,8 @@ type GuestQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// The last epoch that the source knows to have used or reserved.
-	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The guest's MAC address, with which a destination that has lost its files finds the process. It may be absent.
-	Mac           string `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,13 +1662,6 @@ func (x *GuestQuery) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
-}
-
-func (x *GuestQuery) GetMac() string {
-	if x != nil {
-		return x.Mac
-	}
-	return ""
 }
 
 // GuestReply answers the GuestQuery with the same nonce.
@@ -2164,13 +2155,12 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\"@\n" +
 	"\vFallbackAck\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"_\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"S\n" +
 	"\n" +
 	"GuestQuery\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x10\n" +
-	"\x03mac\x18\x04 \x01(\tR\x03mac\"H\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonceJ\x04\b\x04\x10\x05\"H\n" +
 	"\n" +
 	"GuestReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +

@@ -464,8 +464,10 @@ type QEMURecord struct {
 	Domain *DomainRecord `protobuf:"bytes,9,opt,name=domain,proto3" json:"domain,omitempty"`
 	// The device that process.tap named at the last command. Only an agent that may not read the descriptors of the process uses it.
 	AttachedInterface *GuestInterface `protobuf:"bytes,10,opt,name=attached_interface,json=attachedInterface,proto3" json:"attached_interface,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The agent that attached the process refused persistent TAP devices. Any other process keeps those until it exits.
+	RequiresTransientDevices bool `protobuf:"varint,40,opt,name=requires_transient_devices,json=requiresTransientDevices,proto3" json:"requires_transient_devices,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *QEMURecord) Reset() {
@@ -566,6 +568,13 @@ func (x *QEMURecord) GetAttachedInterface() *GuestInterface {
 		return x.AttachedInterface
 	}
 	return nil
+}
+
+func (x *QEMURecord) GetRequiresTransientDevices() bool {
+	if x != nil {
+		return x.RequiresTransientDevices
+	}
+	return false
 }
 
 // DomainRecord describes the libvirt domain of a QEMU process.
@@ -687,10 +696,8 @@ func (x *DomainRecord) GetMigrated() bool {
 type GuestInterface struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the TAP device, which unlike its name is not reused.
-	DeviceIndex int32  `protobuf:"varint,1,opt,name=device_index,json=deviceIndex,proto3" json:"device_index,omitempty"`
-	Mac         []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
-	// A number that grows whenever a process opens the device, or 0 if it is not known.
-	OpeningCount  uint32 `protobuf:"varint,3,opt,name=opening_count,json=openingCount,proto3" json:"opening_count,omitempty"`
+	DeviceIndex   int32  `protobuf:"varint,1,opt,name=device_index,json=deviceIndex,proto3" json:"device_index,omitempty"`
+	Mac           []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,13 +744,6 @@ func (x *GuestInterface) GetMac() []byte {
 		return x.Mac
 	}
 	return nil
-}
-
-func (x *GuestInterface) GetOpeningCount() uint32 {
-	if x != nil {
-		return x.OpeningCount
-	}
-	return 0
 }
 
 // DomainOffer is what a VM's owner keeps in the live metadata of its libvirt domain, which a migration carries along.
@@ -886,7 +886,7 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x13PrepareQEMUResponse\"*\n" +
 	"\x13WithdrawQEMURequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WithdrawQEMUResponse\"\xbe\x03\n" +
+	"\x14WithdrawQEMUResponse\"\xfc\x03\n" +
 	"\n" +
 	"QEMURecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -899,7 +899,8 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0ereserved_epoch\x18\b \x01(\x04R\rreservedEpoch\x12/\n" +
 	"\x06domain\x18\t \x01(\v2\x17.ovgate.v1.DomainRecordR\x06domain\x12H\n" +
 	"\x12attached_interface\x18\n" +
-	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\"\xe1\x02\n" +
+	" \x01(\v2\x19.ovgate.v1.GuestInterfaceR\x11attachedInterface\x12<\n" +
+	"\x1arequires_transient_devices\x18( \x01(\bR\x18requiresTransientDevices\"\xe1\x02\n" +
 	"\fDomainRecord\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\x12\x1c\n" +
@@ -912,11 +913,10 @@ const file_ovgate_v1_qemu_proto_rawDesc = "" +
 	"\x0frestored_paused\x18\x06 \x01(\bR\x0erestoredPaused\x12$\n" +
 	"\x0espare_key_seed\x18\a \x01(\fR\fspareKeySeed\x12.\n" +
 	"\x13spare_grant_revoked\x18\b \x01(\bR\x11spareGrantRevoked\x12\x1a\n" +
-	"\bmigrated\x18\t \x01(\bR\bmigrated\"j\n" +
+	"\bmigrated\x18\t \x01(\bR\bmigrated\"K\n" +
 	"\x0eGuestInterface\x12!\n" +
 	"\fdevice_index\x18\x01 \x01(\x05R\vdeviceIndex\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03mac\x12#\n" +
-	"\ropening_count\x18\x03 \x01(\rR\fopeningCount\"\xbe\x02\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03macJ\x04\b\x03\x10\x04\"\xbe\x02\n" +
 	"\vDomainOffer\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.ovgate.v1.TransferR\btransfer\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\x12\x19\n" +

@@ -84,6 +84,9 @@ func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequ
 			}
 			described := state.DescribeVM(vm)
 			described.Disowned, described.UnplacedHost = isDisowned, unplacedHost
+			if isDisowned {
+				described.State = ovgatev1.State_STATE_UNKNOWN
+			}
 			response.Vms = append(response.Vms, described)
 		}
 	})

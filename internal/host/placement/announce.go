@@ -58,7 +58,6 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	record.refusedEpoch = 0
 	record.isStop = false
 	record.isOutcomeOpen = false
-	record.isDestinationExcluded = false
 	record.foreignLocation = model.Location{}
 	record.isAccepted = false
 	record.hasDirectoryAnswer = false

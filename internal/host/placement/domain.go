@@ -49,11 +49,6 @@ func (table *Table) ApplySpareGrant(now time.Time, spare model.Grant) (isApplied
 	return true
 }
 
-// ExcludeDestination records that the destination of the VM's pause has no copy of the guest, which allows Delete after the exit of its process.
-func (table *Table) ExcludeDestination(id model.VMID) {
-	table.getRecord(id).isDestinationExcluded = true
-}
-
 // RaiseEpoch states that the running VM is at epoch. Unlike after Attach, a node that has missed the VM's arrival accepts that.
 func (table *Table) RaiseEpoch(now time.Time, id model.VMID, epoch model.Epoch) {
 	if record := table.getRecord(id); record.role == RoleRunning && epoch > record.location.Epoch {

@@ -84,8 +84,6 @@ type record struct {
 	isUnconfirmed bool
 	// isOutcomeOpen marks a RoleForwarding that only an answer or a process's exit has caused. The hypervisor may still end the migration here.
 	isOutcomeOpen bool
-	// isDestinationExcluded is set once the destination of location is known not to have the guest.
-	isDestinationExcluded bool
 	// isStop marks a deletion that leaves the VM's record in the directory.
 	isStop bool
 	// isAccepted is set once a gateway or the directory has accepted location.
@@ -423,14 +421,14 @@ func (table *Table) Detach(now time.Time, id model.VMID, epoch model.Epoch) {
 // restarts. Only known, the newest location that the gateways and the directory have, then tells the owner.
 func (table *Table) Delete(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
 	// The source's process also exits after a migration that the destination has not announced yet.
-	if record := table.getRecord(id); record.role == RoleForwarding && record.preparedEpoch == 0 && !record.isDestinationExcluded {
+	if record := table.getRecord(id); record.role == RoleForwarding && record.preparedEpoch == 0 {
 		return newDeletionRefusal(record.location)
 	}
-	return table.endRun(now, id, expectedEpoch, known)
+	return table.EndRun(now, id, expectedEpoch, known)
 }
 
-// endRun is Delete for a caller that knows that no destination has the guest.
-func (table *Table) endRun(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
+// EndRun is Delete for a caller that knows that no destination has the guest.
+func (table *Table) EndRun(now time.Time, id model.VMID, expectedEpoch model.Epoch, known model.Location) error {
 	record := table.getRecord(id)
 	if known.State != 0 {
 		table.learnLocation(now, record, known)
@@ -468,7 +466,7 @@ func (table *Table) Stop(now time.Time, id model.VMID, known model.Location) err
 		// An earlier process may have told only the gateways.
 		table.RepeatDeletion(now, model.Claim{Location: known})
 	default:
-		if err := table.endRun(now, id, 0, known); err != nil {
+		if err := table.EndRun(now, id, 0, known); err != nil {
 			return err
 		}
 	}

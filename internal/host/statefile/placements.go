@@ -16,10 +16,12 @@ import (
 // from the gateways, but its signers may have been replaced since.
 
 type savedPlacement struct {
-	// grant is zero if there is only arrival.
+	// grant may be zero.
 	grant model.Grant
 	// arrival holds the grants to this host that follow the placement.
 	arrival []model.Grant
+	// hasAPIPort is set by SetAPIPort.
+	hasAPIPort bool
 	// isLoaded keeps the placement until claimTimeout, even if a snapshot does not list its VM.
 	isLoaded bool
 }
@@ -34,7 +36,7 @@ func (file *File) SetPlacement(grant model.Grant) {
 }
 
 func (saved savedPlacement) replaceGrant(grant model.Grant) savedPlacement {
-	return savedPlacement{grant: grant, arrival: slices.DeleteFunc(slices.Clone(saved.arrival), model.Chain{grant}.Covers)}
+	return savedPlacement{grant: grant, arrival: slices.DeleteFunc(slices.Clone(saved.arrival), model.Chain{grant}.Covers), hasAPIPort: saved.hasAPIPort}
 }
 
 // SetArrival queues the grants that lead to this host, for a directory that has missed the moves. It retains grants.
@@ -42,7 +44,7 @@ func (file *File) SetArrival(id model.VMID, grants []model.Grant) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if saved := file.placements[id]; len(grants) > 0 && !slices.Equal(saved.arrival, grants) {
-		file.placements[id] = savedPlacement{grant: saved.grant, arrival: grants}
+		file.placements[id] = savedPlacement{grant: saved.grant, arrival: grants, hasAPIPort: saved.hasAPIPort}
 		vm := &ovgatev1.VMConnections{VmId: id[:], ArrivalGrants: wire.EncodeGrants(grants...)}
 		file.queueLocked(vm, proto.Size(vm))
 	}
@@ -63,6 +65,24 @@ func (file *File) GetPlacement(id model.VMID) (grant model.Grant, isFound bool) 
 	return grant, grant != model.Grant{}
 }
 
+// SetAPIPort queues the record that the hypervisor's API has connected the VM id.
+func (file *File) SetAPIPort(id model.VMID) {
+	vm := &ovgatev1.VMConnections{VmId: id[:], HasApiPort: true}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	saved := file.placements[id]
+	saved.hasAPIPort = true
+	file.placements[id] = saved
+	file.queueLocked(vm, proto.Size(vm))
+}
+
+// HasAPIPort reports whether this agent or an earlier one has called SetAPIPort. The VM may have left since.
+func (file *File) HasAPIPort(id model.VMID) bool {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return file.placements[id].hasAPIPort
+}
+
 // addPlacements completes the VMs of a snapshot, and discards the placements of all others. It keeps those
 // that were queued after the snapshot began.
 func (file *File) addPlacements(vms []*ovgatev1.VMConnections) {
@@ -75,7 +95,7 @@ func (file *File) addPlacements(vms []*ovgatev1.VMConnections) {
 	for _, vm := range vms {
 		if saved, isFound := file.placements[model.VMID(vm.VmId)]; isFound {
 			isKept[model.VMID(vm.VmId)] = true
-			vm.ArrivalGrants = wire.EncodeGrants(saved.arrival...)
+			vm.ArrivalGrants, vm.HasApiPort = wire.EncodeGrants(saved.arrival...), saved.hasAPIPort
 			if saved.grant != (model.Grant{}) {
 				vm.Placement = wire.EncodeGrants(saved.grant)[0]
 			}

@@ -108,12 +108,15 @@ func decodeState(data []byte, placements map[model.VMID]savedPlacement) (gateway
 				return gateways, connections, err
 			}
 			connections[id] = append(connections[id], vm.Connections...)
+			saved := placements[id]
 			if grant, err := wire.DecodeGrant(vm.Placement); err == nil && grant.VM == id {
-				placements[id] = savedPlacement{grant: grant, arrival: placements[id].replaceGrant(grant).arrival, isLoaded: true}
+				saved = saved.replaceGrant(grant)
 			}
 			if grants, err := wire.DecodeGrants(id, vm.ArrivalGrants); err == nil && len(grants) > 0 {
-				placements[id] = savedPlacement{grant: placements[id].grant, arrival: grants, isLoaded: true}
+				saved.arrival = grants
 			}
+			saved.hasAPIPort, saved.isLoaded = saved.hasAPIPort || vm.HasApiPort, true
+			placements[id] = saved
 		}
 	}
 	return gateways, connections, nil

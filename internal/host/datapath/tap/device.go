@@ -18,10 +18,6 @@ import (
 // entries stay valid across a migration.
 var RouterMAC = [6]byte{0x02, 'o', 'v', 'g', 0x00, 0x01}
 
-// RedirectMAC replaces RouterMAC on a redirected device. A bridge may be told to drop the frames for it,
-// while it has to forward those for RouterMAC to a port of the hypervisor's API.
-var RedirectMAC = [6]byte{0x02, 'o', 'v', 'g', 0x01, 0x01}
-
 const deviceFlags = unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR
 
 // Config selects and describes a device.
@@ -37,27 +33,20 @@ type Config struct {
 	// IsRedirected is set if a filter selects the frames by their IP destination. They are then
 	// accepted with any destination MAC address, such as that of the provider's router.
 	IsRedirected bool
-	// ReachesGuest, unless it is nil, is asked for each batch in either direction. The batch is dropped
+	// ReachesGuest, unless it is nil, is asked for each batch toward the guest. The batch is dropped
 	// if it returns false, since the device may then lead to another guest.
 	ReachesGuest func() bool
-	// IsExclusive, unless it is nil, reports that no other guest can have sent a queued frame. Reads then ignore ReachesGuest.
-	IsExclusive func() bool
-	// PinGuestDevices, unless it is nil, returns descriptors that keep another guest from taking the devices. A write
-	// holds them from before it asks ReachesGuest until its end, since the agent may be frozen in between.
-	PinGuestDevices func() []int
 }
 
 // Device is an open TAP device.
 type Device struct {
-	file            *os.File
-	raw             syscall.RawConn
-	identity        Identity
-	neighbor        neighbor
-	router          netip.Addr
-	isRedirected    bool
-	reachesGuest    func() bool
-	isExclusive     func() bool
-	pinGuestDevices func() []int
+	file         *os.File
+	raw          syscall.RawConn
+	identity     Identity
+	neighbor     neighbor
+	router       netip.Addr
+	isRedirected bool
+	reachesGuest func() bool
 	// readerDone is closed when the goroutine of StartReading has returned. It is nil before StartReading.
 	readerDone chan struct{}
 	writer     writer
@@ -72,8 +61,12 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open TAP device %q: %w", config.Name, err)
 	}
-	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest, isExclusive: config.IsExclusive, pinGuestDevices: config.PinGuestDevices}
+	device := &Device{router: config.Router, isRedirected: config.IsRedirected, reachesGuest: config.ReachesGuest}
+	device.identity = Identify(config)
 	guestMAC, err := configureDescriptor(descriptor)
+	if err == nil && device.identity.namespace == 0 {
+		err = errors.New("the agent cannot tell whether another VM has the device, expected CAP_NET_ADMIN for its network namespace")
+	}
 	if err != nil {
 		unix.Close(descriptor)
 		return nil, fmt.Errorf("configure TAP device %q: %w", config.Name, err)
@@ -84,23 +77,11 @@ func Open(config Config) (*Device, error) {
 	if device.raw, err = device.file.SyscallConn(); err != nil {
 		return nil, errors.Join(err, device.file.Close())
 	}
-	device.identity = Identify(config)
 	device.writer.writeFunc = device.writeFrames
 	return device, nil
 }
 
-func (device *Device) getOwnMAC() [6]byte {
-	if device.isRedirected {
-		return RedirectMAC
-	}
-	return RouterMAC
-}
-
 func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }
-
-func (device *Device) mayHaveForeignFrames() bool {
-	return (device.isExclusive == nil || !device.isExclusive()) && device.isDetached()
-}
 
 func openDescriptor(config Config) (descriptor int, err error) {
 	if config.File != nil {

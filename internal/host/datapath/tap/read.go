@@ -3,7 +3,6 @@ package tap
 import (
 	"encoding/binary"
 	"errors"
-	"os"
 	"sync"
 	"time"
 	"unsafe"
@@ -81,25 +80,6 @@ func (device *Device) Drain(handler Handler) {
 	})
 }
 
-// DiscardFrames drops the frames that are queued in the device of file.
-func DiscardFrames(file *os.File) error {
-	descriptor, err := openDescriptor(Config{File: file})
-	if err != nil {
-		return err
-	}
-	defer unix.Close(descriptor)
-	frame := framePool.Get().(*[maxFrameSize]byte)
-	defer framePool.Put(frame)
-	err = unix.SetNonblock(descriptor, true)
-	for count := 0; err == nil && count < maxDrainBatchCount*readBatchSize; count++ {
-		_, err = readFrame(descriptor, frame)
-	}
-	if errors.Is(err, unix.EAGAIN) {
-		return nil
-	}
-	return err
-}
-
 // Close passes the frames that are still queued to the handler, and closes the descriptor.
 func (device *Device) Close() error {
 	if device.readerDone != nil {
@@ -113,16 +93,10 @@ func (device *Device) readBatch(descriptor int, handler Handler) error {
 	frame := framePool.Get().(*[maxFrameSize]byte)
 	defer framePool.Put(frame)
 	defer handler.EndBatch()
-	isDetached := false
-	for index := range readBatchSize {
+	for range readBatchSize {
 		size, err := readFrame(descriptor, frame)
 		if err != nil {
 			return err
-		}
-		// The check follows the read, so that it covers the time at which the frame was sent.
-		if isDetached = isDetached || (index == 0 && device.mayHaveForeignFrames()); isDetached {
-			handler.HandleForeignFrame()
-			continue
 		}
 		if reply := device.handleFrame(frame[:min(size, maxFrameSize)], handler); reply != nil {
 			// The guest repeats a request whose reply is lost.
@@ -163,11 +137,11 @@ func (device *Device) handleFrame(frame []byte, handler Handler) (reply []byte) 
 	return nil
 }
 
-// writeFrameHeader writes a virtio header without offloads, and an Ethernet header from source to destination.
-func writeFrameHeader(frame []byte, source, destination [6]byte, etherType uint16) {
+// writeFrameHeader writes a virtio header without offloads, and an Ethernet header from the agent to destination.
+func writeFrameHeader(frame []byte, destination [6]byte, etherType uint16) {
 	clear(frame[:virtioHeaderSize])
 	ethernet := frame[virtioHeaderSize:]
 	copy(ethernet, destination[:])
-	copy(ethernet[6:], source[:])
+	copy(ethernet[6:], RouterMAC[:])
 	binary.BigEndian.PutUint16(ethernet[12:], etherType)
 }

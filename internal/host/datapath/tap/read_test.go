@@ -82,17 +82,9 @@ func TestDetachedDevicePassesNoFrame(t *testing.T) {
 		device.Drain(handler)
 		device.Write([][]byte{ip})
 		_, err := unix.Read(pair[1], make([]byte, maxFrameSize))
-		if isRead, isWritten := handler.packetCount > 0, err == nil; isRead != reachesGuest || isWritten != reachesGuest {
-			t.Errorf("a packet was read: %t, and written: %t; expected %t", isRead, isWritten, reachesGuest)
+		if isRead, isWritten := handler.packetCount > 0, err == nil; !isRead || isWritten != reachesGuest {
+			t.Errorf("a packet was read: %t, and written: %t; expected true and %t", isRead, isWritten, reachesGuest)
 		}
-	}
-	device.reachesGuest, device.isExclusive = func() bool { return false }, func() bool { return true }
-	if _, err := unix.Write(pair[1], newFrame(RouterMAC, guestMAC, []byte{8, 0}, ip)); err != nil {
-		t.Fatal(err)
-	}
-	handler := &countingHandler{}
-	if device.Drain(handler); handler.packetCount != 1 {
-		t.Errorf("%d packets were read from an exclusive device after its guest's exit, expected 1", handler.packetCount)
 	}
 }
 

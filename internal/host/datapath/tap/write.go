@@ -26,9 +26,6 @@ type writer struct {
 // Write gives one or more packets, which have passed packet.Parse, to the guest and returns how many the device
 // refused. Consecutive segments of a connection become one frame. Calls must not be concurrent.
 func (device *Device) Write(packets [][]byte) (failedCount int) {
-	if device.pinGuestDevices != nil {
-		defer closeDescriptors(device.pinGuestDevices())
-	}
 	if device.isDetached() {
 		return len(packets)
 	}
@@ -41,21 +38,15 @@ func (device *Device) Write(packets [][]byte) (failedCount int) {
 	return device.writer.failedCount
 }
 
-func closeDescriptors(descriptors []int) {
-	for _, descriptor := range descriptors {
-		unix.Close(descriptor)
-	}
-}
-
 func (device *Device) writeFrames(descriptor uintptr) {
 	writer := &device.writer
 	// The check precedes the write, whose own answer must count for the next check.
 	isResolutionDue := device.neighbor.isResolutionDue(time.Since(startTime))
-	writeFrameHeader(writer.header[:], device.getOwnMAC(), device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
+	writeFrameHeader(writer.header[:], device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
 	writer.writePackets(descriptor)
 	if isResolutionDue {
 		// A later write repeats a request that fails.
-		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0], device.getOwnMAC()))
+		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0]))
 	}
 }
 

@@ -86,7 +86,7 @@ func (parsed definition) findInterfaces() ([]*ovgatev1.GuestInterface, error) {
 			otherTypes = append(otherTypes, defined.Type)
 			continue
 		}
-		interfaces = append(interfaces, qemu.DescribeInterface(deviceIndex, mac))
+		interfaces = append(interfaces, &ovgatev1.GuestInterface{DeviceIndex: int32(deviceIndex), Mac: mac})
 	}
 	if len(interfaces) == 0 {
 		return nil, fmt.Errorf("its interfaces, of the types %v, have no TAP device in the agent's network namespace; "+

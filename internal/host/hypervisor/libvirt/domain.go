@@ -162,7 +162,7 @@ func (d *domain) reconcile() error {
 	if follower == nil || follower.GetRecord().ProcessStart != d.description.processStart {
 		return cmp.Or(reportErr, exitErr)
 	}
-	return cmp.Or(d.updateFollower(follower), d.description.interfaceErr, reportErr, exitErr)
+	return cmp.Or(d.updateFollower(follower), d.description.interfaceErr, follower.CheckInterfaces(), reportErr, exitErr)
 }
 
 func (d *domain) updateFollower(follower *qemu.Follower) error {

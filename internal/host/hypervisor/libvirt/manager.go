@@ -1,4 +1,4 @@
-// Package libvirt follows the domains of a libvirt daemon, without a hook or a QMP socket.
+// Package libvirt follows the domains of a libvirt daemon, without a QMP socket. hook.go only protects their devices.
 //
 // libvirt tells the source of a migration nothing in advance, but it copies the domain's live
 // metadata to the destination. So the owner keeps a standing offer there:

@@ -85,13 +85,3 @@ func (descriptor TAPDescriptor) HasOtherDevice() bool {
 	name, err := descriptor.readDeviceName()
 	return err == nil && name != descriptor.DeviceName
 }
-
-// Duplicate returns a descriptor of the caller for the file that the process has under the descriptor's number. It needs the right to trace the process.
-func (descriptor TAPDescriptor) Duplicate() (duplicate int, err error) {
-	raw, err := descriptor.process.file.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	controlErr := raw.Control(func(pidfd uintptr) { duplicate, err = unix.PidfdGetfd(int(pidfd), descriptor.number, 0) })
-	return duplicate, errors.Join(controlErr, err)
-}

@@ -6,7 +6,7 @@
 //	follower.go activation and pause
 //	offer.go    the epochs of a migration
 //	departure.go grants for a guest that has moved without a valid one
-//	devices.go  the guest's TAP devices and the repair of their filters
+//	devices.go  the guest's TAP devices and the repair of their filters and chains
 //	ownership.go whether the process still holds those devices
 //	ranges.go   the addresses that the filters select
 //	set.go      the start and the end of a follower

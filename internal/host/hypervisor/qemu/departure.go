@@ -3,15 +3,11 @@ package qemu
 import (
 	"bytes"
 	"fmt"
-	"net"
-	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/host/hypervisor/process"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
@@ -25,8 +21,9 @@ const (
 	grantRequestInterval = 200 * time.Millisecond
 )
 
-// departure is a guest that may have left this host for another one. The grant of that host is void if a domain migrates with
-// an old offer, and if the source of a QEMU migration continues after the destination has stated further epochs.
+// departure is a guest whose process has exited, or that has left this host for another one. Its record allows a deletion,
+// or a grant to that host. The original grant is void if a domain migrates with an old offer, and if the source
+// of a QEMU migration continues after the destination has stated further epochs.
 type departure struct {
 	record    *ovgatev1.QEMURecord
 	expiresAt time.Time
@@ -64,57 +61,34 @@ func (set *Set) RemoveDeparture(id model.VMID) {
 	delete(set.departures, id)
 }
 
-// retireRecord takes the record of an exited QEMU process. Its file stays if the guest may continue on its source or its destination.
-func (set *Set) retireRecord(record *ovgatev1.QEMURecord) error {
-	if record.ReceivedOffer == nil && record.Destination == nil {
-		return set.RemoveRecord(record)
-	}
-	set.AddDeparture(record)
-	return nil
-}
-
-// FindOutstandingOffer returns the record of a plain QEMU process whose guest may have left under its offer, or nil.
-func (set *Set) FindOutstandingOffer(id model.VMID) *ovgatev1.QEMURecord {
+// FindRecord returns the record of the VM's follower, or else that of its last plain QEMU process here, or nil.
+func (set *Set) FindRecord(id model.VMID) *ovgatev1.QEMURecord {
 	set.mutex.Lock()
 	f, left := set.byID[id], set.departures[id]
 	set.mutex.Unlock()
-	var record *ovgatev1.QEMURecord
 	switch {
 	case f != nil:
-		// The guest may have left also in StateRunning, because QMP's events may still be queued.
-		record = f.GetRecord()
-	case f == nil && left != nil && !set.Agent.GetEntry(id).IsPresent():
-		record = left.record
+		return f.GetRecord()
+	case left != nil && left.record.Domain == nil && !set.Agent.GetEntry(id).IsPresent():
+		return left.record
 	}
-	if record.GetDestination() == nil || record.Domain != nil {
-		return nil
-	}
-	return record
-}
-
-// HasUnfollowedDestination reports whether a QEMU process without a follower was started to receive a guest with the given MAC address.
-func (set *Set) HasUnfollowedDestination(mac net.HardwareAddr) bool {
-	return process.HasProcess(func(pid int, arguments []string) bool {
-		return slices.Contains(arguments, "-incoming") && strings.Contains(strings.ToLower(strings.Join(arguments, " ")), mac.String()) &&
-			!slices.ContainsFunc(set.ListFollowers(), func(f *Follower) bool { return int(f.GetRecord().Process.Pid) == pid })
-	})
+	return nil
 }
 
 // WithdrawAfterExit is Follower.Withdraw for a VM whose process has exited.
 func (set *Set) WithdrawAfterExit(id model.VMID) error {
 	return set.runCommand(func() error {
-		record := set.FindOutstandingOffer(id)
+		record := proto.CloneOf(set.FindRecord(id))
 		if record == nil || set.byID[id] != nil {
-			return fmt.Errorf("no QEMU process is attached for VM %s, and no offer is outstanding: %w", id, placement.ErrNotFound)
+			return fmt.Errorf("no QEMU process is attached for VM %s, and this host has no record of an earlier one: %w", id, placement.ErrNotFound)
 		}
-		if err := set.RemoveRecord(record); err != nil {
+		record.Destination = nil
+		if err := set.saveRecord(record); err != nil {
 			return err
 		}
 		set.RemoveDeparture(id)
-		return set.Agent.UpdateTable(func(table *placement.Table, _ time.Time) error {
-			table.ExcludeDestination(id)
-			return nil
-		})
+		set.AddDeparture(record)
+		return nil
 	})
 }
 
@@ -134,9 +108,9 @@ func (set *Set) RemoveExpiredDepartures(now time.Time) {
 	}
 }
 
-// removeExpiredDeparture keeps an offer for as long as the other nodes would accept this host's deletion of the VM.
+// removeExpiredDeparture keeps the record of a plain process for as long as the other nodes would accept this host's deletion of the VM.
 func (set *Set) removeExpiredDeparture(id model.VMID, left *departure) {
-	if left.record.Domain == nil && left.record.Destination != nil {
+	if left.record.Domain == nil {
 		if known, err := set.Agent.FindLocation(set.ctx, id); err != nil || known.GetOwner() == set.Agent.Host().Name {
 			return
 		}

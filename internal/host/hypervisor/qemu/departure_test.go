@@ -91,7 +91,7 @@ func TestOfferExpiresOnlyAfterItsDestinationOwnsTheVM(t *testing.T) {
 		set.AddDeparture(&ovgatev1.QEMURecord{Vm: &ovgatev1.VMIdentity{Id: id.String()}, Destination: &ovgatev1.HostIdentity{Name: "b"}})
 		set.RemoveExpiredDepartures(time.Now().Add(2 * departureRetention))
 		set.goroutines.Wait()
-		if isOutstanding := set.FindOutstandingOffer(id) != nil; isOutstanding != isExpected {
+		if isOutstanding := set.FindRecord(id) != nil; isOutstanding != isExpected {
 			t.Errorf("with the owner %s, isOutstanding is %t, expected %t", owner, isOutstanding, isExpected)
 		}
 	}

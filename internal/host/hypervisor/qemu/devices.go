@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	repairDelay = 100 * time.Millisecond
 	// repairRetryInterval follows a repair that has failed.
 	repairRetryInterval = time.Second
+	// chainCheckInterval separates the checks of the devices' nftables chains, which a firewall's reload deletes.
+	chainCheckInterval = time.Second
 	// deviceOpenTimeout is the time for which a command waits for a starting QEMU to open a persistent device.
 	deviceOpenTimeout = time.Second
 )
@@ -34,7 +37,8 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
-	if err := set.releaseDevices(id, []redirect.Interface{{DeviceIndex: deviceIndex}}); err != nil {
+	guest := redirect.Interface{DeviceIndex: deviceIndex}
+	if err := set.releaseDevices(id, []redirect.Interface{guest}); err != nil {
 		return err
 	}
 	// A migration proceeds without QMP, so only an attachment is refused.
@@ -43,24 +47,20 @@ func (set *Set) checkProcess(id model.VMID, record *ovgatev1.QEMURecord, running
 			return fmt.Errorf("%w; give the agent a QMP socket of its own, or start it with --libvirt: %w", err, placement.ErrInvalid)
 		}
 	}
+	if err := set.checkDevice(record, guest); err != nil {
+		return fmt.Errorf("%w: %w", err, placement.ErrInvalid)
+	}
 	for deadline := time.Now().Add(deviceOpenTimeout); ; {
 		setAttachedInterface(record)
-		if held, err := findHeldDevices(record, running, nil); err != nil || len(held.devices) > 0 {
+		if held, err := set.findHeldDevices(record, running, nil); err != nil {
 			return err
+		} else if len(held.devices) > 0 {
+			return guest.AddDropChain(set.getRanges())
 		}
 		if time.Now().After(deadline) || !wait.Sleep(set.ctx, deviceCheckInterval) {
 			return newDeviceNotHeldError(record.Process)
 		}
 	}
-}
-
-func decodeInterfaces(messages []*ovgatev1.GuestInterface) []redirect.Interface {
-	interfaces := make([]redirect.Interface, len(messages))
-	for index, message := range messages {
-		interfaces[index].DeviceIndex = int(message.DeviceIndex)
-		copy(interfaces[index].MAC[:], message.Mac)
-	}
-	return interfaces
 }
 
 // SetInterfaces replaces the interfaces of a domain's follower.
@@ -77,7 +77,7 @@ func (f *Follower) SetInterfaces(messages []*ovgatev1.GuestInterface) error {
 }
 
 // followDevices disconnects the devices that the process closes, and connects those of the record that it opens.
-// It polls, because the kernel delays the notification about a persistent device by up to 1 s.
+// It polls, because the kernel delays the notification about a closed device by up to 1 s.
 func (f *Follower) followDevices() {
 	for isFailing := false; f.deviceSignal.WaitUntil(f.ctx, time.Now().Add(deviceCheckInterval)); {
 		if isConfirmed := f.confirmDevices(); f.updateRanges() && isConfirmed {
@@ -105,7 +105,7 @@ func (f *Follower) confirmDevices() bool {
 
 // reconcileDevices connects exactly those devices of the record that the process holds. The caller holds commandMutex.
 func (f *Follower) reconcileDevices() error {
-	held, err := findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
+	held, err := f.set.findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (f *Follower) reconcileDevices() error {
 
 // disconnectClosedDevices is reconcileDevices without the addition of a device.
 func (f *Follower) disconnectClosedDevices() error {
-	held, err := findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
+	held, err := f.set.findHeldDevices(f.GetRecord(), f.process, f.listInterfaces())
 	if err != nil {
 		return err
 	}
@@ -130,16 +130,11 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 		return nil
 	}
 	f.isLinkIncomplete = true
-	f.recordPersistentDevices(*f.persistentDevices.Load(), held)
 	f.devices.Store(&deviceList{})
 	if err := f.link.Connect(held.listInterfaces()); err != nil {
 		return err
 	}
-	if err := f.discardForeignFrames(held); err != nil {
-		return err
-	}
 	f.devices.Store(held)
-	f.protectBridges()
 	if f.stopWatching != nil {
 		if err := f.watchFramesLocked(); err != nil {
 			return err
@@ -150,19 +145,37 @@ func (f *Follower) connectDevicesLocked(held *deviceList) error {
 	return nil
 }
 
-// protectBridges only logs a failure, since a guest without filters would expose more than one with them.
-func (f *Follower) protectBridges() {
-	for _, device := range f.devices.Load().devices {
-		if err := device.ProtectBridge(); err != nil {
-			f.set.Logger.Warn("a bridge may flood session packets while a TAP device has no filters", "vm", f.ID, "error", err)
+// repairDropChains also serves the devices that no command or hook has seen. It only logs
+// a failure, since a guest without filters would expose more than one with them.
+func (f *Follower) repairDropChains() {
+	for isFailing, isRunning := false, true; isRunning; isRunning = wait.Sleep(f.ctx, chainCheckInterval) {
+		var err error
+		for _, device := range f.devices.Load().devices {
+			err = errors.Join(err, device.AddDropChain(f.set.getRanges()))
 		}
+		if err != nil && !isFailing && f.devices.Load().isHeld(true) {
+			f.set.Logger.Warn("session packets may reach the bridge while a TAP device has no filters; retrying", "vm", f.ID, "error", err)
+		}
+		isFailing = err != nil
 	}
+}
+
+// CheckInterfaces explains why a device of the record is refused.
+func (f *Follower) CheckInterfaces() (err error) {
+	record := f.GetRecord()
+	for _, guest := range listStatedInterfaces(record) {
+		err = errors.Join(err, f.set.checkDevice(record, guest))
+	}
+	return err
 }
 
 // requireDevice fails unless the device of a repeated command is connected, with its filters. The caller holds commandMutex.
 func (f *Follower) requireDevice() error {
 	if err := f.runCommand(func() error { return f.changeRecordLocked(setAttachedInterface) }); err != nil {
 		return err
+	}
+	if err := f.CheckInterfaces(); err != nil {
+		return fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
 	if err := f.reconcileDevices(); err != nil {
 		return err

@@ -50,8 +50,6 @@ type Follower struct {
 	// devices holds the interfaces of link, or none while those change.
 	devices      atomic.Pointer[deviceList]
 	deviceSignal wait.Signal
-	// persistentDevices holds the devices that another guest can open, and whose frames may be in the queue of link.
-	persistentDevices atomic.Pointer[[]heldDevice]
 
 	// ListedAt is the time at which a control node has last had the VM on this host, or nil.
 	ListedAt atomic.Pointer[time.Time]
@@ -84,6 +82,7 @@ func (f *Follower) startGoroutinesLocked() {
 	}
 	goroutines.Go(f.followDevices)
 	goroutines.Go(f.repairFilters)
+	goroutines.Go(f.repairDropChains)
 	goroutines.Go(f.requestGrants)
 	goroutines.Go(func() {
 		if f.process.WaitForExit() {
@@ -204,7 +203,7 @@ func (f *Follower) activateLocked(trigger string) error {
 		return nil
 	}
 	mac, _ := net.ParseMAC(f.record.Process.Mac) // A domain without an interface has none.
-	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices, IsExclusive: f.hasOnlyOwnFrames, PinGuestDevices: f.pinDevices}
+	port := tap.Config{File: f.link.File, MAC: mac, IsRedirected: true, ReachesGuest: f.holdsDevices}
 	if err := f.agent.ConnectVM("activate_"+trigger, f.record.Vm, port, f.connections, func(table *placement.Table, now time.Time) error {
 		// No migration leads to epoch 1, so only the attach command stands behind it.
 		if entry.Role == placement.RoleRunning || epoch == 1 {

@@ -74,7 +74,8 @@ func (set *Set) RestoreFollowers() (exited []*ovgatev1.QEMURecord, err error) {
 			exited = append(exited, record)
 			err = nil
 		default:
-			err = set.retireRecord(record)
+			set.AddDeparture(record)
+			err = nil
 		}
 		if err != nil {
 			set.unfollowed = append(set.unfollowed, record)

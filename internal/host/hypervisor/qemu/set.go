@@ -30,6 +30,8 @@ type Config struct {
 	DataDirectory string
 	IngressRanges []netip.Prefix
 	Logger        *slog.Logger
+	// AcceptsPersistentTAPs states that a persistent TAP device is deleted before another VM gets one.
+	AcceptsPersistentTAPs bool
 	// WaitForDomain returns once libvirt has finished the change that it is making to a domain, if any.
 	WaitForDomain func(uuid string)
 }
@@ -166,7 +168,11 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	if record.ProcessStart != "" && record.ProcessStart != running.Start {
 		return nil, fmt.Errorf("PID %d belongs to another process now: %w", record.Process.Pid, syscall.ESRCH)
 	}
-	if record.Version == 0 && record.Domain == nil {
+	isRestored := record.Version != 0
+	if !isRestored {
+		record.RequiresTransientDevices = !set.AcceptsPersistentTAPs
+	}
+	if !isRestored && record.Domain == nil {
 		if err := set.checkProcess(id, record, running); err != nil {
 			return nil, err
 		}
@@ -176,14 +182,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		setAttachedInterface(record)
 		_ = set.saveRecord(record)
 	}
-	for _, guest := range record.Domain.GetInterfaces() {
-		if guest.OpeningCount == 0 {
-			// The file of an older agent has only the index, and libvirtd may be down.
-			guest.OpeningCount = DescribeInterface(int(guest.DeviceIndex), guest.Mac).OpeningCount
-			_ = set.saveRecord(record)
-		}
-	}
-	held, err := findHeldDevices(record, running, nil)
+	held, err := set.findHeldDevices(record, running, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +198,6 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, placement.ErrInvalid)
 	}
-	isRestored := record.Version != 0
 	if !isRestored {
 		record.Version, record.ProcessStart = recordVersion, running.Start
 		if err := set.saveRecord(record); err != nil {
@@ -207,9 +205,7 @@ func (set *Set) newFollower(id model.VMID, record *ovgatev1.QEMURecord, running 
 		}
 	}
 	f := &Follower{ID: id, set: set, agent: set.Agent, process: running, link: link, record: record, state: StateUnknown, mayHaveRun: isRestored, deviceSignal: wait.NewSignal()}
-	f.recordPersistentDevices(nil, held)
 	f.devices.Store(held)
-	f.protectBridges()
 	f.ctx, f.stop = context.WithCancel(set.ctx)
 	return f, nil
 }
@@ -230,7 +226,7 @@ func (set *Set) removeFollower(f *Follower) error {
 	switch record := f.GetRecord(); {
 	case record.Domain != nil:
 	case hasExited:
-		err = errors.Join(err, set.retireRecord(record))
+		set.AddDeparture(record)
 	default:
 		err = errors.Join(err, set.RemoveRecord(record))
 	}

@@ -27,9 +27,9 @@ func TestRestartIgnoresRecordOfAnotherProcess(t *testing.T) {
 		if err != nil || len(set.ListFollowers()) > 0 {
 			t.Fatalf("the restart returned %v with %d followers, expected success and none", err, len(set.ListFollowers()))
 		}
-		_, err = os.Stat(set.getRecordPath(record))
-		if isKept := domain != nil; (len(exited) == 1) != isKept || os.IsNotExist(err) == isKept {
-			t.Errorf("with the domain %v, the exited records are %v and the file's error is %v, expected only a domain's record to stay", domain, exited, err)
+		set.domainFiles.waitForChanges()
+		if _, err = os.Stat(set.getRecordPath(record)); err != nil || (len(exited) == 1) != (domain != nil) {
+			t.Errorf("with the domain %v, the exited records are %v and the file's error is %v, expected the file to stay, and only a domain's record", domain, exited, err)
 		}
 	}
 }

@@ -6,28 +6,32 @@ import (
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 )
 
-// DescribeInterface identifies the present opening of a device, which a command or libvirt states to be the guest's.
-func DescribeInterface(deviceIndex int, mac []byte) *ovgatev1.GuestInterface {
-	count, _ := redirect.Interface{DeviceIndex: deviceIndex}.CountOpenings()
-	return &ovgatev1.GuestInterface{DeviceIndex: int32(deviceIndex), Mac: mac, OpeningCount: count}
-}
-
 // setAttachedInterface gives a missing device the index 0, which no device has.
 func setAttachedInterface(record *ovgatev1.QEMURecord) {
 	deviceIndex, _ := redirect.FindDevice(record.Process.Tap)
 	mac, _ := parseGuestMAC(record.Process) // checkProcess has validated it.
-	record.AttachedInterface = DescribeInterface(deviceIndex, mac[:])
+	record.AttachedInterface = &ovgatev1.GuestInterface{DeviceIndex: int32(deviceIndex), Mac: mac[:]}
+}
+
+// listStatedInterfaces returns the interfaces that libvirt or the last command has stated to be the guest's.
+func listStatedInterfaces(record *ovgatev1.QEMURecord) []redirect.Interface {
+	messages := record.Domain.GetInterfaces()
+	if record.Domain == nil {
+		messages = []*ovgatev1.GuestInterface{record.AttachedInterface}
+	}
+	interfaces := make([]redirect.Interface, len(messages))
+	for index, message := range messages {
+		interfaces[index].DeviceIndex = int(message.DeviceIndex)
+		copy(interfaces[index].MAC[:], message.Mac)
+	}
+	return interfaces
 }
 
 // findStatedDevices replaces the descriptors of running for an agent without CAP_SYS_PTRACE. A device
-// stays the guest's until it is closed, since neither its index nor its count of openings is reused.
-func findStatedDevices(record *ovgatev1.QEMURecord, running *process.Process) (devices []heldDevice) {
-	stated := record.Domain.GetInterfaces()
-	if record.Domain == nil {
-		stated = []*ovgatev1.GuestInterface{record.AttachedInterface}
-	}
-	for index, guest := range decodeInterfaces(stated) {
-		if device := (heldDevice{Interface: guest, statedHolder: running, openingCount: stated[index].OpeningCount, isTransient: guest.IsTransient()}); device.isHeld(true) {
+// stays the guest's until it is closed, since its index is not reused.
+func (set *Set) findStatedDevices(record *ovgatev1.QEMURecord, running *process.Process) (devices []heldDevice) {
+	for _, guest := range listStatedInterfaces(record) {
+		if device := (heldDevice{Interface: guest, statedHolder: running}); device.isHeld(true) && set.checkDevice(record, guest) == nil {
 			devices = append(devices, device)
 		}
 	}

@@ -10,7 +10,8 @@
 // address, or else to all, so that ARP finds the interface with the VM's address.
 //
 // The agent's device ends with its process. The filters stay, and drop the frames that they match
-// until a new agent replaces them. No other frame depends on the agent.
+// until a new agent replaces them. No other frame depends on the agent. A device without
+// filters drops those frames in an nftables chain (chain.go).
 package redirect
 
 import (
@@ -50,11 +51,17 @@ func (guest Interface) IsMissing() bool {
 	return IsNotFound(err)
 }
 
-// IsTransient reports whether the device is known to end with its last descriptor.
-func (guest Interface) IsTransient() bool {
-	device, _ := netlink.LinkByIndex(guest.DeviceIndex)
-	tunnel, isTAP := device.(*netlink.Tuntap)
-	return isTAP && tunnel.NonPersist
+// CheckTransient fails if the device outlasts its last descriptor. Its filters would then lead to its next VM.
+func (guest Interface) CheckTransient() error {
+	device, err := netlink.LinkByIndex(guest.DeviceIndex)
+	if tunnel, isTAP := device.(*netlink.Tuntap); isTAP && !tunnel.NonPersist {
+		return fmt.Errorf("TAP device %q is persistent, so its next VM could get this one's packets; let QEMU or libvirt create the device, "+
+			"or set the agent's accept-persistent-taps if each device is deleted before another VM gets one", tunnel.Name)
+	}
+	if IsNotFound(err) {
+		return nil
+	}
+	return err
 }
 
 // IsNotFound reports whether err says that a device does not exist.
@@ -266,7 +273,7 @@ func removeGuestFilters(guest Interface) (err error) {
 	return err
 }
 
-// RemoveFilters gives the ingress ranges back to those of the hypervisor's devices that still exist.
+// RemoveFilters disconnects those of the hypervisor's devices that still exist. Their chains stay.
 func (link *Link) RemoveFilters() (err error) {
 	for _, guest := range link.interfaces {
 		err = errors.Join(err, removeGuestFilters(guest))

@@ -1,0 +1,46 @@
+package libvirt
+
+import (
+	"fmt"
+	"io"
+	"net/netip"
+
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
+)
+
+// Hook is the qemu hook of libvirt. It makes a domain's TAP devices safe without a running agent.
+type Hook struct {
+	IngressRanges         []netip.Prefix
+	AcceptsPersistentTAPs bool
+}
+
+// Run takes the operation and the domain's XML that libvirt gives the hook. An error ends that operation. Other operations are ignored.
+//
+//	migrate  on a destination, before it has a process. A VM whose sessions would wait forever stays on its source.
+//	started  once the TAP devices exist. A guest that arrives or is restored has not run yet.
+func (hook Hook) Run(operation string, input io.Reader) error {
+	if operation != "migrate" && operation != "started" {
+		return nil
+	}
+	text, err := io.ReadAll(input)
+	if err != nil {
+		return fmt.Errorf("read the domain's XML: %w", err)
+	}
+	parsed, err := parseDefinition(string(text))
+	if err != nil {
+		return err
+	}
+	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
+	for _, described := range interfaces {
+		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
+		if operation == "started" {
+			err = guest.AddDropChain(redirect.Ranges{Prefixes: hook.IngressRanges})
+		} else if parsed.Metadata.Offer != "" && !hook.AcceptsPersistentTAPs {
+			err = guest.CheckTransient()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

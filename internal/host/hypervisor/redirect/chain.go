@@ -1,0 +1,111 @@
+package redirect
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/google/nftables/userdata"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// chainTable has one chain for each guest's device:
+//
+//	table netdev ovgate { chain vnet3-17 { type filter hook ingress device vnet3 priority 0; ip daddr 198.19.240.0/20 drop; }; }
+var chainTable = &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "ovgate"}
+
+// getChainName includes the index, since the chain of a deleted device may remain without a hook.
+func getChainName(device *netlink.LinkAttrs) string {
+	return fmt.Sprintf("%s-%d", device.Name, device.Index)
+}
+
+// AddDropChain makes the interface's device drop the guest's packets for ranges that no tc filter has taken. The kernel runs
+// the chain after those filters and before its own bridges, switches and routes. The chain outlasts the caller.
+func (guest Interface) AddDropChain(ranges Ranges) error {
+	device, err := netlink.LinkByIndex(guest.DeviceIndex)
+	if err != nil {
+		return fmt.Errorf("find the TAP device with index %d: %w", guest.DeviceIndex, err)
+	}
+	if err := replaceDropRules(device.Attrs(), ranges); err != nil {
+		return fmt.Errorf("add an nftables netdev chain to TAP device %q: %w", device.Attrs().Name, err)
+	}
+	return nil
+}
+
+func replaceDropRules(device *netlink.LinkAttrs, ranges Ranges) error {
+	var conn nftables.Conn
+	// Without nf_tables, a transaction would wait for replies that never come.
+	if _, err := conn.ListTableOfFamily(chainTable.Name, chainTable.Family); err != nil && !errors.Is(err, unix.ENOENT) {
+		return err
+	}
+	chain := &nftables.Chain{
+		Table: chainTable, Name: getChainName(device), Device: device.Name,
+		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
+	}
+	// A listing that fails counts as empty, and the transaction then reports the error.
+	rules, _ := conn.GetRules(chainTable, chain)
+	missing := slices.Clone(ranges.Prefixes)
+	var obsolete []*nftables.Rule
+	for _, rule := range rules {
+		comment, _ := userdata.GetString(rule.UserData, userdata.TypeComment)
+		if index := slices.IndexFunc(missing, func(prefix netip.Prefix) bool { return prefix.String() == comment }); index >= 0 {
+			missing = slices.Delete(missing, index, index+1)
+		} else if ranges.IsComplete {
+			obsolete = append(obsolete, rule)
+		}
+	}
+	if len(missing)+len(obsolete) == 0 {
+		return nil
+	}
+	conn.AddTable(chainTable)
+	conn.AddChain(chain)
+	for _, prefix := range missing {
+		conn.AddRule(newDropRule(chain, prefix))
+	}
+	for _, rule := range obsolete {
+		if err := conn.DelRule(rule); err != nil {
+			return err
+		}
+	}
+	if err := conn.Flush(); err != nil {
+		return err
+	}
+	// This fails if another process removes the same chain, and the next call repeats it.
+	_ = removeUnusedChains()
+	return nil
+}
+
+// newDropRule returns a rule whose comment is its prefix.
+func newDropRule(chain *nftables.Chain, prefix netip.Prefix) *nftables.Rule {
+	const destinationOffset = 16
+	return &nftables.Rule{Table: chainTable, Chain: chain, UserData: userdata.AppendString(nil, userdata.TypeComment, prefix.String()), Exprs: []expr.Any{
+		&expr.Meta{Register: 1, Key: expr.MetaKeyPROTOCOL},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{unix.ETH_P_IP >> 8, unix.ETH_P_IP & 0xff}},
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: net.IPv4len},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: net.IPv4len, Mask: net.CIDRMask(prefix.Bits(), 32), Xor: make([]byte, net.IPv4len)},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: prefix.Masked().Addr().AsSlice()},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	}}
+}
+
+// removeUnusedChains removes the chains of deleted devices, which recent kernels keep.
+func removeUnusedChains() error {
+	var conn nftables.Conn
+	// The devices are listed last, so that they include the device of a chain that another process has just added.
+	chains, chainErr := conn.ListChainsOfTableFamily(chainTable.Family)
+	devices, deviceErr := netlink.LinkList()
+	if err := errors.Join(chainErr, deviceErr); err != nil {
+		return err
+	}
+	for _, chain := range chains {
+		if chain.Table.Name == chainTable.Name && !slices.ContainsFunc(devices, func(device netlink.Link) bool { return getChainName(device.Attrs()) == chain.Name }) {
+			conn.DelChain(chain)
+		}
+	}
+	return conn.Flush()
+}
