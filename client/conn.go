@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -10,7 +9,7 @@ import (
 	"time"
 	"unique"
 
-	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/stream"
 )
 
 // closeTimeout limits the time for which Close waits for the guest to acknowledge the last bytes.
@@ -34,116 +33,86 @@ type Info struct {
 
 // Conn is one session. It implements net.Conn, and all its methods are safe for concurrent use.
 //
-// One goroutine reads the socket until the session ends, so that heartbeats and resets are seen
-// while the application does not read. Buffers are held only while they contain data.
+// The session outlives its connection to the gateway: after a reset of that connection, a new address
+// or a suspend, it continues on a new one. Buffers are held only while they contain data.
 type Conn struct {
 	// Immutable once the session is open.
-	transport       transport
-	tls             *tls.Conn
 	monitor         *monitor
 	client          *Client
 	info            Info
-	clientAddress   string
+	id              uint64
+	admissionHint   string
+	holderName      string // in the gateway's certificate
 	brokerWitnesses unique.Handle[string]
 	done            chan struct{}
 	fallback        *heldFallback // may be nil
 	handshakeTime   time.Duration // of TCP and TLS
-
-	// Owned by the receiving goroutine.
-	decoder          frame.Decoder
-	gatewayWitnesses unique.Handle[string]
 	// gatewayTimeoutMillis is Opened.ClientTimeoutMs.
 	gatewayTimeoutMillis uint32
-	// suspectedAt is 0, or the time of the last Suspected frame that the monitor was told of.
-	suspectedAt time.Duration
 
 	// writeMutex orders Write and CloseWrite. It precedes the locks of crypto/tls, which precede
-	// mutex: no method of the TLS connection may be called with mutex held.
+	// mutex: no method of a TLS connection may be called with mutex held.
 	writeMutex sync.Mutex
-	sizer      recordSizer
 
-	mutex       sync.Mutex
-	readable    sync.Cond
-	writable    sync.Cond
-	isOpened    bool
-	finSent     bool
-	finReceived bool
-	isClosed    bool // by Close or Abort
-	isAborting  bool // by AbortAfterWrites
-	hasEnded    bool
+	mutex    sync.Mutex
+	readable sync.Cond
+	writable sync.Cond
+	// current is never nil. It changes only in an open session.
+	current      *connection
+	reattachment reattachment
+
+	isOpened, canReattach bool
+	isWriteClosed         bool // by CloseWrite or Close
+	isClosed              bool // by Close or Abort
+	// isCloseDue is set once the gateway may learn that the application reads nothing more.
+	isCloseDue bool
+	// isEnding is set by the first call of endSession, and hasEnded once that has told the gateway.
+	isEnding, hasEnded bool
 	// mayGuestRead is the last answer to a GuestProbe frame.
 	mayGuestRead, isGuestProbePending bool
 	// activityCount is the number of heartbeat datagrams until the session is idle. Stream data or a
 	// FIN in either direction sets it, and a Heartbeat frame clears it.
-	activityCount   uint8
-	heartbeatSource heartbeatSource
-	heardAt         time.Duration // a value of readClock
-	nextGuestProbe  time.Duration // a value of readClock
-	failure         *Error        // nil after an orderly end
-	endedAt         time.Duration // a value of readClock
+	activityCount    uint8
+	heartbeatSource  heartbeatSource
+	gatewayWitnesses unique.Handle[string]
+	failure          *Error // nil after an orderly end
+	// These are values of readClock. suspectedAt is 0, or the time of the last Suspected frame that the monitor was told of.
+	heardAt, suspectedAt, nextGuestProbe, endedAt time.Duration
 
 	// pausedFor is the time for which the gateway reported a paused VM before Opened, up to pausedAt.
 	pausedFor, pausedAt time.Duration
 	// earlyData holds the bytes in Open, unless the gateway has discarded them, until Dial returns.
 	earlyData []byte
 
+	download     stream.Receiver
 	received     byteQueue
-	window       frame.Window
 	readDeadline deadline
 
-	credit         int
-	unsent         *[]byte // TLS records; nil when there are none
-	flusher        flusher
-	writeDeadline  deadline
-	socketDeadline time.Time
-}
-
-// tcpOptions is the part of *net.TCPConn that a custom dialer's connection should keep.
-type tcpOptions interface {
-	SetLinger(seconds int) error
-	SetKeepAlive(enabled bool) error
+	upload        stream.Sender
+	writeDeadline deadline
 }
 
 func newConn(socket net.Conn, tlsConfig *tls.Config, monitor *monitor, info Info) *Conn {
-	conn := &Conn{monitor: monitor, info: info, done: make(chan struct{}), credit: frame.InitialCredit}
+	conn := &Conn{monitor: monitor, info: info, done: make(chan struct{})}
 	conn.readable.L, conn.writable.L = &conn.mutex, &conn.mutex
-	conn.transport = transport{coalescingConn: coalescingConn{Conn: socket}, owner: conn}
-	conn.tls = tls.Client(&conn.transport, tlsConfig)
+	conn.current = newConnection(conn, socket, tlsConfig, stateReady)
 	return conn
 }
 
-// runHandshake closes the socket if it fails.
-func (conn *Conn) runHandshake(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	if socket, ok := conn.transport.Conn.(tcpOptions); ok {
-		// The death of this process must look like a reset. TCP keepalive would end the session
-		// during a network outage that the client timeout tolerates.
-		if err = socket.SetLinger(0); err == nil {
-			err = socket.SetKeepAlive(false)
-		}
-		configureRetransmission(conn.transport.Conn, conn.monitor.options.idleClientTimeout)
-	}
-	if err == nil {
-		err = conn.tls.HandshakeContext(ctx)
-	}
-	if protocol := conn.tls.ConnectionState().NegotiatedProtocol; err == nil && protocol != frame.ALPN {
-		err = fmt.Errorf("negotiated protocol is %q, expected %q", protocol, frame.ALPN)
-	}
-	if err != nil {
-		conn.transport.Close()
-	}
-	return err
+func (conn *Conn) getConnection() *connection {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.current
 }
 
 // Info identifies the session.
 func (conn *Conn) Info() Info { return conn.info }
 
-// LocalAddr returns the local address of the connection to the gateway.
-func (conn *Conn) LocalAddr() net.Addr { return conn.transport.LocalAddr() }
+// LocalAddr returns the local address of the present connection to the gateway.
+func (conn *Conn) LocalAddr() net.Addr { return conn.getConnection().transport.LocalAddr() }
 
 // RemoteAddr returns the address of the gateway, or of the proxy in front of it.
-func (conn *Conn) RemoteAddr() net.Addr { return conn.transport.RemoteAddr() }
+func (conn *Conn) RemoteAddr() net.Addr { return conn.getConnection().transport.RemoteAddr() }
 
 // Done returns a channel that is closed when the session has ended, in order or not. Received
 // bytes may remain to be read.
@@ -182,18 +151,23 @@ func (conn *Conn) startClose() bool {
 	}
 	conn.writeMutex.Lock()
 	if conn.sendFin() == nil {
-		// The close_notify alert tells the gateway not to wait for the end of the guest's stream.
-		// It is only queued, so a failure surfaces as the session's error.
-		_ = conn.tls.CloseWrite()
+		conn.sendClose()
 	}
 	conn.writeMutex.Unlock()
 	return true
 }
 
-// Abort resets the session at once. Bytes that the guest has not received are lost.
+// Abort resets the session at once. Bytes that the guest has not received are lost. If the gateway
+// is unreachable, the guest is reset when it returns, provided that this process still runs.
 func (conn *Conn) Abort() {
 	conn.markClosed()
-	conn.failSession(CodeConnectionReset, "aborted by the client")
+	conn.abortSession("aborted by the client")
+}
+
+// abortSession returns when the session has ended, for this or any other reason.
+func (conn *Conn) abortSession(message string) {
+	conn.endSession(&Error{Code: CodeConnectionReset, Message: message}, endByAbort)
+	<-conn.done
 }
 
 // AbortAfterWrites resets the session after the bytes written so far. It returns once the gateway has them, or the
@@ -201,11 +175,8 @@ func (conn *Conn) Abort() {
 // After CloseWrite the stream is complete, so this is Close without its timeout.
 func (conn *Conn) AbortAfterWrites() {
 	if conn.markClosed() {
-		conn.mutex.Lock()
-		conn.isAborting = true
-		conn.mutex.Unlock()
 		conn.writeMutex.Lock()
-		_ = conn.tls.CloseWrite() // It is only queued.
+		conn.sendClose()
 		conn.writeMutex.Unlock()
 	}
 	<-conn.done
@@ -222,30 +193,65 @@ func (conn *Conn) markClosed() bool {
 	conn.received.clear()
 	conn.readDeadline.set(time.Time{}, &conn.readable)
 	conn.writeDeadline.set(time.Time{}, &conn.writable)
-	conn.updateSocketDeadline()
+	conn.current.updateSocketDeadline()
 	return true
 }
 
-// isIdle reports whether no caller is known to wait for the gateway.
+// isIdle reports whether no caller is known to wait for the gateway. It requires the mutex.
 func (conn *Conn) isIdle() bool {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	isEnding := conn.isClosed || conn.finReceived
-	return conn.isOpened && conn.activityCount == 0 && !isEnding && conn.credit > 0
+	return conn.isOpened && conn.activityCount == 0 && !conn.isClosed && !conn.download.HasFin() && conn.upload.Credit() > 0
 }
 
-func (conn *Conn) failSession(code Code, format string, arguments ...any) {
-	conn.endSession(&Error{Code: code, Message: fmt.Sprintf(format, arguments...)})
-}
+// endMode says what a gateway learns of a session's end.
+type endMode uint8
 
-// endSession closes the socket: in order if failure is nil, and otherwise with a TCP reset. It completes
-// failure with the session's identity. Only the first call has an effect.
-func (conn *Conn) endSession(failure *Error) {
+const (
+	// endSilently is for a gateway that is dead or unreachable.
+	endSilently endMode = iota
+	// endByResult confirms the gateway's result.
+	endByResult
+	// endByAbort makes the gateway reset the guest.
+	endByAbort
+)
+
+// endSession completes failure, which is nil for an orderly end, with the session's identity. Only the first call has an effect.
+func (conn *Conn) endSession(failure *Error, mode endMode) {
 	conn.mutex.Lock()
-	if conn.hasEnded {
+	if conn.isEnding {
 		conn.mutex.Unlock()
 		return
 	}
+	conn.isEnding = true
+	c, state, canReattach := conn.current, conn.reattachment, conn.canReattach
+	// The Opened frame of an aborted dial may be on its way.
+	mayHold := canReattach || (mode == endByAbort && !conn.isOpened && conn.heardAt != 0)
+	sendsEnd := mayHold && mode != endSilently && c.state != stateLost
+	conn.writable.Broadcast()
+	conn.mutex.Unlock()
+
+	// The process may exit as soon as it sees the result, and the gateway would then wait for it to reattach.
+	isSent := sendsEnd && c.sendEnd()
+	if isSent || failure == nil {
+		c.enableOrderlyClose()
+	}
+	conn.publishResult(failure)
+	if state.cancel != nil {
+		state.cancel()
+	}
+	if state.previous != nil {
+		state.previous.transport.Close()
+	}
+	if canReattach && mode == endByAbort {
+		c.confirmAbort(isSent)
+	} else {
+		c.transport.Close()
+	}
+	close(conn.done)
+}
+
+func (conn *Conn) publishResult(failure *Error) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
 	if failure != nil {
 		failure.SessionID, failure.Gateway, failure.Incarnation = conn.info.SessionID, conn.info.Gateway, conn.info.Incarnation
 		failure.Step = StepGuest
@@ -257,16 +263,10 @@ func (conn *Conn) endSession(failure *Error) {
 		}
 	}
 	conn.hasEnded, conn.failure, conn.endedAt = true, failure, readClock()
+	conn.upload.DiscardUnsent()
+	conn.upload.DisableRetention()
 	conn.readable.Broadcast()
 	conn.writable.Broadcast()
-	conn.mutex.Unlock()
-
-	if socket, ok := conn.transport.Conn.(tcpOptions); ok && failure == nil {
-		// If this fails, the gateway sees a reset after it has finished with the session.
-		_ = socket.SetLinger(-1)
-	}
-	conn.transport.Close()
-	close(conn.done)
 }
 
 // SetDeadline implements net.Conn. The session stays usable after a deadline has passed.
@@ -294,7 +294,7 @@ func (conn *Conn) setDeadline(target *deadline, t time.Time, waiters *sync.Cond)
 		return net.ErrClosed
 	}
 	target.set(t, waiters)
-	conn.updateSocketDeadline()
+	conn.current.updateSocketDeadline()
 	return nil
 }
 

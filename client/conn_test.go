@@ -61,7 +61,7 @@ func TestBothDirectionsWithHalfClose(t *testing.T) {
 	for range 4 {
 		check(t, receive(t, results))
 	}
-	if size := first.window.Size(); size <= frame.InitialCredit {
+	if size := first.download.Window.Size(); size <= frame.InitialCredit {
 		t.Errorf("the window is %d bytes after a bulk transfer, expected growth", size)
 	}
 	if !first.received.isEmpty() {
@@ -268,8 +268,8 @@ func TestAbortResetsTheSocket(t *testing.T) {
 func TestCloseWriteDuringAbortSendsNoFin(t *testing.T) {
 	conn, _ := openSession(t)
 	conn.markClosed()
-	if err := conn.CloseWrite(); !errors.Is(err, net.ErrClosed) || conn.finSent {
-		t.Errorf("CloseWrite returned %v and sent Fin: %t, expected net.ErrClosed and no Fin", err, conn.finSent)
+	if err := conn.CloseWrite(); !errors.Is(err, net.ErrClosed) || conn.upload.HasSentFin() {
+		t.Errorf("CloseWrite returned %v and sent Fin: %t, expected net.ErrClosed and no Fin", err, conn.upload.HasSentFin())
 	}
 }
 
@@ -277,13 +277,13 @@ func TestFullWindowLeavesRoomForTheRemainder(t *testing.T) {
 	conn, _ := openSession(t)
 	for range 100 {
 		conn.mutex.Lock()
-		size := conn.window.Size() / 4
-		check(t, conn.window.Receive(size))
+		size := conn.download.Window.Size() / 4
+		check(t, conn.download.Window.Receive(size))
 		conn.consumeAndUnlock(size)
 	}
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	if size := conn.window.Size(); conn.window.Extend(maxRemainderSize) < maxRemainderSize {
+	if size := conn.download.Window.Size(); conn.download.Window.Extend(maxRemainderSize) < maxRemainderSize {
 		t.Errorf("a window of %d bytes has no room for %d more", size, maxRemainderSize)
 	}
 }
@@ -315,8 +315,8 @@ func FuzzGatewayFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket, _ := net.Pipe()
 		conn := newConn(socket, nil, &monitor{}, Info{})
-		_ = conn.handleFrames(input)
-		if buffered := conn.window.Buffered(); buffered > frame.InitialCredit || buffered > 0 && !conn.isOpened {
+		_ = conn.current.handleFrames(input)
+		if buffered := conn.download.Window.Buffered(); buffered > frame.InitialCredit || buffered > 0 && !conn.isOpened {
 			t.Fatalf("%d bytes are buffered with isOpened %t", buffered, conn.isOpened)
 		}
 	})

@@ -61,6 +61,7 @@ const (
 var causes = map[ovgatev1.FailureCause]Cause{
 	ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE: CauseHostUnreachable,
 	ovgatev1.FailureCause_FAILURE_CAUSE_SYN_UNANSWERED:   CauseSYNUnanswered,
+	ovgatev1.FailureCause_FAILURE_CAUSE_GUEST_RESET:      CauseGuestReset,
 }
 
 // Error is the failure of a session, or of an attempt to open one.
@@ -104,7 +105,7 @@ func decodeFailure(failure *ovgatev1.Failure) *Error {
 		code = CodeConnectionReset
 	}
 	cause := causes[failure.GetCause()]
-	// Only the message identifies a guest's reset in every release.
+	// A gateway of the last release states no cause for a guest's reset.
 	if code == CodeConnectionReset && strings.HasSuffix(failure.GetMessage(), frame.GuestResetMessage) {
 		cause = CauseGuestReset
 	}

@@ -73,7 +73,7 @@ func (client *Client) newGatewayTLS(plan gatewayPlan, incarnation uint64, fallba
 		config.ClientSessionCache = &fallback.session
 		config.ServerName = frame.FormatFallbackName(fallback.tickets.Offers[0].Incarnation, config.ServerName)
 	}
-	config.ServerName = admission.FormatServerName(plan.tickets.AdmissionHint, config.ServerName)
+	config.ServerName = admission.FormatServerName(plan.tickets.GetAdmissionHint(), config.ServerName)
 	return config
 }
 

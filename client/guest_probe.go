@@ -22,20 +22,14 @@ func (conn *Conn) ProbeGuest() (mayRead bool) {
 	if conn.isGuestProbePending && now >= conn.nextGuestProbe-guestProbeInterval+maxGuestProbeDelay {
 		conn.isGuestProbePending, conn.mayGuestRead = false, true
 	}
-	isDue := conn.finReceived && !conn.finSent && !conn.isGuestProbePending && now >= conn.nextGuestProbe
+	isDue := conn.download.HasFin() && !conn.isWriteClosed && !conn.isGuestProbePending && now >= conn.nextGuestProbe
 	if isDue {
 		conn.isGuestProbePending, conn.nextGuestProbe = true, now+guestProbeInterval
 	}
 	mayRead = conn.mayGuestRead
 	conn.mutex.Unlock()
 	if isDue {
-		conn.queueFrame(frame.AppendHeader(nil, frame.TypeGuestProbe, 0))
+		conn.queueControl(frame.AppendHeader(nil, frame.TypeGuestProbe, 0))
 	}
 	return mayRead
-}
-
-func (conn *Conn) handleGuestProbe(payload []byte) {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	conn.isGuestProbePending, conn.mayGuestRead = false, len(payload) > 0 && payload[0] == 1
 }

@@ -93,8 +93,8 @@ func TestUnopenedSessionKeepsTheWitnessesOfOthers(t *testing.T) {
 	unopened := newConn(socket, client.verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY), client.monitor, conn.Info())
 	unopened.client = client
 	unopened.brokerWitnesses, unopened.gatewayWitnesses = internEndpoints(nil), internEndpoints(nil)
-	client.monitor.add(unopened, 0)
-	defer client.monitor.remove(unopened)
+	unopened.current.startWatch(causeTimeout)
+	defer unopened.Abort()
 	// A query that is in progress must not deliver the verdict.
 	time.Sleep(2 * queryInterval)
 
@@ -304,73 +304,4 @@ func TestClientTimeout(t *testing.T) {
 	conn, _ := cluster.openSession(cluster.newClient(Options{ClientTimeout: 3 * time.Second}))
 	receive(t, conn.Done())
 	expectCode(t, conn.Err(), CodeClientTimeout)
-}
-
-func TestSilenceActions(t *testing.T) {
-	const networkReturn = time.Minute
-	for name, test := range map[string]struct {
-		reportedAddress, localAddress string
-		expected                      map[time.Duration]action // by time since networkReturn
-	}{
-		"same address":                      {"192.0.2.1", "10.0.0.1", map[time.Duration]action{0: actionProbe, probeInterval: actionProbe}},
-		"changed local address without UDP": {"", "10.0.0.2", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
-		"changed address":                   {"192.0.2.2", "10.0.0.1", map[time.Duration]action{0: actionProbe, addressChangeDelay: actionResetMoved}},
-	} {
-		state := &silence{start: time.Second, probedAt: time.Second, clientAddress: "192.0.2.1", localAddress: "10.0.0.1"}
-		state.readTCPState = func() (tcpState, bool) { return tcpState{}, false }
-		for now := 4 * time.Second; now <= networkReturn+addressChangeDelay; now += queryInterval {
-			var observed evidence
-			if now >= networkReturn {
-				observed = evidence{answeredAt: now, gatewayAnsweredAt: now, clientAddress: test.reportedAddress, localAddress: test.localAddress}
-			}
-			if got := state.decideAction(now, observed, new(Options{}.withDefaults())); got != test.expected[now-networkReturn] {
-				t.Errorf("%s: action at %v is %d, expected %d", name, now, got, test.expected[now-networkReturn])
-			}
-		}
-	}
-}
-
-func TestAddressChangeNeedsUnansweredRetransmissions(t *testing.T) {
-	const changeTime, stallTime, testDuration = 10 * time.Second, 30 * time.Second, time.Minute
-	for name, test := range map[string]struct {
-		// timeoutCount applies from stallTime on.
-		timeoutCount int
-		// isRetransmitting adds a timeout every 2 s.
-		isRetransmitting  bool
-		isAcknowledged    bool
-		expectedResetTime time.Duration
-	}{
-		"nothing sent":                {0, false, false, 0},
-		"one lost window probe":       {1, false, false, 0},
-		"ACKs between the timeouts":   {3, true, true, 0},
-		"retransmissions without ACK": {2, true, false, stallTime + addressChangeDelay},
-		"backoff after an outage":     {6, false, false, 0},
-	} {
-		var now, resetTime, probeTime time.Duration
-		state := &silence{clientAddress: "192.0.2.1", readTCPState: func() (tcpState, bool) {
-			result := tcpState{readAt: now}
-			if now >= stallTime {
-				result.timeoutCount = test.timeoutCount
-			}
-			if now >= stallTime && test.isRetransmitting {
-				result.timeoutCount += int((now - stallTime) / (2 * time.Second))
-			}
-			if test.isAcknowledged {
-				result.acknowledgedAt = now.Truncate(2 * time.Second)
-			}
-			return result, true
-		}}
-		for now = changeTime; now < testDuration && resetTime == 0; now += queryInterval {
-			// A late process sees every answer after queryTimeout.
-			observed := evidence{answeredAt: now - queryTimeout, gatewayAnsweredAt: now - queryTimeout, clientAddress: "192.0.2.2"}
-			if next := state.decideAction(now, observed, new(Options{}.withDefaults())); next == actionResetMoved {
-				resetTime = now
-			} else if next == actionProbe {
-				probeTime = now
-			}
-		}
-		if resetTime != test.expectedResetTime || now-probeTime > probeInterval+queryInterval {
-			t.Errorf("%s: reset at %v and last probe at %v, expected a reset at %v and probes until %v", name, resetTime, probeTime, test.expectedResetTime, now)
-		}
-	}
 }

@@ -47,7 +47,7 @@ type round struct {
 	queryCounts [transportCount]int
 	// repeatsWitness starts with the witness that answered last, instead of the next one.
 	repeatsWitness bool
-	// asksGateway includes the silent gateway itself, which reports the client's address.
+	// asksGateway includes the silent gateway itself.
 	asksGateway bool
 }
 

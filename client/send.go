@@ -26,10 +26,7 @@ const (
 
 var (
 	errWriteClosed = errors.New("write after CloseWrite")
-	errTruncated   = errors.New("closed without a TLS close_notify alert")
-
-	recordPool = sync.Pool{New: func() any { return new([]byte) }}
-	copyPool   = sync.Pool{New: func() any { return new([2 * maxBatchSize]byte) }}
+	copyPool       = sync.Pool{New: func() any { return new([2 * maxBatchSize]byte) }}
 )
 
 // recordSizer chooses the size of TLS records.
@@ -51,164 +48,65 @@ func (sizer *recordSizer) getRecordSize(size int, now time.Duration) int {
 	return smallRecordSize
 }
 
-// flusher says who writes the queued records to the socket. Records are queued only while someone does.
-type flusher uint8
-
-const (
-	flusherNone flusher = iota
-	// flusherWriter is a caller of Write, whose deadline applies to the socket.
-	flusherWriter
-	// flusherBackground is a goroutine that ends when the queue is empty or the socket is closed.
-	flusherBackground
-	// flusherFailed is permanent. The receiving goroutine ends the session, since it may still
-	// read the gateway's reason.
-	flusherFailed
-)
-
-// transport lies below crypto/tls. After the Open frame it queues records instead of writing them.
-// So several records share a system call, a Credit frame never blocks Read, and a write deadline
-// leaves the TLS state intact.
-type transport struct {
-	coalescingConn
-	owner *Conn
-	// stream replaces the socket's Read and Write after the Open frame, before the receiving goroutine starts.
-	stream io.ReadWriter
-}
-
-func (transport *transport) Write(records []byte) (int, error) {
-	if transport.stream == nil {
-		return transport.coalescingConn.Write(records)
-	}
-	conn := transport.owner
+// queueControl queues frames that matter only on the present connection, unless that is not attached.
+func (conn *Conn) queueControl(encoded []byte) {
 	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	if conn.flusher == flusherFailed {
-		return len(records), nil
-	}
-	if conn.unsent == nil {
-		conn.unsent = recordPool.Get().(*[]byte)
-	}
-	*conn.unsent = append(*conn.unsent, records...)
-	if conn.flusher == flusherNone {
-		conn.flusher = flusherBackground
-		conn.updateSocketDeadline()
-		go conn.flushRecords()
-	}
-	return len(records), nil
-}
-
-// Read keeps the end of the TCP stream, which any proxy can cause, apart from the gateway's
-// close_notify alert. crypto/tls would report both as io.EOF.
-func (transport *transport) Read(buffer []byte) (int, error) {
-	var reader io.Reader = &transport.coalescingConn
-	if transport.stream != nil {
-		reader = transport.stream
-	}
-	count, err := reader.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		err = errTruncated
-	}
-	return count, err
-}
-
-// SetWriteDeadline ignores the deadlines that crypto/tls sets around its close_notify alert.
-func (*transport) SetWriteDeadline(time.Time) error { return nil }
-
-// queueFrame queues one whole frame as one record. It does not block or retain encoded.
-func (conn *Conn) queueFrame(encoded []byte) {
-	// Writing fails only after a TLS alert in either direction, when no frame matters any more.
-	_, _ = conn.tls.Write(encoded)
-}
-
-// updateSocketDeadline gives the socket the deadline of the current flusher. The caller holds the mutex.
-func (conn *Conn) updateSocketDeadline() {
-	var expected time.Time
-	switch {
-	case conn.flusher == flusherNone:
-		return
-	case conn.flusher == flusherWriter && conn.isClosed:
-		expected = clockOrigin
-	case conn.flusher == flusherWriter:
-		expected = conn.writeDeadline.time
-	}
-	if !expected.Equal(conn.socketDeadline) {
-		conn.socketDeadline = expected
-		// An error means that the socket is closed, which the write reports.
-		_ = conn.transport.Conn.SetWriteDeadline(expected)
+	c := conn.current
+	isAttached := c.isAttached()
+	conn.mutex.Unlock()
+	if isAttached {
+		c.queueFrames(encoded)
 	}
 }
 
-// flushRecords writes the queued records. Only the flusher calls it. If a deadline interrupts it, a
-// goroutine takes over, since the bytes count as written.
-func (conn *Conn) flushRecords() {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	next := flusherNone
-	for conn.unsent != nil && next == flusherNone {
-		records := conn.unsent
-		conn.unsent = nil
-		conn.mutex.Unlock()
-		count, err := conn.transport.stream.Write(*records)
-		conn.mutex.Lock()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			*records = append((*records)[:0], (*records)[count:]...)
-			if conn.unsent != nil {
-				*records = append(*records, *conn.unsent...)
-			}
-			conn.unsent, conn.flusher = records, flusherBackground
-			conn.updateSocketDeadline()
-			go conn.flushRecords()
-			return
-		}
-		if err != nil {
-			next = flusherFailed
-		}
-		*records = (*records)[:0]
-		recordPool.Put(records)
+// appendAck appends an Ack frame if bytes have arrived since the connection's last one. It requires the mutex.
+func (c *connection) appendAck(buffer []byte) []byte {
+	offset := c.session.download.Offset()
+	if !c.session.canReattach || offset == c.ackedOffset {
+		return buffer
 	}
-	conn.flusher = next
-	conn.writable.Broadcast()
+	c.ackedOffset = offset
+	return frame.AppendOffset(buffer, frame.TypeAck, offset)
 }
 
-// reserveCredit waits until it can take credit for up to size bytes, and makes the caller the flusher.
-func (conn *Conn) reserveCredit(size int) (int, error) {
+// acceptData waits until the stream can take a prefix of data, and returns its size. Unless c is nil, the
+// caller has become its flusher, and must send ack and that prefix. Otherwise the next connection's replay does.
+func (conn *Conn) acceptData(data, ackBuffer []byte) (size int, c *connection, ack []byte, err error) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	for {
+		c, size = conn.current, min(len(data), conn.upload.Credit()-conn.upload.UnsentSize())
 		switch {
 		case conn.isClosed:
-			return 0, net.ErrClosed
+			return 0, nil, nil, net.ErrClosed
 		case conn.failure != nil:
-			return 0, conn.failure
-		case conn.finSent:
-			return 0, errWriteClosed
+			return 0, nil, nil, conn.failure
+		case conn.isWriteClosed:
+			return 0, nil, nil, errWriteClosed
 		case conn.writeDeadline.hasPassed():
-			return 0, os.ErrDeadlineExceeded
-		case conn.credit > 0 && conn.flusher == flusherNone:
-			size = min(size, conn.credit)
-			conn.credit -= size
+			return 0, nil, nil, os.ErrDeadlineExceeded
+		case size <= 0 || conn.isEnding:
+		case c.state != stateReady && conn.canReattach:
+			conn.upload.Append(data[:size])
+			return size, nil, nil, nil
+		case c.state == stateReady && c.flusher == flusherNone:
+			conn.upload.AppendSent(data[:size])
 			conn.activityCount = maxActivityCount
-			conn.flusher = flusherWriter
-			conn.updateSocketDeadline()
-			return size, nil
+			c.setFlusher(flusherWriter)
+			return size, c, c.appendAck(ackBuffer), nil
 		}
 		conn.writable.Wait()
 	}
 }
 
-// releaseCredit answers a Reclaim frame, if the session has not used the credit that payload names.
-func (conn *Conn) releaseCredit(payload []byte) error {
+// releaseCredit answers a Reclaim frame, if the session has not used the credit that payload names. It requires the mutex.
+func (conn *Conn) releaseCredit(payload []byte) (reply []byte, err error) {
 	size, err := frame.ParseCredit(payload)
-	conn.mutex.Lock()
-	isUnused := err == nil && conn.credit >= size && !conn.finSent
-	if isUnused {
-		conn.credit -= size
+	if err != nil || conn.upload.Credit()-conn.upload.UnsentSize() < size || conn.isWriteClosed {
+		return nil, err
 	}
-	conn.mutex.Unlock()
-	if isUnused {
-		conn.queueFrame(frame.AppendSize(nil, frame.TypeRelease, size))
-	}
-	return err
+	conn.upload.AddCredit(-size)
+	return frame.AppendSize(nil, frame.TypeRelease, size), nil
 }
 
 // Write implements net.Conn. It blocks while the gateway grants no credit, for example during a
@@ -216,26 +114,29 @@ func (conn *Conn) releaseCredit(payload []byte) error {
 func (conn *Conn) Write(data []byte) (total int, err error) {
 	conn.writeMutex.Lock()
 	defer conn.writeMutex.Unlock()
+	var ackBuffer [frame.OffsetFrameSize]byte
 	for total < len(data) {
-		size, err := conn.reserveCredit(min(len(data)-total, maxBatchSize))
+		size, c, ack, err := conn.acceptData(data[total:min(len(data), total+maxBatchSize)], ackBuffer[:0])
 		if err != nil {
 			return total, err
 		}
-		conn.queueData(data[total : total+size])
-		conn.flushRecords()
+		if c != nil {
+			c.queueData(ack, data[total:total+size])
+			c.flushRecords()
+		}
 		total += size
 	}
 	return total, nil
 }
 
-// queueData gives each Data frame its own record, so that a Credit frame can go between any two.
-func (conn *Conn) queueData(data []byte) {
-	payloadLimit := conn.sizer.getRecordSize(len(data), readClock()) - frame.HeaderSize
+// queueData gives each Data frame its own record, so that a Credit frame can go between any two. The frames of prefix share the first.
+func (c *connection) queueData(prefix, data []byte) {
+	payloadLimit := c.sizer.getRecordSize(len(data), readClock()) - frame.HeaderSize
 	scratch := getChunk()
 	defer scratch.release()
-	for len(data) > 0 {
-		size := min(len(data), payloadLimit)
-		conn.queueFrame(append(frame.AppendHeader(scratch.data[:0], frame.TypeData, size), data[:size]...))
+	for record := append(scratch.data[:0], prefix...); len(data) > 0; record = record[:0] {
+		size := min(len(data), payloadLimit-len(record))
+		c.queueFrames(append(frame.AppendHeader(record, frame.TypeData, size), data[:size]...))
 		data = data[size:]
 	}
 }
@@ -254,19 +155,37 @@ func (conn *Conn) CloseWrite() error {
 	return conn.sendFin()
 }
 
-// sendFin queues Fin unless it was sent before. The caller holds writeMutex.
+// sendFin ends the stream. The caller holds writeMutex. A connection that is not ready sends Fin after its replay.
 func (conn *Conn) sendFin() error {
 	conn.mutex.Lock()
-	failure, wasSent := conn.failure, conn.finSent
-	conn.finSent, conn.activityCount = true, maxActivityCount
+	c, failure := conn.current, conn.failure
+	conn.isWriteClosed, conn.activityCount = true, maxActivityCount
+	var frames []byte
+	if failure == nil && c.state == stateReady && conn.upload.TakeFin() {
+		frames = frame.AppendOffset(c.appendAck(nil), frame.TypeFin, conn.upload.SentOffset())
+	}
 	conn.mutex.Unlock()
 	if failure != nil {
 		return failure
 	}
-	if !wasSent {
-		conn.queueFrame(frame.AppendHeader(nil, frame.TypeFin, 0))
-	}
+	c.queueFrames(frames)
 	return nil
+}
+
+// sendClose tells the gateway not to wait for the end of the guest's stream. The caller holds writeMutex.
+// The frame is only queued, so a failure surfaces as the session's error.
+func (conn *Conn) sendClose() {
+	conn.mutex.Lock()
+	c, canReattach := conn.current, conn.canReattach
+	isReady := c.state == stateReady
+	conn.isCloseDue = true
+	conn.mutex.Unlock()
+	switch {
+	case !canReattach:
+		_ = c.tls.CloseWrite()
+	case isReady:
+		c.queueFrames(frame.AppendHeader(nil, frame.TypeClose, 0))
+	}
 }
 
 // ReadFrom implements io.ReaderFrom. It borrows a large buffer only while reader delivers large reads.

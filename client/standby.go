@@ -143,18 +143,18 @@ func (conn *Conn) sendStandbyHeartbeat(ctx context.Context, hasAnswer bool) erro
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Abort)()
-	if _, err := conn.tls.Write(frame.AppendHeader(nil, frame.TypeHeartbeat, 0)); err != nil {
+	if _, err := conn.current.tls.Write(frame.AppendHeader(nil, frame.TypeHeartbeat, 0)); err != nil {
 		return err
 	}
 	if !hasAnswer {
-		return conn.transport.flushWrites()
+		return conn.current.transport.flushWrites()
 	}
-	_, err := frame.ReadControl(conn.tls, frame.TypeHeartbeat)
+	_, err := frame.ReadControl(conn.current.tls, frame.TypeHeartbeat)
 	return err
 }
 
 func (client *Client) openStandby(ctx context.Context, ready *standby, state *dialState) (*Conn, *Error) {
-	if err := client.verifier.CheckRevocation(ready.conn.tls.ConnectionState().PeerCertificates[0]); err != nil {
+	if err := client.verifier.CheckRevocation(ready.conn.current.tls.ConnectionState().PeerCertificates[0]); err != nil {
 		ready.conn.Abort()
 		return nil, &Error{Code: CodeIngressUnavailable, Step: StepGateway, Message: err.Error()}
 	}

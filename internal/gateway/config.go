@@ -34,19 +34,20 @@ const engineName = "native"
 
 // Config holds the settings of `ovgated gateway`. Start from DefaultConfig.
 type Config struct {
-	daemon.Config `yaml:",inline"`
-	Controls      []string      `yaml:"controls"`
-	Listen        string        `yaml:"listen"`
-	Advertise     string        `yaml:"advertise"`
-	ClusterListen string        `yaml:"cluster-listen"`
-	PortOffset    int           `yaml:"port-offset"`
-	Engine        string        `yaml:"engine"`
-	Loops         int           `yaml:"loops"`
-	MTU           int           `yaml:"mtu"`
-	HostTimeout   time.Duration `yaml:"host-timeout"`
-	ClientTimeout time.Duration `yaml:"client-timeout"`
-	MaxSessions   int           `yaml:"max-sessions"`
-	MemoryMiB     int           `yaml:"memory-mib"`
+	daemon.Config   `yaml:",inline"`
+	Controls        []string      `yaml:"controls"`
+	Listen          string        `yaml:"listen"`
+	Advertise       string        `yaml:"advertise"`
+	ClusterListen   string        `yaml:"cluster-listen"`
+	PortOffset      int           `yaml:"port-offset"`
+	Engine          string        `yaml:"engine"`
+	Loops           int           `yaml:"loops"`
+	MTU             int           `yaml:"mtu"`
+	HostTimeout     time.Duration `yaml:"host-timeout"`
+	ClientTimeout   time.Duration `yaml:"client-timeout"`
+	ReattachTimeout time.Duration `yaml:"reattach-timeout"`
+	MaxSessions     int           `yaml:"max-sessions"`
+	MemoryMiB       int           `yaml:"memory-mib"`
 
 	Public public.Settings `yaml:",inline"`
 }
@@ -62,13 +63,14 @@ type Options struct {
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
 	return Config{
-		Listen:      "0.0.0.0:7446",
-		Engine:      engineName,
-		MTU:         1500,
-		HostTimeout: 5 * time.Minute,
-		MaxSessions: loop.MaxSessionCount,
-		MemoryMiB:   16 << 10,
-		Public:      public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
+		Listen:          "0.0.0.0:7446",
+		Engine:          engineName,
+		MTU:             1500,
+		HostTimeout:     5 * time.Minute,
+		ReattachTimeout: 10 * time.Second,
+		MaxSessions:     loop.MaxSessionCount,
+		MemoryMiB:       16 << 10,
+		Public:          public.Settings{MaxListenerCount: public.DefaultMaxListenerCount},
 	}
 }
 
@@ -84,7 +86,8 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.Loops, "loops", config.Loops, "number of event loops (default: one for each core, at most 8)")
 	flags.IntVar(&config.MTU, "mtu", config.MTU, "MTU of the underlay")
 	flags.DurationVar(&config.HostTimeout, "host-timeout", config.HostTimeout, "time for which a session waits for a paused VM or an unreachable host")
-	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client (default: 10m, and 12h for an idle session outside a drain)")
+	flags.DurationVar(&config.ClientTimeout, "client-timeout", config.ClientTimeout, "time for which a session waits for an unreachable client (default: 12h, and 10m in a drain or for a busy published session)")
+	flags.DurationVar(&config.ReattachTimeout, "reattach-timeout", config.ReattachTimeout, "time for which a session waits for its client after a RST or FIN has ended their connection")
 	flags.IntVar(&config.MaxSessions, "max-sessions", config.MaxSessions, "session limit; the descriptor limit and --memory-mib may lower it")
 	config.Public.AddFlags(flags)
 	flags.IntVar(&config.MemoryMiB, "memory-mib", config.MemoryMiB, "memory budget for sessions whose buffers are all full")
@@ -104,6 +107,7 @@ func (config *Config) validate() error {
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(config.HostTimeout >= time.Second, "host-timeout", config.HostTimeout.String(), "at least 1s")
 	require(config.getClientTimeout() >= time.Second && config.ClientTimeout <= 24*time.Hour, "client-timeout", config.ClientTimeout.String(), "1s to 24h")
+	require(config.ReattachTimeout >= time.Second && config.ReattachTimeout <= 24*time.Hour, "reattach-timeout", config.ReattachTimeout.String(), "1s to 24h")
 	require(config.MaxSessions > 0 && config.MaxSessions <= loop.MaxSessionCount, "max-sessions", fmt.Sprint(config.MaxSessions), fmt.Sprint("1 to ", loop.MaxSessionCount))
 	require(config.MemoryMiB >= 16, "memory-mib", fmt.Sprint(config.MemoryMiB), "at least 16")
 	config.Public.Validate(&validator)

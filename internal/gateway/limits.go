@@ -39,6 +39,7 @@ func (config *Config) computeLimits(descriptorLimit int, isDraining func() bool)
 		GrowthBudget:      max(remainder-processMemory, remainder/4) / 2,
 		ClientTimeout:     config.getClientTimeout(),
 		IdleClientTimeout: cmp.Or(config.ClientTimeout, model.IdleClientTimeout),
+		ReattachTimeout:   config.ReattachTimeout,
 		HostTimeout:       config.HostTimeout,
 		IsDraining:        isDraining,
 	}

@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	relay            *loop.Metrics
 	refusals, closes *prometheus.CounterVec
+	reattachments    *prometheus.CounterVec
 	synFloods        prometheus.Counter
 	resumptions      prometheus.Counter
 	loopDelay        prometheus.Histogram
@@ -50,11 +51,12 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
 	return &metrics{
-		relay:       loop.NewMetrics(registerer),
-		refusals:    factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
-		closes:      closes,
-		synFloods:   factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
-		resumptions: factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
+		relay:         loop.NewMetrics(registerer),
+		refusals:      factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
+		closes:        closes,
+		reattachments: factory.NewCounterVec(newCounterOptions("reattachments", "Client connections that asked to continue a session."), []string{"result"}),
+		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
+		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "ovgate_gateway_loop_delay_seconds",
 			Help:    "Time for which input waits for an event loop, sampled 10 times a second for each loop.",

@@ -221,6 +221,8 @@ const (
 	FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE FailureCause = 1
 	// The host answers, and the guest sent neither a SYN-ACK nor a RST.
 	FailureCause_FAILURE_CAUSE_SYN_UNANSWERED FailureCause = 2
+	// The guest sent a RST.
+	FailureCause_FAILURE_CAUSE_GUEST_RESET FailureCause = 3
 )
 
 // Enum value maps for FailureCause.
@@ -229,11 +231,13 @@ var (
 		0: "FAILURE_CAUSE_UNSPECIFIED",
 		1: "FAILURE_CAUSE_HOST_UNREACHABLE",
 		2: "FAILURE_CAUSE_SYN_UNANSWERED",
+		3: "FAILURE_CAUSE_GUEST_RESET",
 	}
 	FailureCause_value = map[string]int32{
 		"FAILURE_CAUSE_UNSPECIFIED":      0,
 		"FAILURE_CAUSE_HOST_UNREACHABLE": 1,
 		"FAILURE_CAUSE_SYN_UNANSWERED":   2,
+		"FAILURE_CAUSE_GUEST_RESET":      3,
 	}
 )
 
@@ -1122,11 +1126,12 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x19ERROR_CODE_CLIENT_TIMEOUT\x10\t\x12\x1f\n" +
 	"\x1bERROR_CODE_CONNECTION_RESET\x10\n" +
 	"\x12\x19\n" +
-	"\x15ERROR_CODE_VM_STOPPED\x10\v*s\n" +
+	"\x15ERROR_CODE_VM_STOPPED\x10\v*\x92\x01\n" +
 	"\fFailureCause\x12\x1d\n" +
 	"\x19FAILURE_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eFAILURE_CAUSE_HOST_UNREACHABLE\x10\x01\x12 \n" +
-	"\x1cFAILURE_CAUSE_SYN_UNANSWERED\x10\x02B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x1cFAILURE_CAUSE_SYN_UNANSWERED\x10\x02\x12\x1d\n" +
+	"\x19FAILURE_CAUSE_GUEST_RESET\x10\x03B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_common_proto_rawDescOnce sync.Once

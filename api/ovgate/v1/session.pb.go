@@ -290,7 +290,9 @@ type Open struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Signed                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The first bytes of the client's stream. A gateway discards them if it sends Paused or refuses the session.
-	EarlyData     []byte `protobuf:"bytes,20,opt,name=early_data,json=earlyData,proto3" json:"early_data,omitempty"`
+	EarlyData []byte `protobuf:"bytes,20,opt,name=early_data,json=earlyData,proto3" json:"early_data,omitempty"`
+	// The Ed25519 public key that verifies the session's Attach frames. Without it, the session ends with its connection.
+	AttachKey     []byte `protobuf:"bytes,21,opt,name=attach_key,json=attachKey,proto3" json:"attach_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,194 @@ func (x *Open) GetEarlyData() []byte {
 	return nil
 }
 
+func (x *Open) GetAttachKey() []byte {
+	if x != nil {
+		return x.AttachKey
+	}
+	return nil
+}
+
+// Attach is the payload of the first frame on a connection that replaces an open session's previous one.
+type Attach struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Increases with each Attach of the session. The gateway ignores one that is not the highest.
+	Counter uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Covers session_id, counter and the connection's TLS exporter value.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// What the client has of the guest's stream.
+	Download      *ReceiverState `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attach) Reset() {
+	*x = Attach{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attach) ProtoMessage() {}
+
+func (x *Attach) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attach.ProtoReflect.Descriptor instead.
+func (*Attach) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Attach) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Attach) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *Attach) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Attach) GetDownload() *ReceiverState {
+	if x != nil {
+		return x.Download
+	}
+	return nil
+}
+
+// Attached is the payload of the gateway's first frame after it has accepted an Attach.
+type Attached struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the gateway has of the client's stream.
+	Upload        *ReceiverState `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attached) Reset() {
+	*x = Attached{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attached) ProtoMessage() {}
+
+func (x *Attached) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attached.ProtoReflect.Descriptor instead.
+func (*Attached) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Attached) GetUpload() *ReceiverState {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+// ReceiverState tells a stream's sender where to continue on a new connection.
+type ReceiverState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of bytes received.
+	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	HasFin bool   `protobuf:"varint,2,opt,name=has_fin,json=hasFin,proto3" json:"has_fin,omitempty"`
+	// The offset up to which the sender may send. It replaces all earlier credit.
+	CreditLimit   uint64 `protobuf:"varint,3,opt,name=credit_limit,json=creditLimit,proto3" json:"credit_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiverState) Reset() {
+	*x = ReceiverState{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiverState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiverState) ProtoMessage() {}
+
+func (x *ReceiverState) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiverState.ProtoReflect.Descriptor instead.
+func (*ReceiverState) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReceiverState) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReceiverState) GetHasFin() bool {
+	if x != nil {
+		return x.HasFin
+	}
+	return false
+}
+
+func (x *ReceiverState) GetCreditLimit() uint64 {
+	if x != nil {
+		return x.CreditLimit
+	}
+	return 0
+}
+
 // Opened is the payload of the gateway's first frame once the guest has accepted the connection.
 type Opened struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -353,13 +543,15 @@ type Opened struct {
 	ClientTimeoutMs uint32 `protobuf:"varint,6,opt,name=client_timeout_ms,json=clientTimeoutMs,proto3" json:"client_timeout_ms,omitempty"`
 	// Set if Open.early_data counts as a Data frame. Otherwise the client must send those bytes again.
 	EarlyDataAccepted bool `protobuf:"varint,20,opt,name=early_data_accepted,json=earlyDataAccepted,proto3" json:"early_data_accepted,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the gateway has accepted Open.attach_key.
+	CanReattach   bool `protobuf:"varint,21,opt,name=can_reattach,json=canReattach,proto3" json:"can_reattach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +563,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[4]
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +576,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Opened) GetSessionId() uint64 {
@@ -436,6 +628,13 @@ func (x *Opened) GetEarlyDataAccepted() bool {
 	return false
 }
 
+func (x *Opened) GetCanReattach() bool {
+	if x != nil {
+		return x.CanReattach
+	}
+	return false
+}
+
 // Witnesses is the payload of the frame that replaces the client's list of whom to ask for a verdict.
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +652,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +664,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[5]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +677,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Witnesses) GetEndpoints() []string {
@@ -523,7 +722,7 @@ type VerdictAnswer struct {
 
 func (x *VerdictAnswer) Reset() {
 	*x = VerdictAnswer{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +734,7 @@ func (x *VerdictAnswer) String() string {
 func (*VerdictAnswer) ProtoMessage() {}
 
 func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +747,7 @@ func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictAnswer.ProtoReflect.Descriptor instead.
 func (*VerdictAnswer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerdictAnswer) GetIncarnation() uint64 {
@@ -620,11 +819,25 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12/\n" +
-	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"P\n" +
+	"\blocation\x18\x04 \x01(\v2\x13.ovgate.v1.LocationR\blocation\"o\n" +
 	"\x04Open\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x06ticket\x12\x1d\n" +
 	"\n" +
-	"early_data\x18\x14 \x01(\fR\tearlyData\"\xfa\x01\n" +
+	"early_data\x18\x14 \x01(\fR\tearlyData\x12\x1d\n" +
+	"\n" +
+	"attach_key\x18\x15 \x01(\fR\tattachKey\"\x95\x01\n" +
+	"\x06Attach\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x18\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
+	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"<\n" +
+	"\bAttached\x120\n" +
+	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\"c\n" +
+	"\rReceiverState\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
+	"\ahas_fin\x18\x02 \x01(\bR\x06hasFin\x12!\n" +
+	"\fcredit_limit\x18\x03 \x01(\x04R\vcreditLimit\"\x9d\x02\n" +
 	"\x06Opened\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x0e\n" +
@@ -633,7 +846,8 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\x10ingress_endpoint\x18\x04 \x01(\tR\x0fingressEndpoint\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12*\n" +
 	"\x11client_timeout_ms\x18\x06 \x01(\rR\x0fclientTimeoutMs\x12.\n" +
-	"\x13early_data_accepted\x18\x14 \x01(\bR\x11earlyDataAccepted\"\x85\x01\n" +
+	"\x13early_data_accepted\x18\x14 \x01(\bR\x11earlyDataAccepted\x12!\n" +
+	"\fcan_reattach\x18\x15 \x01(\bR\vcanReattach\"\x85\x01\n" +
 	"\tWitnesses\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12$\n" +
 	"\x0everdict_ca_pem\x18\x02 \x01(\fR\fverdictCaPem\x124\n" +
@@ -659,29 +873,34 @@ func file_ovgate_v1_session_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_session_proto_rawDescData
 }
 
-var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Ticket)(nil),           // 0: ovgate.v1.Ticket
 	(*TicketConditions)(nil), // 1: ovgate.v1.TicketConditions
 	(*Target)(nil),           // 2: ovgate.v1.Target
 	(*Open)(nil),             // 3: ovgate.v1.Open
-	(*Opened)(nil),           // 4: ovgate.v1.Opened
-	(*Witnesses)(nil),        // 5: ovgate.v1.Witnesses
-	(*VerdictAnswer)(nil),    // 6: ovgate.v1.VerdictAnswer
-	(*Location)(nil),         // 7: ovgate.v1.Location
-	(*Signed)(nil),           // 8: ovgate.v1.Signed
+	(*Attach)(nil),           // 4: ovgate.v1.Attach
+	(*Attached)(nil),         // 5: ovgate.v1.Attached
+	(*ReceiverState)(nil),    // 6: ovgate.v1.ReceiverState
+	(*Opened)(nil),           // 7: ovgate.v1.Opened
+	(*Witnesses)(nil),        // 8: ovgate.v1.Witnesses
+	(*VerdictAnswer)(nil),    // 9: ovgate.v1.VerdictAnswer
+	(*Location)(nil),         // 10: ovgate.v1.Location
+	(*Signed)(nil),           // 11: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
-	2, // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
-	1, // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
-	7, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	8, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
-	8, // 4: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
+	1,  // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
+	10, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	11, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	6,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
+	6,  // 5: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
+	11, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_session_proto_init() }
@@ -696,7 +915,7 @@ func file_ovgate_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_session_proto_rawDesc), len(file_ovgate_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 
 // clientSide is the part of a Loop that holds the sessions and their client legs.
 type clientSide struct {
-	// sessions holds the descriptor with which each session started.
+	// sessions holds the descriptor of each session's latest connection.
 	sessions map[*relay]int32
 	// clients is indexed by descriptor.
 	clients []*relay

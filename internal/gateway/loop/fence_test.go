@@ -13,7 +13,7 @@ func TestFreezeWithinAnIterationDeliversNothing(t *testing.T) {
 	loop.finishIteration(0)
 	client.sendFromGuest([]byte("before the freeze"))
 	loop.peer.isFenced = true
-	client.session.client.SendFin()
+	client.session.client.SendFin(0)
 	if count, err := unix.Read(client.descriptor, make([]byte, 64)); !errors.Is(err, unix.EAGAIN) {
 		t.Errorf("the client read %d bytes with error %v, expected neither data nor an end of stream", count, err)
 	}

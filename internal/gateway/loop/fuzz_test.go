@@ -2,6 +2,7 @@ package loop
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -65,6 +66,8 @@ type fuzzLoop struct {
 	*Loop
 	peer                 *fuzzPeer
 	serverTLS, clientTLS *tls.Config
+	// attachKey is that of the next session.
+	attachKey *[ed25519.PublicKeySize]byte
 }
 
 func requireSuccess(t testing.TB, err error) {
@@ -87,14 +90,14 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	peer := &fuzzPeer{}
 	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		Limits: &session.Limits{ClientTimeout: time.Hour}, Metrics: NewMetrics(prometheus.NewRegistry()),
+		Limits: &session.Limits{ClientTimeout: time.Hour, ReattachTimeout: time.Hour}, Attachments: &Attachments{}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)
 	loop.now = time.Second
 	clientTLS := credentials.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY)
 	clientTLS.CurvePreferences = []tls.CurveID{tls.X25519}
-	return fuzzLoop{loop, peer, credentials.NewServerTLS(), clientTLS}
+	return fuzzLoop{loop, peer, credentials.NewServerTLS(), clientTLS, nil}
 }
 
 func (loop fuzzLoop) newRequest() Request {
@@ -149,8 +152,9 @@ func (loop fuzzLoop) startSession(t testing.TB) (*relay, *tlsClient) {
 
 	*loop.peer = fuzzPeer{}
 	s := &relay{loop: loop.Loop, request: loop.newRequest()}
+	s.request.AttachKey = loop.attachKey
 	var err error
-	s.client, err = loop.clientGroup.NewTLS(server, transport, s)
+	s.client, err = loop.clientGroup.NewTLS(server, transport, s, loop.attachKey != nil)
 	requireSuccess(t, err)
 	s.start()
 	leg := s.guest
@@ -185,11 +189,15 @@ func listDataBytes(input []byte) (data []byte) {
 func FuzzClientFrames(f *testing.F) {
 	data := append(frame.AppendHeader(nil, frame.TypeData, 5), "hello"...)
 	valid := slices.Concat(data, frame.AppendCredit(nil, 100), frame.AppendHeader(nil, frame.TypeHeartbeat, 0), data, frame.AppendHeader(nil, frame.TypeFin, 0))
-	f.Add(valid, []byte{}, uint8(7), true)
-	f.Add(slices.Concat(valid, data), []byte("\x15\x03\x03\x00\x02\x01\x00"), uint8(200), true)
-	f.Add(data, []byte{}, uint8(0), false)
+	f.Add(valid, []byte{}, uint8(7), true, false)
+	f.Add(slices.Concat(valid, data), []byte("\x15\x03\x03\x00\x02\x01\x00"), uint8(200), true, false)
+	f.Add(data, []byte{}, uint8(0), false, false)
+	f.Add(slices.Concat(data, frame.AppendOffset(nil, frame.TypeAck, 0), frame.AppendOffset(nil, frame.TypeFin, 5), frame.AppendHeader(nil, frame.TypeClose, 0)), []byte("x"), uint8(3), true, true)
 	loop := newFuzzLoop(f)
-	f.Fuzz(func(t *testing.T, plaintext, raw []byte, partSize uint8, isOpen bool) {
+	f.Fuzz(func(t *testing.T, plaintext, raw []byte, partSize uint8, isOpen, canReattach bool) {
+		if loop.attachKey = nil; canReattach {
+			loop.attachKey = new([ed25519.PublicKeySize]byte)
+		}
 		s, client := loop.startSession(t)
 		if isOpen {
 			loop.answerPackets()

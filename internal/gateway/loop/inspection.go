@@ -113,6 +113,9 @@ func (s *relay) getStallReason() string {
 			return "guest_unresponsive"
 		}
 	}
+	if s.machine.IsDetached() {
+		return "client_detached"
+	}
 	isStuck := func(direction *session.Direction) bool {
 		return s.machine.State() < session.GuestClosing && direction.Queued() > 0 && s.loop.now-direction.LastProgress > time.Second
 	}
@@ -126,7 +129,7 @@ func (s *relay) getStallReason() string {
 }
 
 func (s *relay) getStateName() string {
-	switch toGuest, toClient := s.machine.ToGuest.HasEnded, s.machine.ToClient.HasEnded; {
+	switch toGuest, toClient := s.machine.ToGuest.HasFin(), s.machine.ToClient.HasFin(); {
 	case s.machine.State() == session.Connecting:
 		return "connecting"
 	case s.machine.State() > session.Open || (toGuest && toClient):

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"net/netip"
@@ -34,6 +35,8 @@ type Request struct {
 	Plain *Plain
 	// EarlyData is Open.early_data, until it is relayed or discarded.
 	EarlyData string
+	// AttachKey is nil unless the session can reattach. It never changes.
+	AttachKey *[ed25519.PublicKeySize]byte
 }
 
 // Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.
@@ -60,7 +63,7 @@ func (loop *Loop) SessionCount() int { return int(loop.sessionCount.Load()) }
 // Gateway.EndSession follows. Otherwise the connection is closed.
 func (loop *Loop) Start(request Request, conn *tls.Conn, transport *clientleg.Transport) (err error) {
 	s := &relay{loop: loop, request: request}
-	if s.client, err = loop.clientGroup.NewTLS(conn, transport, s); err != nil {
+	if s.client, err = loop.clientGroup.NewTLS(conn, transport, s, request.AttachKey != nil); err != nil {
 		return err
 	}
 	return loop.postSession(s)

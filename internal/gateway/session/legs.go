@@ -4,13 +4,17 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
 // Client is the leg toward the client. No method may call the Session.
 type Client interface {
 	// SendData does not retain data.
 	SendData(data []byte)
-	SendFin()
+	SendFin(finalOffset frame.Offset)
+	// QueueAck states, with the leg's next output, that the guest has the client's stream up to offset.
+	QueueAck(offset frame.Offset)
+	RequestAck()
 	// SendCredit lets the client send increment more bytes, in a window that now has windowSize bytes.
 	SendCredit(increment, windowSize int)
 	// ReclaimCredit takes back size bytes of unused credit, which restores the initial window. If it
@@ -28,7 +32,7 @@ type Client interface {
 	CanEnd() bool
 	// End tells the client the session's result, which is success if failure is nil. It reports
 	// whether the connection must stay open until the client closes it.
-	End(failure *ovgatev1.Failure) (mustLinger bool)
+	End(failure *ovgatev1.Failure, finalOffset frame.Offset) (mustLinger bool)
 	// IsStreamEmpty reports whether a TCP FIN has arrived without any byte. It requires a session that is not open yet.
 	IsStreamEmpty() bool
 	// CloseAfterFin reports whether a TCP FIN has ended the stream of a lost client. If so, the leg
@@ -67,6 +71,9 @@ type Owner interface {
 	RequestCredit(size int)
 	// ScheduleTimer requests a call of Session.OnTimer at due or earlier.
 	ScheduleTimer(due time.Duration)
+	// EndReattachment is called once for a session that could reattach. Unless it is nil, failure
+	// is the answer to the client's later attempts.
+	EndReattachment(failure *ovgatev1.Failure)
 	// RecordSummary is called once, before the session gives up its guest leg and its buffered bytes.
 	RecordSummary()
 	// Release is the last call. Both legs are closed.
@@ -95,4 +102,6 @@ const (
 	// LossAbort is the client's request to reset the session.
 	LossAbort
 	LossTimeout
+	// LossEnd is the client's End frame, after which it does not reattach.
+	LossEnd
 )

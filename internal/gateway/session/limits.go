@@ -17,9 +17,11 @@ type Limits struct {
 	GrowthBudget int64
 	// ClientTimeout is the time for which a session waits for an unreachable client.
 	ClientTimeout time.Duration
-	// IdleClientTimeout replaces ClientTimeout for an idle session, unless IsDraining reports true.
+	// IdleClientTimeout replaces ClientTimeout for a session that is idle or can reattach, unless IsDraining reports true.
 	IdleClientTimeout time.Duration
 	IsDraining        func() bool
+	// ReattachTimeout is the time for which a session waits after a RST or FIN has ended its client's connection.
+	ReattachTimeout time.Duration
 	// HostTimeout bounds the wait of a published client that alternates between backends on silent hosts.
 	HostTimeout time.Duration
 	// CountFreeSessions returns the number of further sessions that the incarnation can admit.

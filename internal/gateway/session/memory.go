@@ -8,8 +8,8 @@ import (
 )
 
 // A session lets its peers send only what its memory covers: the two initial windows, and what it
-// has reserved from its tenant's account. That includes the bytes in the client's socket
-// (journal/memory-budget.md).
+// has reserved from its tenant's account. That includes the bytes in the client's socket, and their
+// copies that await the client's Ack (journal/memory-budget.md).
 const (
 	// unreservedOutputSize needs no reservation. A plain leg leaves that much of a session's share
 	// unused. So does a TLS client that acknowledges nothing, since it cannot send either.
@@ -18,16 +18,18 @@ const (
 	// quarter of the time since the last progress, within these bounds.
 	minPollInterval = time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
+	// compactionDelay spares a transfer the copies of a buffer that would grow again at once.
+	compactionDelay = time.Second
 )
 
 // IsInputUnreserved reports whether memory is short and the client has only its initial credit. The owner then
 // reads the client's socket without waiting for a turn, because the kernel needs up to twice the bytes' size.
-func (s *stream) IsInputUnreserved() bool {
-	return s.ToGuest.window.Size() == frame.InitialCredit && s.account.limits.isUnderPressure()
+func (s *streams) IsInputUnreserved() bool {
+	return s.ToGuest.Window.Size() == frame.InitialCredit && s.account.limits.isUnderPressure()
 }
 
 // ReserveInputMemory implements clientleg.PlainHandler.
-func (s *stream) ReserveInputMemory(size int) int {
+func (s *streams) ReserveInputMemory(size int) int {
 	size = min(size, s.account.getAvailable())
 	s.account.addReservation(size)
 	s.inputReservation += int32(size)
@@ -35,7 +37,7 @@ func (s *stream) ReserveInputMemory(size int) int {
 }
 
 // consumeWindow is frame.Window.Consume within the account.
-func (s *stream) consumeWindow(window *frame.Window, count, maxSize int, now time.Duration) int {
+func (s *streams) consumeWindow(window *frame.Window, count, maxSize int, now time.Duration) int {
 	size := window.Size()
 	if window.MayGrow(count) && s.account.getAvailable() < size {
 		maxSize = size
@@ -45,10 +47,10 @@ func (s *stream) consumeWindow(window *frame.Window, count, maxSize int, now tim
 	return increment
 }
 
-// grantGuestWindow reserves memory for the queue of the client leg, and grants the guest all of
-// withheldWindow that is not needed to cover the rest of that queue.
-func (s *stream) grantGuestWindow(now time.Duration) {
-	uncovered := max(0, s.client.GetQueuedSize()-unreservedOutputSize) - int(s.outputReservation)
+// grantGuestWindow reserves memory for the queue of the client leg and the unconfirmed bytes, and grants
+// the guest all of withheldWindow that is not needed to cover the rest of them.
+func (s *streams) grantGuestWindow(now time.Duration) {
+	uncovered := max(0, s.client.GetQueuedSize()-unreservedOutputSize) + s.output.UnconfirmedSize() - int(s.outputReservation)
 	if uncovered != 0 {
 		change := min(uncovered, s.account.getAvailable())
 		s.account.addReservation(change)
@@ -59,46 +61,55 @@ func (s *stream) grantGuestWindow(now time.Duration) {
 		s.withheldWindow -= int32(increment)
 		s.owner.GrantGuestWindow(increment)
 	}
-	if s.withheldWindow > 0 {
-		s.schedulePoll(now)
+	if s.withheldWindow == 0 || s.isDetached {
+		return
+	}
+	s.schedulePoll(now)
+	if s.output.UnconfirmedSize() > 0 && !s.isAckRequested {
+		// The client would otherwise wait for further bytes, which the guest may not send.
+		s.isAckRequested = true
+		s.client.RequestAck()
 	}
 }
 
-func (s *stream) schedulePoll(now time.Duration) {
+func (s *streams) schedulePoll(now time.Duration) {
 	s.owner.ScheduleTimer(now + min(max((now-s.ToClient.LastProgress)/4, minPollInterval), maxPollInterval))
 }
 
 // maintainMemory returns the reservations that the session does not use.
-func (s *stream) maintainMemory(now time.Duration) {
+func (s *streams) maintainMemory(now time.Duration) {
+	if now-s.ToClient.LastProgress >= compactionDelay || s.account.limits.isUnderPressure() {
+		s.output.Compact()
+	}
 	if s.outputReservation > 0 || s.withheldWindow > 0 {
 		s.grantGuestWindow(now)
 	}
 	if !s.account.limits.isUnderPressure() {
 		return
 	}
-	if s.ToGuest.window.IsUnused(now) {
+	if s.ToGuest.Window.IsUnused(now) {
 		s.reclaimClientWindow()
 	}
-	if s.ToClient.window.IsUnused(now) && s.withheldWindow == 0 {
+	if s.ToClient.Window.IsUnused(now) && s.withheldWindow == 0 {
 		s.account.addReservation(-s.restoreGuestWindow())
 	}
 }
 
-func (s *stream) reclaimClientWindow() {
-	growth := s.ToGuest.window.Size() - frame.InitialCredit
+func (s *streams) reclaimClientWindow() {
+	growth := s.ToGuest.Window.Size() - frame.InitialCredit
 	if growth == 0 {
 		return
 	}
-	s.sendCredit(s.ToGuest.window.TakeIncrement())
-	if s.ToGuest.HasEnded || s.client.ReclaimCredit(growth) {
+	s.sendCredit(s.ToGuest.Window.TakeIncrement())
+	if s.ToGuest.HasFin() || s.client.ReclaimCredit(growth) {
 		_ = s.shrinkClientWindow(growth) // The whole window is unused credit.
 	}
 }
 
 // acceptRelease returns as credit what exceeds the window's growth. A client that was unreachable
 // answers all the requests that have accumulated.
-func (s *stream) acceptRelease(size int) error {
-	window := &s.ToGuest.window
+func (s *streams) acceptRelease(size int) error {
+	window := &s.ToGuest.Window
 	if credit := window.Size() - window.Buffered(); size > credit {
 		return fmt.Errorf("released %d bytes of credit, expected at most %d", size, credit)
 	}
@@ -107,19 +118,19 @@ func (s *stream) acceptRelease(size int) error {
 	return s.shrinkClientWindow(size - excess)
 }
 
-func (s *stream) shrinkClientWindow(size int) error {
-	if err := s.ToGuest.window.Shrink(size, frame.InitialCredit); err != nil {
+func (s *streams) shrinkClientWindow(size int) error {
+	if err := s.ToGuest.Window.Shrink(size, frame.InitialCredit); err != nil {
 		return err
 	}
 	s.account.addReservation(-size)
 	// The bytes that crossed the request may have used up the smaller window.
-	s.sendCredit(s.ToGuest.window.TakeIncrement())
+	s.sendCredit(s.ToGuest.Window.TakeIncrement())
 	return nil
 }
 
 // restoreGuestWindow gives the guest's unused window its initial size, and returns the bytes that this has freed.
-func (s *stream) restoreGuestWindow() int {
-	window, initialSize := &s.ToClient.window, s.account.limits.getGuestWindow()
+func (s *streams) restoreGuestWindow() int {
+	window, initialSize := &s.ToClient.Window, s.account.limits.getGuestWindow()
 	excess := window.Size() - initialSize
 	if excess == 0 {
 		return 0
@@ -132,10 +143,10 @@ func (s *stream) restoreGuestWindow() int {
 	return excess
 }
 
-func (s *stream) releaseMemory() {
+func (s *streams) releaseMemory() {
 	s.ReserveInputMemory(-int(s.inputReservation))
 	if hasOpened := s.ToClient.LastProgress != 0; hasOpened {
-		growth := s.ToGuest.window.Size() - frame.InitialCredit + s.ToClient.window.Size() - s.account.limits.getGuestWindow()
+		growth := s.ToGuest.Window.Size() - frame.InitialCredit + s.ToClient.Window.Size() - s.account.limits.getGuestWindow()
 		s.account.addReservation(-growth - int(s.outputReservation))
 	}
 }

@@ -48,6 +48,7 @@ type script struct {
 func newScript() *script {
 	s := &script{now: time.Second, targetCount: 1, freeSessionCount: 1}
 	limits := &Limits{ClientTimeout: clientTimeout, IdleClientTimeout: idleClientTimeout, IsDraining: func() bool { return s.isDraining }}
+	limits.ReattachTimeout = 10 * time.Second
 	limits.HostTimeout, limits.CountFreeSessions = 5*time.Minute, func() int { return s.freeSessionCount }
 	s.Start(s, s, limits.GetAccount("tenant"), ConnectTimeout, s.now)
 	return s
@@ -60,7 +61,9 @@ func (s *script) recordUnless(isClosed bool, action string) {
 }
 
 func (s *script) SendData([]byte)                { s.recordUnless(s.isClientClosed, "data") }
-func (s *script) SendFin()                       { s.recordUnless(s.isClientClosed, "fin") }
+func (*script) QueueAck(frame.Offset)            {}
+func (s *script) RequestAck()                    { s.recordUnless(s.isClientClosed, "ack-request") }
+func (s *script) SendFin(frame.Offset)           { s.recordUnless(s.isClientClosed, "fin") }
 func (*script) SendCredit(int, int)              {}
 func (s *script) RequestCredit(int)              { s.requestCount++ }
 func (*script) ReclaimCredit(int) bool           { return false }
@@ -83,7 +86,7 @@ func (s *script) GetSilence() (time.Duration, bool) {
 	return s.now - s.unreachableSince, true
 }
 
-func (s *script) End(failure *ovgatev1.Failure) bool {
+func (s *script) End(failure *ovgatev1.Failure, _ frame.Offset) bool {
 	if failure == nil {
 		s.recordUnless(s.isClientClosed, "success")
 	} else {
@@ -93,7 +96,7 @@ func (s *script) End(failure *ovgatev1.Failure) bool {
 }
 
 func (s *script) CloseAfterFin() bool {
-	s.isClientClosed = s.isPlain && (s.hasUnreadFin || s.ToGuest.HasEnded)
+	s.isClientClosed = s.isPlain && (s.hasUnreadFin || s.ToGuest.HasFin())
 	return s.isClientClosed
 }
 
@@ -112,6 +115,10 @@ func (*script) GrantGuestWindow(int)          {}
 func (*script) ShrinkGuestWindow(int) bool    { return true }
 func (s *script) RecordSummary()              { s.summaryCount++ }
 func (s *script) Release(reason string)       { s.actions = append(s.actions, "release:"+reason) }
+
+func (s *script) EndReattachment(failure *ovgatev1.Failure) {
+	s.recordUnless(failure == nil, "keep:"+wire.FormatErrorCode(failure.GetCode()))
+}
 
 func (s *script) RenewTargets() {
 	if s.backendCount > 1 {
@@ -153,6 +160,7 @@ func (s *script) advanceTime(duration time.Duration) {
 	for s.state != Closed && s.timerAt <= end {
 		s.now = max(s.now, s.timerAt)
 		s.timerAt = s.now + 2*time.Second
+		s.CheckConnection(s.now)
 		s.OnTimer(s.now)
 	}
 	s.now = end
@@ -167,25 +175,27 @@ func (s *script) closeGuest(isReset bool) {
 var events = map[string]func(*script){
 	"connected":    func(s *script) { s.OnGuestConnected(s.now) },
 	"guest-data":   func(s *script) { s.OnGuestData([]byte("reply"), s.now) },
-	"guest-bulk":   func(s *script) { s.OnGuestData(make([]byte, s.ToClient.window.Size()), s.now) },
+	"guest-bulk":   func(s *script) { s.OnGuestData(make([]byte, s.ToClient.Window.Size()), s.now) },
 	"guest-fin":    func(s *script) { s.OnGuestFin(s.now) },
 	"ack-data":     func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), false, s.now) },
-	"ack-all":      func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), s.ToGuest.HasEnded, s.now) },
+	"ack-all":      func(s *script) { s.OnGuestAcknowledged(s.ToGuest.Queued(), s.ToGuest.HasFin(), s.now) },
 	"guest-closed": func(s *script) { s.closeGuest(false) },
 	"guest-rst":    func(s *script) { s.closeGuest(true) },
 	"data":         func(s *script) { s.OnClientData([]byte("request"), s.now) },
-	"fin":          func(s *script) { s.OnClientFin(s.now) },
-	"close":        func(s *script) { s.OnClientClose(s.now) },
-	"release":      func(s *script) { s.OnClientRelease(frame.InitialCredit+1, s.now) },
-	"bulk-data":    func(s *script) { s.OnClientData(make([]byte, frame.InitialCredit/4), s.now) },
-	"violation":    func(s *script) { s.OnClientError(errors.New("malformed frame"), s.now) },
-	"eof":          func(s *script) { s.OnClientLoss(LossEOF, s.now) },
-	"rst":          func(s *script) { s.OnClientLoss(LossReset, s.now) },
-	"abort":        func(s *script) { s.OnClientLoss(LossAbort, s.now) },
-	"timed-out":    func(s *script) { s.OnClientLoss(LossTimeout, s.now) },
-	"fail":         func(s *script) { s.FailAttempt(vmGone, s.now) },
-	"evict":        func(s *script) { s.Evict(vmGone, time.Second, s.now) },
-	"stop":         func(s *script) { s.Evict(vmGone, 0, s.now) },
+	"fin": func(s *script) {
+		s.OnClientFin(frame.AppendOffset(nil, frame.TypeFin, s.ToGuest.Offset())[frame.HeaderSize:], s.now)
+	},
+	"close":     func(s *script) { s.OnClientClose(s.now) },
+	"release":   func(s *script) { s.OnClientRelease(frame.InitialCredit+1, s.now) },
+	"bulk-data": func(s *script) { s.OnClientData(make([]byte, frame.InitialCredit/4), s.now) },
+	"violation": func(s *script) { s.OnClientError(errors.New("malformed frame"), s.now) },
+	"eof":       func(s *script) { s.OnClientLoss(LossEOF, s.now) },
+	"rst":       func(s *script) { s.OnClientLoss(LossReset, s.now) },
+	"abort":     func(s *script) { s.OnClientLoss(LossAbort, s.now) },
+	"timed-out": func(s *script) { s.OnClientLoss(LossTimeout, s.now) },
+	"fail":      func(s *script) { s.FailAttempt(vmGone, s.now) },
+	"evict":     func(s *script) { s.Evict(vmGone, time.Second, s.now) },
+	"stop":      func(s *script) { s.Evict(vmGone, 0, s.now) },
 	"credit": func(s *script) {
 		s.isBlocked = false
 		s.OnClientCredit(1, s.now)
@@ -198,6 +208,14 @@ var events = map[string]func(*script){
 			s.OnClientCredit(1, s.now)
 		}
 	},
+
+	"reattachable":    func(s *script) { s.EnableReattachment() },
+	"end":             func(s *script) { s.OnClientLoss(LossEnd, s.now) },
+	"ack":             func(s *script) { s.OnClientAck(s.output.SentOffset(), s.now) },
+	"attach":          func(s *script) { s.attachAt(s.output.SentOffset()-frame.Offset(s.output.UnconfirmedSize()), false) },
+	"attach-with-all": func(s *script) { s.attachAt(s.output.SentOffset(), s.output.HasSentFin()) },
+	"attach-at-start": func(s *script) { s.attachAt(0, false) },
+	"short-fin":       func(s *script) { s.OnClientFin(make([]byte, 8), s.now) },
 
 	"plain":        func(s *script) { s.isPlain = true },
 	"empty-stream": func(s *script) { s.isStreamEmpty = true },
@@ -506,14 +524,16 @@ func TestScripts(t *testing.T) {
 			"connected draining unreachable 119s => Open", "1s => guest-rst release:client_timeout Closed",
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript()
-			for _, line := range lines {
-				steps, expected, _ := strings.Cut(line, "=>")
-				if actual := s.runSteps(t, steps); actual != strings.TrimSpace(expected) {
-					t.Fatalf("the outcome of %q is %q", line, actual)
-				}
-			}
-		})
+		t.Run(name, func(t *testing.T) { runLines(t, lines) })
+	}
+}
+
+func runLines(t *testing.T, lines []string) {
+	s := newScript()
+	for _, line := range lines {
+		steps, expected, _ := strings.Cut(line, "=>")
+		if actual := s.runSteps(t, steps); actual != strings.TrimSpace(expected) {
+			t.Fatalf("the outcome of %q is %q", line, actual)
+		}
 	}
 }

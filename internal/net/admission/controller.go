@@ -65,6 +65,8 @@ type Config struct {
 	// GetRateLimit, if set, returns a further limit on the handshakes per second, which the tenants
 	// with a finite one share. The excess is refused as overloaded.
 	GetRateLimit func(tenant string) rate.Limit
+	// IsContinuation, if set, exempts a server name from IsFull and GetRateLimit, which limit new work.
+	IsContinuation func(serverName string) bool
 	// AnswerPlaintext, if set, sees a connection's first bytes. A result other than nil takes the
 	// place of the handshake. It must not block.
 	AnswerPlaintext func(input []byte, source net.Addr) []byte
@@ -148,15 +150,17 @@ func (controller *Controller) admitConnection(conn *admittedConn) {
 	if conn.answerPlaintext() {
 		return
 	}
-	if controller.config.IsFull != nil && controller.config.IsFull() {
+	serverName := parseServerName(conn.hello)
+	isNew := controller.config.IsContinuation == nil || !controller.config.IsContinuation(serverName)
+	if isNew && controller.config.IsFull != nil && controller.config.IsFull() {
 		conn.sendRefusal(ReasonFull)
 		return
 	}
-	tenant := parseHint(parseServerName(conn.hello))
+	tenant := parseHint(serverName)
 	if controller.config.Classify != nil {
 		tenant = controller.config.Classify(tenant)
 	}
-	if controller.config.GetRateLimit != nil && !AllowAtRate(controller.tenantLimiter, controller.config.GetRateLimit(tenant)) {
+	if isNew && controller.config.GetRateLimit != nil && !AllowAtRate(controller.tenantLimiter, controller.config.GetRateLimit(tenant)) {
 		conn.sendRefusal(ReasonOverloaded)
 		return
 	}

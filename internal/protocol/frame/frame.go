@@ -17,18 +17,24 @@
 // After the guest's Fin, a client may send GuestProbe. The gateway then probes the guest's socket, and answers
 // GuestProbe with one byte: 1 if the VM is paused, bytes wait for it or earlier probes found the socket open, and otherwise 0.
 //
-// The session ends in order when both sides have sent Fin. The gateway sends a close_notify alert
-// once the guest has acknowledged every byte, or Reset if that fails. The end of the TCP stream
-// alone confirms nothing. A client that closes its socket earlier than the alert
-// risks losing the bytes that its kernel has not yet delivered.
-// A connection that ends before the peer's Fin is a reset of that stream. So is a client's close_notify
-// alert, but the gateway then delivers the preceding bytes first.
+// A session whose Opened frame has can_reattach outlives its connection: only a frame or a timeout ends it.
+// Each side keeps what it has sent until an Ack frame covers it. An Ack travels with other frames, and AckRequest
+// asks the client for one at once. A new connection starts with Attach, which the gateway answers with Attached
+// or Reset. Both sides then continue at the offsets in those frames (package stream).
+//
+// The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
+// The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
+// fails. The client's last frame is End, which confirms either result, or else aborts the session.
+//
+// In any other session, a close_notify alert has the meaning of the client's Close and of the gateway's End.
+// A connection that ends before the peer's Fin is then a reset of that stream.
 package frame
 
 import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -48,7 +54,7 @@ const (
 	InitialCredit = 64 << 10
 	// HeartbeatInterval is the longest time for which a gateway sends nothing in a session without a subscription.
 	HeartbeatInterval = 2 * time.Second
-	// GuestResetMessage ends the message of a Reset frame that relays the guest's RST.
+	// GuestResetMessage ends the message of a Reset frame that relays the guest's RST. The last release identifies the cause by it.
 	GuestResetMessage = "the guest reset the connection"
 	// SuspectedInterval makes clients ask the witnesses, for longer than a verdict takes.
 	SuspectedInterval = 8 * time.Second
@@ -57,8 +63,9 @@ const (
 // Type identifies the meaning of a frame's payload.
 type Type uint8
 
-// The frame types. Open, Opened, Reset and Witnesses carry the protobuf messages Open, Opened,
-// Failure and Witnesses. Credit, Reclaim, Release and Remainder carry a 32-bit big-endian number of bytes.
+// The frame types. Open, Opened, Attach, Attached and Witnesses carry the protobuf message of that name, and
+// Reset carries Failure. Credit, Reclaim, Release and Remainder carry a 32-bit big-endian number of bytes.
+// Ack carries a 64-bit stream offset. So do Fin and the gateway's End in a session that can reattach.
 const (
 	TypeOpen Type = iota + 1
 	TypeOpened
@@ -75,6 +82,12 @@ const (
 	TypeRemainder
 	TypeSuspected
 	TypeGuestProbe
+	TypeAck
+	TypeAckRequest
+	TypeAttach
+	TypeAttached
+	TypeClose
+	TypeEnd
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
@@ -112,22 +125,22 @@ func ParseCredit(payload []byte) (int, error) {
 	return int(binary.BigEndian.Uint32(payload)), nil
 }
 
-// ReadControl reads exactly one frame, which must have the expected type, and returns its payload.
-func ReadControl(reader io.Reader, expected Type) ([]byte, error) {
+// ReadControl reads exactly one frame, which must have one of the expected types.
+func ReadControl(reader io.Reader, expected ...Type) (Frame, error) {
 	var header [HeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return nil, err
+		return Frame{}, err
 	}
 	frameType, size := parseHeader(header)
-	if frameType != expected {
-		return nil, fmt.Errorf("frame has type %d, expected %d", frameType, expected)
+	if !slices.Contains(expected, frameType) {
+		return Frame{}, fmt.Errorf("frame has type %d, expected one of %d", frameType, expected)
 	}
 	if size > MaxControlSize {
-		return nil, newSizeError(frameType, size, MaxControlSize)
+		return Frame{}, newSizeError(frameType, size, MaxControlSize)
 	}
 	payload := make([]byte, size)
 	_, err := io.ReadFull(reader, payload)
-	return payload, err
+	return Frame{Type: frameType, Payload: payload}, err
 }
 
 func parseHeader(header [HeaderSize]byte) (frameType Type, payloadSize int) {

@@ -50,8 +50,8 @@ func FuzzDecoder(f *testing.F) {
 		if whole, split := decodeInParts(input, len(input)+1), decodeInParts(input, int(partSize)+1); whole != split {
 			t.Errorf("whole input gives %q, split input %q", whole, split)
 		}
-		if payload, err := ReadControl(bytes.NewReader(input), TypeOpen); err == nil && !bytes.HasPrefix(input[HeaderSize:], payload) {
-			t.Errorf("ReadControl returned %x for %x", payload, input)
+		if first, err := ReadControl(bytes.NewReader(input), TypeOpen); err == nil && !bytes.HasPrefix(input[HeaderSize:], first.Payload) {
+			t.Errorf("ReadControl returned %x for %x", first.Payload, input)
 		}
 	})
 }

@@ -32,7 +32,7 @@ func (window *Window) Buffered() int { return int(window.buffered) }
 
 // Receive accounts for size bytes of Data. It fails if the peer exceeded its credit.
 func (window *Window) Receive(size int) error {
-	if credit := window.getCredit(); size > credit {
+	if credit := window.Credit(); size > credit {
 		return fmt.Errorf("received %d data bytes with a credit of %d", size, credit)
 	}
 	window.buffered += int32(size)
@@ -93,7 +93,7 @@ func (window *Window) IsUnused(now time.Duration) bool {
 // Shrink removes size bytes of credit that the sender has given up. It fails if the sender
 // has less, or if the window would fall below minSize.
 func (window *Window) Shrink(size, minSize int) error {
-	if limit := min(window.getCredit(), window.Size()-minSize); size > limit {
+	if limit := min(window.Credit(), window.Size()-minSize); size > limit {
 		return fmt.Errorf("released %d bytes of credit, expected at most %d", size, limit)
 	}
 	window.growth -= int32(size)
@@ -101,4 +101,5 @@ func (window *Window) Shrink(size, minSize int) error {
 	return nil
 }
 
-func (window *Window) getCredit() int { return window.Size() - int(window.buffered+window.unreturned) }
+// Credit returns the number of bytes that the sender may still send, once it has every increment.
+func (window *Window) Credit() int { return window.Size() - int(window.buffered+window.unreturned) }

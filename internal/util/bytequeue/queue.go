@@ -45,17 +45,23 @@ func (queue *Queue) CopyFrom(data []byte, offset int) {
 	queue.wasHalfFull = queue.wasHalfFull || queue.Len() > len(buffer)/2
 }
 
+func getSizeClass(size int) uint8 { return uint8(max(minSizeClass, bits.Len(uint(size-1)))) }
+
 func (queue *Queue) growRing(needed int) {
-	sizeClass := uint8(max(minSizeClass, bits.Len(uint(needed-1))))
+	sizeClass := getSizeClass(needed)
 	if needed >= bulkSize && queue.wasHalfFull {
 		sizeClass = max(sizeClass, queue.sizeClass)
 	} else if needed >= bulkSize && queue.sizeClass > 0 {
 		sizeClass = max(sizeClass, queue.sizeClass-1)
 	}
-	grown := acquireRing(sizeClass)
-	length := queue.CopyTo(grown.data, 0)
+	queue.replaceRing(sizeClass)
+}
+
+func (queue *Queue) replaceRing(sizeClass uint8) {
+	replacement := acquireRing(sizeClass)
+	length := queue.CopyTo(replacement.data, 0)
 	queue.Clear()
-	*queue = Queue{ring: grown, length: int32(length), sizeClass: sizeClass}
+	*queue = Queue{ring: replacement, length: int32(length), sizeClass: sizeClass}
 }
 
 // Peek returns contiguous queued bytes from offset on: at least one, unless offset is past the end.
@@ -83,6 +89,22 @@ func (queue *Queue) Discard(count int) {
 	}
 	queue.start = (queue.start + int32(count)) & int32(len(queue.ring.data)-1)
 	queue.length -= int32(count)
+}
+
+// Truncate removes all but the first length bytes.
+func (queue *Queue) Truncate(length int) {
+	if length == 0 {
+		queue.Clear()
+	}
+	queue.length = min(queue.length, int32(length))
+}
+
+// Compact moves the bytes to a smaller ring if they fill less than a quarter of theirs. A queue that
+// never becomes empty would otherwise keep the ring of its largest burst.
+func (queue *Queue) Compact() {
+	if queue.ring != nil && queue.sizeClass > minSizeClass && queue.Len() < len(queue.ring.data)/4 {
+		queue.replaceRing(getSizeClass(queue.Len()))
+	}
 }
 
 // Clear empties the queue and returns its memory to the pool.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
+	"github.com/ovgate/ovgate/internal/protocol/stream"
 )
 
 // transfer is a script whose peers send within their credit, and record the bytes that they get.
@@ -66,7 +67,7 @@ func (x *transfer) sendFromGuest(data []byte) []byte {
 }
 
 func (x *transfer) answerReclaim() {
-	if size := x.reclaimedSize; size > 0 && x.uploadCredit >= size && !x.ToGuest.HasEnded {
+	if size := x.reclaimedSize; size > 0 && x.uploadCredit >= size && !x.ToGuest.HasFin() {
 		x.uploadCredit -= size
 		x.OnClientRelease(size, x.now)
 	}
@@ -75,7 +76,7 @@ func (x *transfer) answerReclaim() {
 
 // growWindows exchanges data as fast as the session allows, until its windows have stopped growing.
 func (x *transfer) growWindows() {
-	x.OnClientCredit(UnlimitedCredit, x.now)
+	x.OnClientCredit(stream.UnlimitedCredit, x.now)
 	for range 10 {
 		x.sendFromClient(make([]byte, x.uploadCredit))
 		events["ack-data"](&x.script)
@@ -196,7 +197,7 @@ func TestTenantLeavesMemoryToOthers(t *testing.T) {
 	}
 	x := openTransfer(limits.GetAccount("other"))
 	x.growWindows()
-	if size := x.ToGuest.window.Size(); size < 512<<10 {
+	if size := x.ToGuest.Window.Size(); size < 512<<10 {
 		t.Errorf("the other tenant's window has %d bytes, expected at least 512 KiB", size)
 	}
 }

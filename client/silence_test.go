@@ -39,21 +39,6 @@ func TestOnlyAnIdleSessionOutlastsTheDefaultClientTimeout(t *testing.T) {
 	}
 }
 
-func TestOutageIncludesASuspendBeforeTheLastFrames(t *testing.T) {
-	start := time.Now().Round(0)
-	for _, test := range []struct{ contactGap, silence, expected time.Duration }{
-		{frame.HeartbeatInterval, frame.HeartbeatInterval, 0},
-		{frame.HeartbeatInterval, time.Hour, time.Hour},
-		{time.Hour, time.Second, time.Hour},
-	} {
-		heard := newContacts(start)
-		heard.recordContact(start.Add(test.contactGap))
-		if actual := heard.findOutage(start.Add(test.contactGap+test.silence), time.Second); actual != test.expected {
-			t.Errorf("%+v: the outage is %v", test, actual)
-		}
-	}
-}
-
 func TestOnlyUnusedCreditIsReleased(t *testing.T) {
 	t.Parallel()
 	conn, leg := openSession(t)
@@ -91,21 +76,26 @@ func TestFrameAfterASilenceDrawsAProbe(t *testing.T) {
 	}
 }
 
-// Only an outage makes a session ask for the cause of its end.
-func TestShortSuspendIsAnOutage(t *testing.T) {
-	t.Parallel()
-	for suspend, isExpectedOutage := range map[time.Duration]bool{0: false, 6 * time.Second: true, 20 * time.Second: true, time.Minute: true} {
-		for _, hasLateFrame := range []bool{false, true} {
-			conn := &Conn{monitor: &monitor{options: Options{ClientTimeout: DefaultClientTimeout}}, heartbeatSource: heartbeatsInDatagrams}
-			conn.gatewayTimeoutMillis = uint32(DefaultClientTimeout.Milliseconds())
-			// A suspend advances only the wall clock.
-			heard := newContacts(time.Now().Add(-suspend))
-			if hasLateFrame {
-				heard.recordContact(time.Now())
-			}
-			if outage := conn.measureOutage(&heard); (outage >= silenceThreshold) != isExpectedOutage {
-				t.Errorf("a suspend of %v counts as an outage of %v (frame after it: %t)", suspend, outage, hasLateFrame)
-			}
+func TestSessionThatCannotReattachProbesOnceTheNetworkAnswers(t *testing.T) {
+	const networkReturn = time.Minute
+	expected := map[time.Duration]action{networkReturn: actionProbe, networkReturn + probeInterval: actionProbe}
+	state := &silence{start: time.Second, probedAt: time.Second}
+	for now := 4 * time.Second; now <= networkReturn+probeInterval; now += queryInterval {
+		var observed evidence
+		if now >= networkReturn {
+			observed.answeredAt = now
+		}
+		if actual := state.decideAction(now, observed, new(Options{}.withDefaults())); actual != expected[now] {
+			t.Errorf("the action at %v is %d, expected %d", now, actual, expected[now])
+		}
+	}
+}
+
+func TestBusySessionThatCanReattachWaitsLikeAnIdleOne(t *testing.T) {
+	options, state := Options{}.withDefaults(), &silence{start: time.Second, activeAt: time.Second, canReattach: true}
+	for elapsed, expected := range map[time.Duration]action{model.IdleClientTimeout - 1: actionWait, model.IdleClientTimeout: actionResetTimeout} {
+		if actual := state.decideAction(state.start+elapsed, evidence{}, &options); actual != expected {
+			t.Errorf("the action after %v is %d, expected %d", elapsed, actual, expected)
 		}
 	}
 }
