@@ -231,7 +231,7 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 
 	// The process may exit as soon as it sees the result, and the gateway would then wait for it to reattach.
 	isSent := sendsEnd && c.sendEnd()
-	if isSent || failure == nil {
+	if (isSent && canReattach) || failure == nil {
 		c.enableOrderlyClose()
 	}
 	conn.publishResult(failure)
