@@ -202,15 +202,15 @@ func (conn *Conn) isIdle() bool {
 	return conn.isOpened && conn.activityCount == 0 && !conn.isClosed && !conn.download.HasFin() && conn.upload.Credit() > 0
 }
 
-// endMode says what a gateway learns of a session's end.
+// endMode says how much a session does to tell its gateway of its end.
 type endMode uint8
 
 const (
-	// endSilently is for a gateway that is dead or unreachable.
-	endSilently endMode = iota
-	// endByResult confirms the gateway's result.
+	// endByFailure sends End once. A gateway with a verdict may still relay on the losing side of a partition.
+	endByFailure endMode = iota
+	// endByResult leaves End to the kernel's retransmissions, as the confirmation of the gateway's result.
 	endByResult
-	// endByAbort makes the gateway reset the guest.
+	// endByAbort also repeats End on a new connection, so that the gateway resets the guest.
 	endByAbort
 )
 
@@ -225,13 +225,13 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	c, state, canReattach := conn.current, conn.reattachment, conn.canReattach
 	// The Opened frame of an aborted dial may be on its way.
 	mayHold := canReattach || (mode == endByAbort && !conn.isOpened && conn.heardAt != 0)
-	sendsEnd := mayHold && mode != endSilently && c.state != stateLost
+	sendsEnd := mayHold && c.state != stateLost
 	conn.writable.Broadcast()
 	conn.mutex.Unlock()
 
 	// The process may exit as soon as it sees the result, and the gateway would then wait for it to reattach.
 	isSent := sendsEnd && c.sendEnd()
-	if (isSent && canReattach) || failure == nil {
+	if (isSent && canReattach && mode != endByFailure) || failure == nil {
 		c.enableOrderlyClose()
 	}
 	conn.publishResult(failure)

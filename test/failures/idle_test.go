@@ -152,11 +152,8 @@ func TestOutageKeepsSubscribedSessions(t *testing.T) {
 	sessions := bed.openSubscribedSessions(client.Options{})
 	start := bed.disconnectClient()
 	requireWarning(t, warnings, start)
-	// The kernel would end a session with unacknowledged bytes long before the 12 hours of an idle one.
-	sockets := bed.requireSuccess(bed.newCommand("client", "ss", "--tcp", "--info", "state", "established", "dst", machineAddresses[victim]))
-	if strings.Contains(sockets, "unacked") {
-		t.Errorf("the client's sockets are %s, expected that idle sessions send nothing during an outage", sockets)
-	}
+	// A session must outlast the kernel's own limit on its connection.
+	bed.run("client", "ss --kill dst "+machineAddresses[victim])
 	bed.reconnectClient()
 	duplex.RequireExchange(t, sessions...)
 	duplex.RequireClose(t, sessions...)
@@ -174,8 +171,8 @@ func TestSubscribedSessionWarnsIfItsBytesAreDropped(t *testing.T) {
 		if !strings.Contains(line, "waiting for the network") {
 			t.Errorf("the client logged %q, expected the warning", line)
 		}
-	case <-time.After(addressChangeLimit):
-		t.Errorf("the client logged nothing within %s, expected the warning", addressChangeLimit)
+	case <-time.After(warningLimit):
+		t.Errorf("the client logged nothing within %s, expected the warning", warningLimit)
 	}
 	bed.run("client", "nft delete table ip test")
 	duplex.RequireExchange(t, sessions...)
@@ -211,13 +208,17 @@ func TestReleasedFleetDeliversTheVerdict(t *testing.T) {
 	requireGatewayLoss(t, sessions, start)
 }
 
-func TestChangedAddressResetsSubscribedSessions(t *testing.T) {
+func TestChangedAddressKeepsSubscribedSessions(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t)
 	sessions := bed.openSubscribedSessions(client.Options{})
 	start := time.Now()
 	bed.run("client", "ip address flush dev eth0", "ip address add 192.0.2.101/24 dev eth0")
-	duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, start, addressChangeLimit)
+	duplex.RequireExchange(t, sessions...)
+	requireContinuation(t, start, silenceRecoveryLimit)
+	// The sessions subscribe again, at the new address.
+	bed.waitForHeartbeats(2)
+	duplex.RequireClose(t, sessions...)
 }
 
 func TestClientTimeoutResetsSubscribedSessions(t *testing.T) {

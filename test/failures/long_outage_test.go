@@ -53,7 +53,7 @@ func TestOutageOutlastsWindowProbes(t *testing.T) {
 			finishDownload()
 			t.Logf("the stopped download continued after %s", time.Since(start))
 			duplex.RequireExchange(t, sessions...)
-			requirePromptRecovery(t, start)
+			requireContinuation(t, start, 5*time.Second)
 			duplex.RequireClose(t, sessions...)
 		})
 	}
@@ -101,7 +101,7 @@ func startStoppedDownload(t *testing.T, bed *testbed) (continueDownload, finishD
 	}, func() { requireOutput(expected[1:]) }
 }
 
-func TestChangedAddressResetsClosingSession(t *testing.T) {
+func TestChangedAddressKeepsClosingSession(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t)
 	session := bed.guest.Open(bed.newClient(client.Options{}))
@@ -114,12 +114,13 @@ func TestChangedAddressResetsClosingSession(t *testing.T) {
 	}()
 	time.Sleep(time.Second)
 	bed.run("client", "ip address flush dev eth0", "ip address add 192.0.2.101/24 dev eth0")
+	bed.run("web", "nft delete table ip test")
 	select {
 	case err := <-result:
-		if err == nil || !strings.Contains(err.Error(), "address has changed") {
-			t.Errorf("Close returned %v, expected a changed address", err)
+		if received, readErr := io.ReadAll(session.Guest); errors.Join(err, readErr) != nil || string(received) != "last bytes" {
+			t.Errorf("Close returned %v, and the guest read %q and error %v, expected the last bytes and EOF", err, received, readErr)
 		}
-	case <-time.After(addressChangeLimit):
-		t.Errorf("Close did not return within %s", addressChangeLimit)
+	case <-time.After(warningLimit):
+		t.Errorf("Close did not return within %s", warningLimit)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -16,8 +16,12 @@ import (
 const (
 	clientTimeout = 5 * time.Second
 	// heartbeatInterval is the longest time for which a gateway sends a client nothing.
-	heartbeatInterval  = 2 * time.Second
-	addressChangeLimit = 15 * time.Second
+	heartbeatInterval = 2 * time.Second
+	warningLimit      = 15 * time.Second
+	// recoveryLimit leaves a busy machine four times the 0.5 s in which a session continues after its network's return.
+	recoveryLimit = 2 * time.Second
+	// silenceRecoveryLimit adds the longest time in which a client with its own dialer notices a silence.
+	silenceRecoveryLimit = 3500*time.Millisecond + recoveryLimit
 )
 
 func TestMachineLossInNamespaces(t *testing.T) {
@@ -70,18 +74,17 @@ func TestClientOutageKeepsSessions(t *testing.T) {
 	duplex.RequireOpen(t, sessions...)
 	start = bed.reconnectClient()
 	duplex.RequireExchange(t, sessions...)
-	requirePromptRecovery(t, start)
+	requireContinuation(t, start, recoveryLimit)
 	duplex.RequireClose(t, sessions...)
 }
 
-// requirePromptRecovery bounds the time since an outage ended at start.
-func requirePromptRecovery(t *testing.T, start time.Time) {
+// requireContinuation bounds the time since an outage ended at start.
+func requireContinuation(t *testing.T, start time.Time, limit time.Duration) {
 	t.Helper()
 	delay := time.Since(start).Round(time.Millisecond)
 	t.Logf("%s: the sessions continued after %s", t.Name(), delay)
-	// Only a kernel with this setting lets a socket limit its retransmission timeout.
-	if _, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms"); err == nil && delay > 5*time.Second {
-		t.Errorf("the sessions continued after %s, expected at most 5s", delay)
+	if delay > limit {
+		t.Errorf("the sessions continued after %s, expected at most %s", delay, limit)
 	}
 }
 
@@ -170,26 +173,68 @@ func TestSlowReaderIsNotADeadClient(t *testing.T) {
 	duplex.RequireClose(t, session)
 }
 
-func TestChangedClientAddressIsReset(t *testing.T) {
+func TestChangedClientAddressKeepsSessions(t *testing.T) {
 	t.Parallel()
-	const gatewayTimeout = 15 * time.Second
 	for name, blocksUDP := range map[string]bool{"udp_allowed": false, "udp_blocked": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bed := startTestbed(t, "--client-timeout", gatewayTimeout.String())
+			bed := startTestbed(t)
 			if blocksUDP {
 				bed.dropPackets("client", "meta l4proto udp")
 			}
 			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
-			start := bed.disconnectClient()
+			bed.disconnectClient()
 			sendIfActive(sessions)
 			bed.run("client", "ip address flush dev eth0")
 			time.Sleep(3 * time.Second)
 			bed.run("client", "ip address add 192.0.2.101/24 dev eth0")
-			duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, bed.reconnectClient(), addressChangeLimit)
-			duplex.RequireGuestResets(t, sessions, start, gatewayTimeout+heartbeatInterval+time.Second)
+			start := bed.reconnectClient()
+			duplex.RequireExchange(t, sessions...)
+			requireContinuation(t, start, recoveryLimit)
+			duplex.RequireClose(t, sessions...)
 		})
 	}
+}
+
+// The change follows the session's last input, so its silence alone would take 2.5 s.
+func TestConnectFollowsANewAddressWithoutASilence(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	command := bed.newConnectCommand()
+	_, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	defer time.AfterFunc(duplex.Timeout, func() { output.Close() }).Stop()
+	guest := bed.guest.AcceptAny()
+	relayByte := func() {
+		_, writeErr := guest.Write([]byte{1})
+		if _, err := io.ReadFull(output, make([]byte, 1)); errors.Join(writeErr, err) != nil {
+			t.Fatal(errors.Join(writeErr, err))
+		}
+	}
+	relayByte()
+	start := time.Now()
+	bed.run("client", "ip address flush dev eth0", "ip address add 192.0.2.101/24 dev eth0")
+	relayByte()
+	requireContinuation(t, start, recoveryLimit)
+}
+
+// A captive portal refuses every connection, as the machine of a killed gateway does.
+func TestRefusalsAfterAnOutageEndNoSession(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
+	bed.disconnectClient()
+	time.Sleep(4 * time.Second)
+	bed.applyRules("client", "table ip test { chain output { type filter hook output priority 0; oifname eth0 meta l4proto tcp reject with tcp reset; oifname eth0 reject; }; }")
+	time.Sleep(3 * time.Second)
+	bed.run("client", "nft delete table ip test")
+	bed.reconnectClient()
+	duplex.RequireExchange(t, sessions...)
+	duplex.RequireClose(t, sessions...)
 }
 
 func TestGatewayLossDuringClientOutage(t *testing.T) {
