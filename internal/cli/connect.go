@@ -93,14 +93,18 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	hangups := make(chan os.Signal, 1)
-	// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest.
-	removeSignalHandlers(syscall.SIGINT, syscall.SIGTERM)
-	if !isSSHHost {
-		removeSignalHandlers(syscall.SIGHUP)
-	} else if !signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(hangups, syscall.SIGHUP)
-		defer signal.Stop(hangups)
+	signals := make(chan os.Signal, 1)
+	defer signal.Stop(signals)
+	if !isSSHHost && hasProducer(app.In) {
+		// A signal to the job also ends the producer of stdin, whose EOF must not reach the guest. A handler
+		// could run too late for that, so the guest's reset waits for the gateway's --reattach-timeout.
+		removeSignalHandlers(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	} else {
+		for _, number := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
+			if !signal.Ignored(number) {
+				signal.Notify(signals, number)
+			}
+		}
 	}
 	result := make(chan error, 1)
 	go func() { result <- local.Relay(conn) }()
@@ -116,11 +120,26 @@ func (app *application) runConnect(ctx context.Context, target client.Target, ha
 	case <-ctx.Done():
 		conn.Abort()
 		return context.Cause(ctx)
-	case <-hangups:
+	case received := <-signals:
+		if received == syscall.SIGHUP && isSSHHost {
+			select {
+			case <-conn.Done():
+			case <-time.After(hangupTimeout):
+			}
+			conn.Abort()
+			return exitStatus(128 + int(syscall.SIGHUP))
+		}
+		conn.Abort()
+		return raiseSignal(received.(syscall.Signal))
 	}
-	select {
-	case <-conn.Done():
-	case <-time.After(hangupTimeout):
+}
+
+// hasProducer reports whether stream is a pipe or a socket, whose EOF another process's death can cause.
+func hasProducer(stream io.Reader) bool {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return true
 	}
-	return exitStatus(128 + int(syscall.SIGHUP))
+	info, err := file.Stat()
+	return err != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }

@@ -13,3 +13,14 @@ func listTerminationSignals() []os.Signal {
 	}
 	return []os.Signal{os.Interrupt, syscall.SIGTERM}
 }
+
+// raiseSignal ends the process by a signal that it has caught, since a shell stops a script only then.
+// It returns the equivalent exit status where that has no effect.
+func raiseSignal(number syscall.Signal) error {
+	signal.Reset(number)
+	removeSignalHandlers(number)
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Signal(number) // Windows cannot send it.
+	}
+	return exitStatus(128 + int(number))
+}
