@@ -98,7 +98,7 @@ var safeguards = map[string]safeguard{
 	// The request for credit would hide the missing timeout.
 	"guests_reset_timeout": {ruleClientEnd, []edit{
 		{"gateway/session/timeouts.go", "guestResetTimeout = 10 * time.Second", "guestResetTimeout = time.Hour"},
-		{"gateway/session/session.go", "s.owner.RequestCredit(s.backlog.Len())", ""},
+		{"gateway/session/session.go", "s.owner.RequestCredit(s.output.UnsentSize())", ""},
 	}},
 	"guests_keepalive":   {ruleClientEnd, []edit{{"gateway/tcp/keepalive.go", "keepaliveDelay = time.Minute", "keepaliveDelay = time.Hour"}}},
 	"guests_mac_address": {ruleStall, []edit{{"host/datapath/tap/arp.go", "guest.setMAC(mac)", ""}}},
