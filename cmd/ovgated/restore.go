@@ -19,16 +19,23 @@ func newRestoreCommand() *cobra.Command {
 
 Stop every control node and move its data directory away. Run this command on one
 of them, with the settings of "ovgated control". Then start all control nodes: the
-others copy the restored data.`,
+others copy the restored data.
+
+Open sessions continue, but the restored store admits no new one until an operator
+has repeated the changes since the backup and run "ovgate confirm-restore".`,
 		Example: "  ovgated restore ovgate.backup --config /etc/ovgate/control.yaml",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			backup, err := os.Open(arguments[0])
 			if err != nil {
 				return fmt.Errorf("open the backup: %w", err)
 			}
 			defer backup.Close()
-			return control.Restore(config, backup)
+			if err := control.Restore(config, backup); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), "restored the backup; start the control nodes, repeat the changes since the backup, and run 'ovgate confirm-restore' to admit sessions again")
+			return err
 		},
 	}
 	config.AddFlags(command.Flags())

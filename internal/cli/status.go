@@ -75,6 +75,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
+			status.Problems = slices.Insert(status.Problems, 0, identity.Restrictions...)
 			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
 			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
 			status.Problems = append(status.Problems, listServiceProblems(unserved.Services)...)

@@ -28,6 +28,10 @@ const (
 var (
 	requiredVMColumns = []string{"provider_id", "name", "overlay"}
 	vmColumns         = slices.Concat(requiredVMColumns, []string{"tenant", "address", "host", "id"})
+	// inventoryStates maps the column "state". A paused domain has a run, and its host reports the pause.
+	inventoryStates = map[string]ovgatev1.State{
+		"": ovgatev1.State_STATE_UNSPECIFIED, "running": ovgatev1.State_STATE_RUNNING, "paused": ovgatev1.State_STATE_RUNNING, "stopped": ovgatev1.State_STATE_STOPPED,
+	}
 	// separatorPattern captures the first separator outside a comment, which is in the header row.
 	separatorPattern = regexp.MustCompile(`(?m)^(?:[^#,;\t\n][^,;\t\n]*)?([,;\t])`)
 )
@@ -42,6 +46,8 @@ type vmFileOptions struct {
 	// defaultTenant applies to rows without a tenant.
 	defaultTenant  string
 	ignoredColumns []string
+	// hasStates permits the column "state" of an inventory.
+	hasStates bool
 }
 
 // parseVMFile reads the CSV file of 'vm import'.
@@ -61,7 +67,7 @@ func parseVMFile(input io.Reader, options vmFileOptions) ([]*ovgatev1.VM, error)
 	}
 	// Trimming would skip the empty fields of a file with tabs.
 	reader.Comment, reader.FieldsPerRecord, reader.TrimLeadingSpace = '#', -1, reader.Comma != '\t'
-	columns, err := readVMHeader(reader, options.ignoredColumns)
+	columns, err := readVMHeader(reader, options)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +123,7 @@ func normalizeColumn(name string) string {
 
 // readVMHeader returns the names of the columns. An unknown one is an error, because a misspelled
 // "address" would give running VMs addresses that they do not have.
-func readVMHeader(reader rowReader, ignoredColumns []string) ([]string, error) {
+func readVMHeader(reader rowReader, options vmFileOptions) ([]string, error) {
 	columns, line, err := readRow(reader)
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has no header row")
@@ -126,13 +132,17 @@ func readVMHeader(reader rowReader, ignoredColumns []string) ([]string, error) {
 		return nil, err
 	}
 	const ignored = "-"
+	knownColumns := vmColumns
+	if options.hasStates {
+		knownColumns = slices.Concat(vmColumns, []string{"state"})
+	}
 	for index, name := range columns {
 		column := normalizeColumn(name)
 		switch {
-		case slices.ContainsFunc(ignoredColumns, func(other string) bool { return normalizeColumn(other) == column }):
+		case slices.ContainsFunc(options.ignoredColumns, func(other string) bool { return normalizeColumn(other) == column }):
 			column = ignored
-		case column != "" && !slices.Contains(vmColumns, column):
-			return nil, fmt.Errorf("line %d: column %.40q is unknown, expected a header row with some of %s (--ignore-column skips others)", line, name, strings.Join(vmColumns, ", "))
+		case column != "" && !slices.Contains(knownColumns, column):
+			return nil, fmt.Errorf("line %d: column %.40q is unknown, expected a header row with some of %s (--ignore-column skips others)", line, name, strings.Join(knownColumns, ", "))
 		case column != "" && slices.Contains(columns[:index], column):
 			return nil, fmt.Errorf("line %d: column %s is repeated", line, column)
 		}
@@ -167,8 +177,12 @@ func decodeVMRow(columns, row []string) (*ovgatev1.VM, error) {
 			return nil, fmt.Errorf("%s is %.80q, expected a file in UTF-8", column, fields[column])
 		}
 	}
+	state, isKnown := inventoryStates[strings.ToLower(fields["state"])]
+	if !isKnown {
+		return nil, fmt.Errorf("state is %.40q, expected running, paused or stopped", fields["state"])
+	}
 	return &ovgatev1.VM{
 		ProviderId: fields["provider_id"], Name: fields["name"], Overlay: fields["overlay"], Tenant: fields["tenant"],
-		Address: fields["address"], Host: fields["host"], Id: fields["id"],
+		Address: fields["address"], Host: fields["host"], Id: fields["id"], State: state,
 	}, nil
 }

@@ -3,8 +3,6 @@ package control
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,45 +22,7 @@ const (
 	initialDiscoveryInterval   = 250 * time.Millisecond
 
 	maxConcurrentAdoptionCount = 256
-
-	// hostReportDelay covers a host's longest wait before it subscribes again, and its reports after the snapshot.
-	hostReportDelay = 4 * time.Second
 )
-
-// storeListing describes a listing of the store by the mirror.
-type storeListing struct {
-	listedAt time.Time
-	// mayLackWrites is set for a restored store, and for one whose disk no other member has checked.
-	mayLackWrites bool
-	// hasVerdicts is set once adoptDeadGateways is complete.
-	hasVerdicts atomic.Bool
-	// subscribers is the set of the names of the nodes that have had the feed since.
-	subscribers sync.Map
-}
-
-func (n *node) recordListing() {
-	n.mirror.Read(func(state *directory.State) {
-		isNew := len(state.Controls) == 0
-		n.lastListing.Store(&storeListing{listedAt: time.Now(), mayLackWrites: state.IsRestored() || (len(n.storeConfig.Members) < 2 && !isNew)})
-	})
-}
-
-// waitForHostReports returns once the hosts have had the time to report the VMs that the store may lack, or ctx has ended.
-// The result is for directory.Transaction.SilentSinceUnixUs.
-func (n *node) waitForHostReports(ctx context.Context) (silentSinceUnixUs int64) {
-	listing := n.lastListing.Load()
-	if !listing.mayLackWrites {
-		return 0
-	}
-	wait.Sleep(ctx, hostReportDelay-time.Since(listing.listedAt))
-	for _, host := range n.mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
-		// A host that is only heard may report to another control node.
-		if _, hasSubscribed := listing.subscribers.Load(host.Name); !hasSubscribed && !n.mesh.IsHeardWithin(host, time.Since(listing.listedAt)) {
-			return listing.listedAt.UnixMicro()
-		}
-	}
-	return 0
-}
 
 // runDiscovery asks other nodes for the gateways that they hear, until ctx ends.
 func (n *node) runDiscovery(ctx context.Context) {

@@ -333,6 +333,7 @@ func TestBackupAndRestore(t *testing.T) {
 	requireSuccess(t, Restore(cluster.configs[0], &backup))
 	cluster.startNode(0)
 	cluster.waitUntilReady()
+	requireSuccess(t, getError(cluster.newOperator(0).ConfirmRestore(t.Context(), &ovgatev1.ConfirmRestoreRequest{Force: true})))
 	if listed, err := cluster.newAdmin(0, token).ListVMs(t.Context(), &ovgatev1.ListVMsRequest{}); err != nil || len(listed.Vms) != 1 || listed.Vms[0].Id != vm.Id {
 		t.Fatalf("restored VMs are %v, %v, expected %v", listed, err, vm)
 	}

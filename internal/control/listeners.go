@@ -95,7 +95,8 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	}
 	adminServer := &admin.Server{
 		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
-		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways, WaitForHostReports: n.waitForHostReports,
+		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
+		WaitForHostReports: n.waitForHostReports, ListUnreportedHosts: n.listUnreportedHosts,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger, AuditLog: n.auditLog,
 	}

@@ -49,7 +49,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	group.Go(func() { repeatTask(ctx, verdictInterval, nil, func() { n.storeStops(ctx) }) })
 	group.Go(func() {
 		repeatTask(ctx, janitorInterval, nil, func() {
-			if err := errors.Join(n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
+			if err := errors.Join(n.storeHostReports(ctx), n.adoptRunningGateways(ctx), n.adoptDecisions(ctx), n.removeExpired(ctx), n.renewSignatures(ctx), n.storeRotation(ctx)); err != nil {
 				n.logger.Debug("store maintenance postponed", "error", err)
 			}
 		})
@@ -93,7 +93,6 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 		if described, ok := change.DescribeForFeed(); ok {
 			published = append(published, described)
 		}
-		published = append(published, change.DescribeAccess()...)
 		if revocation := change.Current.Record.GetRevocation(); revocation != nil {
 			n.mesh.Revoke(revocation)
 		}
@@ -101,7 +100,7 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 			n.peersChanged.Notify()
 		}
 	}
-	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribePublications(changes)...) })
+	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribeAdmissions(changes)...) })
 	if isListing {
 		n.recordListing()
 		n.hub.PublishListing(published...)

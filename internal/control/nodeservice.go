@@ -80,7 +80,6 @@ func (service nodeService) writeAudited(ctx context.Context, mutate audit.Mutati
 		if err := authenticateWriter(transaction, getPeerCertificate(ctx)); err != nil {
 			return nil, err
 		}
-		transaction.MayLackWrites = service.lastListing.Load().mayLackWrites
 		return mutate(transaction)
 	})
 }

@@ -57,7 +57,7 @@ func (n *node) waitForRemovalReports(ctx context.Context) error {
 		if _, err := n.mirror.CheckQuorum(); err != nil {
 			return err
 		}
-		if !n.lastListing.Load().mayLackWrites || n.fleet.IsDiscovered.Load() {
+		if !n.lastListing.Load().mayLackWrites.Load() || n.fleet.IsDiscovered.Load() {
 			return nil
 		}
 		if !wait.Sleep(ctx, minTaskInterval) {

@@ -63,7 +63,6 @@ type Agent struct {
 	guestQueries guestQueries
 	state        *statefile.File
 	deletions    deletionFiles
-	stopReceipts *stopReceipts
 	followers    *qemu.Set
 	domains      *libvirt.Manager
 	usesLibvirt  bool
@@ -161,7 +160,6 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	if err := agent.loadState(config.DataDirectory); err != nil {
 		return err
 	}
-	agent.stopReceipts = newStopReceipts(config.DataDirectory, agent.logger)
 	if err := agent.loadDeletions(config.DataDirectory); err != nil {
 		return err
 	}

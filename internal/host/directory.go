@@ -30,7 +30,6 @@ func (agent *Agent) followDirectory(ctx context.Context) {
 	var subscriber sync.WaitGroup
 	defer subscriber.Wait()
 	subscriber.Go(func() { agent.subscription.Run(ctx) })
-	subscriber.Go(func() { agent.stopReceipts.run(ctx, agent.controls) })
 
 	agent.needsRegistration.Store(true)
 	reporter := reporter{agent: agent, retryAt: map[model.Location]time.Time{}}
@@ -103,11 +102,10 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 	}
 	// A stop that no control node supports must not hold up the other reports.
 	for _, stop := range stops {
-		answers, receipt, err := agent.controls.ReportStop(ctx, stop)
+		answers, err := agent.controls.ReportStop(ctx, stop)
 		if err != nil {
 			return next, err
 		}
-		agent.stopReceipts.addReceipt(receipt)
 		reporter.handleAnswers([]model.Claim{stop}, answers)
 	}
 	if len(reporter.retryAt) > 0 {

@@ -36,7 +36,6 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	agent.domains = libvirt.NewManager(ctx, libvirt.Config{
 		SocketPath: config.LibvirtSocket, Agent: followerAgent{agent, ctx}, Followers: agent.followers,
 		Mesh: agent.mesh, Controls: agent.controls, Credentials: credentials, Logger: agent.logger,
-		FindStopReceipt: agent.stopReceipts.findReceipt,
 	})
 	agent.closers = append(agent.closers, agent.followers.Close)
 	agent.goroutines.Go(agent.domains.ProcessMessages)

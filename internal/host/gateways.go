@@ -182,7 +182,6 @@ func (agent *Agent) handleSnapshot() {
 		}
 	}
 	agent.gateways.snapshotCount++
-	agent.stopReceipts.scheduleRepeat()
 	if agent.hasSnapshot.Swap(true) {
 		// The control plane may have been restored from a backup that lacks this incarnation and its reports.
 		agent.table.RepeatReports()

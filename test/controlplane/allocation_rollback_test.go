@@ -57,6 +57,13 @@ func checkAllocationsWithACutOffHost(t *testing.T, saveStore func(webTest) (roll
 
 	test.RunSim("fault", "partition", "host-2", "controls,gateways")
 	rollBack()
+	const refusal = "have not reported their VMs since: host-2;"
+	test.requireRefusal(refusal, "overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.requireRefusal(refusal, "vm", "import", writeFile(t, []byte("provider_id,name,overlay\np-1,new,default\n")))
+	test.waitForStatus(refusal, true)
+
+	test.RunSim("fault", "heal")
+	test.waitForStatus(refusal, false)
 	test.RunOvgate("overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
 	test.RunSim("vm", "create", "new", "--host=host-0")
 	admin := test.NewClient(client.Options{}).Admin()

@@ -227,6 +227,7 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 	requireSuccess(t, restoreBackup(backupPath))
 	test.RunSim("node", "start", "controls")
+	test.RunOvgate("confirm-restore", "--force")
 	// A new incarnation must not get the address that only the mesh knows to be in use.
 	test.RunSim("node", "start", "gateway-0", "--process=1")
 
@@ -281,6 +282,7 @@ func TestRestoreKeepsTheAddressOfAnUnreachableGateway(t *testing.T) {
 	_, err := harness.Run(c.NewCommand(harness.GetBinary(t, "ovgated"), append([]string{"restore", backupPath}, c.ListNodeFlags("control-0")...)...))
 	requireSuccess(t, err)
 	c.RunSim("node", "start", "controls")
+	c.RunOvgate("confirm-restore", "--force")
 	c.RunSim("node", "kill", "gateway-0")
 	c.RunSim("node", "start", "gateway-0")
 

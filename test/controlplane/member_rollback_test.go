@@ -31,6 +31,10 @@ func TestFormerMembersCountInNoVerdictQuorum(t *testing.T) {
 			requireSuccess(t, control.Start())
 			defer control.Wait()         //nolint:errcheck // It is killed.
 			defer control.Process.Kill() //nolint:errcheck // It may have exited.
+			harness.WaitUntil(t, harness.IOTimeout, func() error {
+				_, err := harness.Run(cluster.NewOvgateCommand("confirm-restore", "--force"))
+				return err
+			})
 			session := cluster.OpenEchoSession("web", "gateway-0")
 			time.Sleep(6 * time.Second) // A host has a heartbeat of the feed every 5 s.
 			cluster.RunSim(append([]string{"node", "freeze"}, frozen...)...)

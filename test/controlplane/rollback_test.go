@@ -32,13 +32,26 @@ func (test webTest) runControlCommand(arguments ...string) error {
 	return err
 }
 
-// takeBackup returns the function that restores the backup.
+// takeBackup returns the function that restores the backup, and confirms it without repeating any change.
 func (test webTest) takeBackup() (rollBack func()) {
+	restoreBackup := test.takeUnconfirmedBackup()
+	return func() {
+		restoreBackup()
+		test.RunOvgate("confirm-restore", "--force")
+	}
+}
+
+// takeUnconfirmedBackup returns the function that only restores the backup.
+func (test webTest) takeUnconfirmedBackup() (restoreBackup func()) {
 	path := filepath.Join(test.t.TempDir(), "ovgate.backup")
 	test.RunOvgate("backup", path)
 	return func() {
 		test.RunSim("node", "kill", "controls")
-		requireSuccess(test.t, os.RemoveAll(test.GetNode("control-0").DataDirectory))
+		for _, node := range test.ListNodes() {
+			if node.Role == "control" {
+				requireSuccess(test.t, os.RemoveAll(node.DataDirectory))
+			}
+		}
 		requireSuccess(test.t, test.runControlCommand("restore", path))
 		test.RunSim("node", "start", "controls")
 	}
@@ -186,6 +199,7 @@ func TestRestoreQuarantinesLaterPublicPorts(t *testing.T) {
 	// The feed is ordered, so a gateway that confirms this has the publication.
 	test.RunOvgate("gateway", "drain", "gateway-0")
 	rollBack()
+	test.RunOvgate("confirm-restore", "--ports")
 	time.Sleep(4 * time.Second) // Asking earlier would take the port.
 	test.requireRefusal("in quarantine", "service", "publish", "other", "--public-port=20007")
 	test.RunOvgate("service", "publish", "owner", "--public-port=20007")

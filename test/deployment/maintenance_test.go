@@ -41,6 +41,7 @@ func (s *site) restoreBackup() {
 	if tenants := s.run("admin", "ovgate tenant list"); strings.Contains(tenants, "later") {
 		s.t.Fatalf("the restored store has a tenant from after the backup:\n%s", tenants)
 	}
+	s.runAdminBlock("Confirm the restore")
 }
 
 // revokeHost removes the guest's host, and then moves the guest away from it.

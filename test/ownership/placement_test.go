@@ -77,6 +77,7 @@ func TestRestoredDirectoryAdoptsTheOwner(t *testing.T) {
 			requireSuccess(t, err)
 			f.RunSim("node", "start", "controls")
 			f.waitForRecordedHost(lastHost)
+			f.RunOvgate("confirm-restore", "--force")
 			f.migrateTo("host-0")
 			f.requireExchange()
 			f.waitForRecordedHost("host-0")

@@ -105,7 +105,10 @@ func restoreBackup(r *run, _ *rand.Rand, record *faultRecord) func() {
 	_, err := harness.Run(r.cluster.NewCommand(harness.GetBinary(r.t, "ovgated"), arguments...))
 	r.reportError(err)
 	r.recordStoreOperation(operationRestore, record.Outer.Start)
-	return func() { r.startNodes("controls") }
+	return func() {
+		r.startNodes("controls")
+		r.retryOvgate("confirm-restore", "--force")
+	}
 }
 
 // startEmptyControls starts all control nodes without their volumes. A restore ends the fault.

@@ -51,6 +51,7 @@ func (s *libvirtScenario) testBackupBeforeFirstReport(t *testing.T) {
 	s.other.waitForListing(t, "unknown")
 	// The host reports its domains at the first of the two rounds that make a finding.
 	s.waitForDisownedVM(t)
+	s.confirmRestore(t, "running")
 	s.current.startAgent(t)
 	s.session.waitForEcho(t, time.Now())
 	s.requireOwner(t, s.current.host)

@@ -2,10 +2,7 @@ package qemu
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +28,7 @@ func (s *libvirtScenario) testRepeatedImport(t *testing.T) {
 	s.restoreStore(t, "unimported.backup")
 	s.current.waitForProblem(t, "ovgate vm import")
 	s.importVM(t, s.current.host)
+	s.confirmRestore(t, "running")
 	s.vmID = expectedID
 	s.waitForVMID(t)
 	s.session.waitForEcho(t, time.Now())
@@ -57,6 +55,7 @@ func (s *libvirtScenario) testLostStop(t *testing.T) {
 	// This also waits until the agent has the directory's answer.
 	s.waitUntilRebootSafe(t, s.current)
 	s.restoreStore(t, "running.backup")
+	s.confirmRestore(t, "stopped")
 	s.current.waitForListing(t, "stopped")
 
 	killProcess(t, s.current.agentPID)
@@ -64,6 +63,8 @@ func (s *libvirtScenario) testLostStop(t *testing.T) {
 	s.other.waitForListing(t, "running")
 	s.current.runVirsh(t, "start", domainName)
 	s.current.startAgent(t)
+	s.current.waitForProblem(t, "ovgate confirm-restore")
+	s.confirmRestore(t, "running")
 	s.current.waitForListing(t, "running")
 	s.waitForOffer(t)
 }
@@ -84,6 +85,7 @@ func TestRestoredStateOfAnIdleDomain(t *testing.T) {
 		{"never run", func(t *testing.T) {
 			s.restoreStore(t, "undefined.backup")
 			v.waitForListing(t, "stopped")
+			s.confirmRestore(t, "stopped")
 		}},
 		{"suspended and imported again", func(t *testing.T) {
 			v.runVirsh(t, "start", domainName)
@@ -95,6 +97,7 @@ func TestRestoredStateOfAnIdleDomain(t *testing.T) {
 			s.restoreStore(t, "unimported.backup")
 			v.waitForProblem(t, "ovgate vm import")
 			s.importVM(t, v.host)
+			s.confirmRestore(t, "paused")
 			v.waitForListing(t, "paused")
 		}},
 	})
@@ -107,45 +110,43 @@ func (s *libvirtScenario) testLostTenantChange(t *testing.T) {
 	s.runOvgate(t, "vm", "delete", "web-1")
 	s.current.runVirsh(t, "start", domainName)
 	s.importForSecondTenant(t)
+	s.waitForSecondTenant(t)
+	expectedID := s.getVM(t).ID
 	s.restoreStore(t, "acme.backup")
-	s.requireNoFormerTenant(t)
+	s.correctTenant(t)
+	s.vmID = expectedID
+	s.waitForVMID(t)
 }
 
 // testStartDuringLostTenantChange follows testLostTenantChange, whose backup it uses.
 func (s *libvirtScenario) testStartDuringLostTenantChange(t *testing.T) {
-	s.importForSecondTenant(t)
-	receiptDirectory := filepath.Join(s.current.getPath(""), "stops.v1")
-	receiptPattern := filepath.Join(receiptDirectory, strings.Repeat("[0-9a-f]", 32))
-	paths, err := filepath.Glob(receiptPattern)
-	requireNoError(t, err)
-	for _, path := range paths {
-		requireNoError(t, os.Remove(path))
-	}
 	s.current.runVirsh(t, "destroy", domainName)
-	harness.WaitUntil(t, waitTimeout, func() error {
-		if paths, _ := filepath.Glob(receiptPattern); len(paths) == 0 {
-			return fmt.Errorf("no receipt matches %s", receiptPattern)
-		}
-		return nil
-	})
-	// A FIFO that sorts first blocks the repetition of the receipts, so the report of the start precedes it.
-	fifoPath := filepath.Join(receiptDirectory, "0")
-	requireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
-	fifo, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
-	requireNoError(t, err)
-	defer fifo.Close()
-	defer os.Remove(fifoPath)
+	s.waitUntilRebootSafe(t, s.current)
 	s.restoreStore(t, "acme.backup")
 	s.current.runVirsh(t, "start", domainName)
-	s.requireNoFormerTenant(t)
+	s.correctTenant(t)
+	s.waitForSecondTenant(t)
+}
+
+// correctTenant follows the restore of a backup that has the running domain for its former tenant.
+func (s *libvirtScenario) correctTenant(t *testing.T) {
+	s.current.waitForProblem(t, "ovgate confirm-restore")
+	requireRefusal(t, s.newOvgateCommand("connect", "web-1", "22", "--tenant", "acme", "--connect-timeout=1s"), "ovgate confirm-restore")
+	requireRefusal(t, s.newConfirmCommand("beta", "other", "running"), `of tenant "acme"`)
+	s.runOvgate(t, "vm", "delete", "web-1")
+	s.importForSecondTenant(t)
+	requireSuccess(t, s.newConfirmCommand("beta", "other", "running"))
 }
 
 func (s *libvirtScenario) importForSecondTenant(t *testing.T) {
 	s.runOvgate(t, "tenant", "create", "beta")
-	s.runOvgate(t, "overlay", "create", "other", "--tenant", "beta", "--cidr", "10.1.0.0/24")
+	s.runOvgate(t, "overlay", "create", "other", "--tenant", "beta", "--cidr", "10.1.0.0/24", "--vni", "77")
 	command := s.newOvgateCommand("vm", "import", "-", "--tenant", "beta")
 	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,overlay,address,host\n%s,web-1,other,%s,%s\n", domainUUID, guestAddress, s.current.name))
 	requireSuccess(t, command)
+}
+
+func (s *libvirtScenario) waitForSecondTenant(t *testing.T) {
 	// Reports are serial, so the agent has its placement once the directory has the second pause.
 	for index := range 4 {
 		s.current.runVirsh(t, []string{"suspend", "resume"}[index%2], domainName)
@@ -155,12 +156,5 @@ func (s *libvirtScenario) importForSecondTenant(t *testing.T) {
 			}
 			return nil
 		})
-	}
-}
-
-func (s *libvirtScenario) requireNoFormerTenant(t *testing.T) {
-	s.current.waitForProblem(t, "ovgate vm import")
-	if listing := s.runOvgate(t, "vm", "list"); strings.Contains(listing, "acme") {
-		t.Fatalf("the domain belongs to its former tenant:\n%s", listing)
 	}
 }

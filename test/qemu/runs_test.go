@@ -1,7 +1,9 @@
 package qemu
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -63,14 +65,29 @@ func (s *libvirtScenario) restoreStore(t *testing.T, backupName string) {
 	requireSuccess(t, s.newCommand(s.core, harness.GetBinary(t, "ovgated"), "restore", backupName,
 		"--credentials", "cluster/nodes/control-0", "--data-dir", "control-0", "--cluster-listen", controls))
 	s.startControl(t)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		_, err := harness.Run(s.newOvgateCommand("tenant", "list"))
+		return err
+	})
+}
+
+// newConfirmCommand confirms a restore with an inventory that has the domain on the current host.
+func (s *libvirtScenario) newConfirmCommand(tenant, overlay, state string) *exec.Cmd {
+	command := s.newOvgateCommand("confirm-restore", "-")
+	command.Stdin = strings.NewReader(fmt.Sprintf("provider_id,name,tenant,overlay,host,state\n%s,web-1,%s,%s,%s,%s\n", domainUUID, tenant, overlay, s.current.name, state))
+	return command
+}
+
+func (s *libvirtScenario) confirmRestore(t *testing.T, state string) {
+	t.Helper()
+	requireSuccess(t, s.newConfirmCommand("acme", "legacy", state))
 }
 
 func (s *libvirtScenario) testRestoredStore(t *testing.T, backupName string) {
 	s.restoreStore(t, backupName)
+	s.confirmRestore(t, "running")
+	s.waitForVMID(t)
 	s.current.waitForListing(t, "running")
-	if id := s.getVM(t).ID; id != s.vmID {
-		t.Errorf("the VM has the ID %s after the restore, expected %s", id, s.vmID)
-	}
 	s.requireOwner(t, s.current.host)
 	s.session.waitForEcho(t, time.Now())
 	requireSuccess(t, s.newSSHCommand("true"))

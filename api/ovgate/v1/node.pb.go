@@ -873,9 +873,7 @@ type ReportDomainRequest struct {
 	// Set, with only provider_id and confirms_stop, by the source of a migration that no destination has claimed.
 	Departure *DomainDeparture `protobuf:"bytes,7,opt,name=departure,proto3" json:"departure,omitempty"`
 	// The time since the start of the domain's QEMU process, or 0 if it is not known.
-	ProcessAgeMs int64 `protobuf:"varint,8,opt,name=process_age_ms,json=processAgeMs,proto3" json:"process_age_ms,omitempty"`
-	// For a run without vm_id: the domain's last ReportStopResponse.receipt on this host, which is applied first.
-	StopReceipt   *Signed `protobuf:"bytes,9,opt,name=stop_receipt,json=stopReceipt,proto3" json:"stop_receipt,omitempty"`
+	ProcessAgeMs  int64 `protobuf:"varint,8,opt,name=process_age_ms,json=processAgeMs,proto3" json:"process_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,13 +962,6 @@ func (x *ReportDomainRequest) GetProcessAgeMs() int64 {
 		return x.ProcessAgeMs
 	}
 	return 0
-}
-
-func (x *ReportDomainRequest) GetStopReceipt() *Signed {
-	if x != nil {
-		return x.StopReceipt
-	}
-	return nil
 }
 
 // DomainDeparture is an owner's statement that the guest has left for a host that it cannot name.
@@ -1125,10 +1116,8 @@ func (x *ReportStopRequest) GetDeletion() *Location {
 }
 
 type ReportStopResponse struct {
-	state  protoimpl.MessageState   `protogen:"open.v1"`
-	Answer *ReportLocationsResponse `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	// A StopReceipt, while the VM is stopped on the calling host.
-	Receipt       *Signed `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Answer        *ReportLocationsResponse `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,182 +1159,6 @@ func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
 	return nil
 }
 
-func (x *ReportStopResponse) GetReceipt() *Signed {
-	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
-// StopReceipt is a control node's statement that the directory has stored the end of a run.
-type StopReceipt struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ProviderId string                 `protobuf:"bytes,1,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
-	// The ID that the run had.
-	VmId []byte `protobuf:"bytes,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	// As in StoredVM.
-	RunId             []byte `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	RunAcceptedUnixMs int64  `protobuf:"varint,4,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
-	StoppedOn         string `protobuf:"bytes,5,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
-	// As in Grant.
-	DomainHash    uint64 `protobuf:"fixed64,6,opt,name=domain_hash,json=domainHash,proto3" json:"domain_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StopReceipt) Reset() {
-	*x = StopReceipt{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StopReceipt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StopReceipt) ProtoMessage() {}
-
-func (x *StopReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StopReceipt.ProtoReflect.Descriptor instead.
-func (*StopReceipt) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *StopReceipt) GetProviderId() string {
-	if x != nil {
-		return x.ProviderId
-	}
-	return ""
-}
-
-func (x *StopReceipt) GetVmId() []byte {
-	if x != nil {
-		return x.VmId
-	}
-	return nil
-}
-
-func (x *StopReceipt) GetRunId() []byte {
-	if x != nil {
-		return x.RunId
-	}
-	return nil
-}
-
-func (x *StopReceipt) GetRunAcceptedUnixMs() int64 {
-	if x != nil {
-		return x.RunAcceptedUnixMs
-	}
-	return 0
-}
-
-func (x *StopReceipt) GetStoppedOn() string {
-	if x != nil {
-		return x.StoppedOn
-	}
-	return ""
-}
-
-func (x *StopReceipt) GetDomainHash() uint64 {
-	if x != nil {
-		return x.DomainHash
-	}
-	return 0
-}
-
-type RepeatStopRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// ReportStopResponse.receipt.
-	Receipt       *Signed `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RepeatStopRequest) Reset() {
-	*x = RepeatStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RepeatStopRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RepeatStopRequest) ProtoMessage() {}
-
-func (x *RepeatStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RepeatStopRequest.ProtoReflect.Descriptor instead.
-func (*RepeatStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *RepeatStopRequest) GetReceipt() *Signed {
-	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
-type RepeatStopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RepeatStopResponse) Reset() {
-	*x = RepeatStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RepeatStopResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RepeatStopResponse) ProtoMessage() {}
-
-func (x *RepeatStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RepeatStopResponse.ProtoReflect.Descriptor instead.
-func (*RepeatStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
-}
-
 type LookupLocationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VmIds         [][]byte               `protobuf:"bytes,1,rep,name=vm_ids,json=vmIds,proto3" json:"vm_ids,omitempty"`
@@ -1355,7 +1168,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1180,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1193,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1400,7 +1213,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1225,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1238,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1444,7 +1257,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1269,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1282,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1487,7 +1300,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1312,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1325,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 type ReportRevocationsRequest struct {
@@ -1524,7 +1337,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1349,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1362,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1567,7 +1380,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1392,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1405,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 type CountHostRoutesRequest struct {
@@ -1604,7 +1417,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1429,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1442,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1648,7 +1461,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1473,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1486,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1750,7 +1563,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x17ReportLocationsResponse\x12)\n" +
 	"\x05newer\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\x05newer\x12$\n" +
 	"\x0eunknown_vm_ids\x18\x02 \x03(\fR\funknownVmIds\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xe6\x02\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"\xb6\x02\n" +
 	"\x13ReportDomainRequest\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\tR\n" +
 	"providerId\x12\x15\n" +
@@ -1760,8 +1573,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x05claim\x18\x05 \x01(\v2\x13.ovgate.v1.LocationR\x05claim\x12#\n" +
 	"\rconfirms_stop\x18\x06 \x01(\bR\fconfirmsStop\x128\n" +
 	"\tdeparture\x18\a \x01(\v2\x1a.ovgate.v1.DomainDepartureR\tdeparture\x12$\n" +
-	"\x0eprocess_age_ms\x18\b \x01(\x03R\fprocessAgeMs\x124\n" +
-	"\fstop_receipt\x18\t \x01(\v2\x11.ovgate.v1.SignedR\vstopReceipt\"d\n" +
+	"\x0eprocess_age_ms\x18\b \x01(\x03R\fprocessAgeMsJ\x04\b\t\x10\n" +
+	"\"d\n" +
 	"\x0fDomainDeparture\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12%\n" +
 	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\x12\x15\n" +
@@ -1769,23 +1582,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x14ReportDomainResponse\x12%\n" +
 	"\x02vm\x18\x01 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\"D\n" +
 	"\x11ReportStopRequest\x12/\n" +
-	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"}\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\bdeletion\"V\n" +
 	"\x12ReportStopResponse\x12:\n" +
-	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answer\x12+\n" +
-	"\areceipt\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\xcb\x01\n" +
-	"\vStopReceipt\x12\x1f\n" +
-	"\vprovider_id\x18\x01 \x01(\tR\n" +
-	"providerId\x12\x13\n" +
-	"\x05vm_id\x18\x02 \x01(\fR\x04vmId\x12\x15\n" +
-	"\x06run_id\x18\x03 \x01(\fR\x05runId\x12/\n" +
-	"\x14run_accepted_unix_ms\x18\x04 \x01(\x03R\x11runAcceptedUnixMs\x12\x1d\n" +
-	"\n" +
-	"stopped_on\x18\x05 \x01(\tR\tstoppedOn\x12\x1f\n" +
-	"\vdomain_hash\x18\x06 \x01(\x06R\n" +
-	"domainHash\"@\n" +
-	"\x11RepeatStopRequest\x12+\n" +
-	"\areceipt\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\areceipt\"\x14\n" +
-	"\x12RepeatStopResponse\"/\n" +
+	"\x06answer\x18\x01 \x01(\v2\".ovgate.v1.ReportLocationsResponseR\x06answerJ\x04\b\x02\x10\x03\"/\n" +
 	"\x16LookupLocationsRequest\x12\x15\n" +
 	"\x06vm_ids\x18\x01 \x03(\fR\x05vmIds\"L\n" +
 	"\x17LookupLocationsResponse\x121\n" +
@@ -1799,7 +1598,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x16CountHostRoutesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
 	"\x17CountHostRoutesResponse\x12\x19\n" +
-	"\bvm_count\x18\x01 \x01(\rR\avmCount2\xdb\x06\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x90\x06\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
@@ -1807,9 +1606,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x0fReportLocations\x12!.ovgate.v1.ReportLocationsRequest\x1a\".ovgate.v1.ReportLocationsResponse\x12O\n" +
 	"\fReportDomain\x12\x1e.ovgate.v1.ReportDomainRequest\x1a\x1f.ovgate.v1.ReportDomainResponse\x12I\n" +
 	"\n" +
-	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12I\n" +
-	"\n" +
-	"RepeatStop\x12\x1c.ovgate.v1.RepeatStopRequest\x1a\x1d.ovgate.v1.RepeatStopResponse\x12X\n" +
+	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
 	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\x8f\x02\n" +
@@ -1830,7 +1627,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1849,79 +1646,71 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportDomainResponse)(nil),      // 14: ovgate.v1.ReportDomainResponse
 	(*ReportStopRequest)(nil),         // 15: ovgate.v1.ReportStopRequest
 	(*ReportStopResponse)(nil),        // 16: ovgate.v1.ReportStopResponse
-	(*StopReceipt)(nil),               // 17: ovgate.v1.StopReceipt
-	(*RepeatStopRequest)(nil),         // 18: ovgate.v1.RepeatStopRequest
-	(*RepeatStopResponse)(nil),        // 19: ovgate.v1.RepeatStopResponse
-	(*LookupLocationsRequest)(nil),    // 20: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 21: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 22: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 23: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 24: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 25: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 26: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 27: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 28: ovgate.v1.Registration
-	(*Signed)(nil),                    // 29: ovgate.v1.Signed
-	(*Location)(nil),                  // 30: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 31: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 32: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 33: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 34: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 35: ovgate.v1.DeleteSessionResponse
+	(*LookupLocationsRequest)(nil),    // 17: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 18: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 19: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 20: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 21: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 22: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 23: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 24: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 25: ovgate.v1.Registration
+	(*Signed)(nil),                    // 26: ovgate.v1.Signed
+	(*Location)(nil),                  // 27: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 28: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 29: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 30: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 31: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 32: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	28, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	29, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	29, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	25, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	26, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	26, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
 	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	30, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	30, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	29, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	30, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	27, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	27, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	26, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	27, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
 	13, // 11: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	29, // 12: ovgate.v1.ReportDomainRequest.stop_receipt:type_name -> ovgate.v1.Signed
-	31, // 13: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	30, // 14: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	11, // 15: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	29, // 16: ovgate.v1.ReportStopResponse.receipt:type_name -> ovgate.v1.Signed
-	29, // 17: ovgate.v1.RepeatStopRequest.receipt:type_name -> ovgate.v1.Signed
-	30, // 18: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	29, // 19: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	29, // 20: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 21: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 22: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 23: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	10, // 24: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	12, // 25: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	15, // 26: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	18, // 27: ovgate.v1.NodeService.RepeatStop:input_type -> ovgate.v1.RepeatStopRequest
-	20, // 28: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	22, // 29: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	24, // 30: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	32, // 31: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	33, // 32: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	26, // 33: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 34: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 35: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 36: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	11, // 37: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	14, // 38: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	16, // 39: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	19, // 40: ovgate.v1.NodeService.RepeatStop:output_type -> ovgate.v1.RepeatStopResponse
-	21, // 41: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	23, // 42: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	25, // 43: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	34, // 44: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	35, // 45: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	27, // 46: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 12: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	27, // 13: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	11, // 14: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	27, // 15: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	26, // 16: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	26, // 17: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 18: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 19: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 20: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	10, // 21: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	12, // 22: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	15, // 23: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	17, // 24: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	19, // 25: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	21, // 26: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	29, // 27: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	30, // 28: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	23, // 29: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 30: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 31: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 32: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	11, // 33: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	14, // 34: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	16, // 35: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	18, // 36: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	20, // 37: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	22, // 38: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	31, // 39: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	32, // 40: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	24, // 41: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1938,7 +1727,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

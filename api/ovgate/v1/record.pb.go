@@ -292,7 +292,7 @@ type Record_ReleasedPort struct {
 }
 
 type Record_RestoredUnixUs struct {
-	// The time of the restore from which this store descends.
+	// The time of the restore from which this store descends, or of its confirmation.
 	RestoredUnixUs int64 `protobuf:"varint,30,opt,name=restored_unix_us,json=restoredUnixUs,proto3,oneof"`
 }
 
@@ -540,10 +540,8 @@ type StoredVM struct {
 	RunId []byte `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The last owner of a stopped VM, which has no host in location.
 	StoppedOn string `protobuf:"bytes,9,opt,name=stopped_on,json=stoppedOn,proto3" json:"stopped_on,omitempty"`
-	// The time at which run_id was accepted, or else that of the registration. Only set with a provider_id.
-	RunAcceptedUnixMs int64 `protobuf:"varint,10,opt,name=run_accepted_unix_ms,json=runAcceptedUnixMs,proto3" json:"run_accepted_unix_ms,omitempty"`
-	// The run_id to which that time belongs. An older control node changes only run_id.
-	TimedRunId []byte `protobuf:"bytes,11,opt,name=timed_run_id,json=timedRunId,proto3" json:"timed_run_id,omitempty"`
+	// The host on which the inventory of a restore has the VM, if that of location differs. It may report another run.
+	InventoryHost string `protobuf:"bytes,12,opt,name=inventory_host,json=inventoryHost,proto3" json:"inventory_host,omitempty"`
 	// The time of a DomainDeparture that has followed location, or 0.
 	DepartedUnixMs int64 `protobuf:"varint,15,opt,name=departed_unix_ms,json=departedUnixMs,proto3" json:"departed_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -643,18 +641,11 @@ func (x *StoredVM) GetStoppedOn() string {
 	return ""
 }
 
-func (x *StoredVM) GetRunAcceptedUnixMs() int64 {
+func (x *StoredVM) GetInventoryHost() string {
 	if x != nil {
-		return x.RunAcceptedUnixMs
+		return x.InventoryHost
 	}
-	return 0
-}
-
-func (x *StoredVM) GetTimedRunId() []byte {
-	if x != nil {
-		return x.TimedRunId
-	}
-	return nil
+	return ""
 }
 
 func (x *StoredVM) GetDepartedUnixMs() int64 {
@@ -853,7 +844,7 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12(\n" +
-	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\x92\x03\n" +
+	"\x10reported_unix_ms\x18\x05 \x01(\x03R\x0ereportedUnixMs\"\xf2\x02\n" +
 	"\bStoredVM\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
@@ -865,12 +856,10 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x06grants\x18\a \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x15\n" +
 	"\x06run_id\x18\b \x01(\fR\x05runId\x12\x1d\n" +
 	"\n" +
-	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12/\n" +
-	"\x14run_accepted_unix_ms\x18\n" +
-	" \x01(\x03R\x11runAcceptedUnixMs\x12 \n" +
-	"\ftimed_run_id\x18\v \x01(\fR\n" +
-	"timedRunId\x12(\n" +
-	"\x10departed_unix_ms\x18\x0f \x01(\x03R\x0edepartedUnixMs\"t\n" +
+	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12%\n" +
+	"\x0einventory_host\x18\f \x01(\tR\rinventoryHost\x12(\n" +
+	"\x10departed_unix_ms\x18\x0f \x01(\x03R\x0edepartedUnixMsJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"t\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +

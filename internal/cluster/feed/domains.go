@@ -21,23 +21,14 @@ func (client *Client) ReportDomain(ctx context.Context, report *ovgatev1.ReportD
 }
 
 // ReportStop is ReportLocations for a claim with IsStop. It has its own procedure, because a control
-// node that knows no stops would delete the VM's record. receipt is nil, or the argument for RepeatStop.
-func (client *Client) ReportStop(ctx context.Context, claim model.Claim) (answers map[model.VMID]ReportAnswer, receipt *ovgatev1.Signed, err error) {
+// node that knows no stops would delete the VM's record.
+func (client *Client) ReportStop(ctx context.Context, claim model.Claim) (answers map[model.VMID]ReportAnswer, err error) {
 	err = client.callWithFailover(ctx, "report stop", func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
 		response, err := node.ReportStop(ctx, &ovgatev1.ReportStopRequest{Deletion: wire.EncodeClaim(claim)})
 		if err == nil {
-			receipt = response.Receipt
 			answers, err = decodeReportAnswers(cmp.Or(response.Answer, &ovgatev1.ReportLocationsResponse{}))
 		}
 		return err
 	})
-	return answers, receipt, err
-}
-
-// RepeatStop stores the stop of receipt again, if the store has lost it.
-func (client *Client) RepeatStop(ctx context.Context, receipt *ovgatev1.Signed) error {
-	return client.callWithFailover(ctx, "repeat stop", func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
-		_, err := node.RepeatStop(ctx, &ovgatev1.RepeatStopRequest{Receipt: receipt})
-		return err
-	})
+	return answers, err
 }

@@ -56,6 +56,10 @@ func (presented authorization) addToContext(ctx context.Context) context.Context
 
 // checkCaller fails unless the request's token is valid in state. A token's role and tenant never change.
 func checkCaller(ctx context.Context, state *directory.State) error {
+	// A restore revives deleted tokens, and only an operator can correct that.
+	if err := state.CheckFence(connect.CodeUnavailable); err != nil && getCaller(ctx).Role != directory.RoleOperator {
+		return err
+	}
 	_, err := state.Authenticate(getAuthorization(ctx).header, time.Now())
 	return err
 }

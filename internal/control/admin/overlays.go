@@ -9,18 +9,18 @@ import (
 
 // CreateOverlay implements AdminService.
 func (server *Server) CreateOverlay(ctx context.Context, request *ovgatev1.CreateOverlayRequest) (*ovgatev1.CreateOverlayResponse, error) {
-	var silentSinceUnixUs int64
+	var unreportedHosts []string
 	// A VNI can belong to a network that the provider has not registered yet.
 	if request.Overlay.GetVni() != 0 {
 		if err := getCaller(ctx).RequireRole(directory.RoleOperator); err != nil {
 			return nil, err
 		}
 	} else {
-		silentSinceUnixUs = server.WaitForHostReports(ctx)
+		unreportedHosts = server.WaitForHostReports(ctx)
 	}
 	response := &ovgatev1.CreateOverlayResponse{}
 	return response, server.writeTenant(ctx, request.Overlay.GetTenant(), request.Overlay.GetName(), func(transaction *directory.Transaction, tenant string) (err error) {
-		transaction.SilentSinceUnixUs = silentSinceUnixUs
+		transaction.UnreportedHosts = unreportedHosts
 		response.Overlay, err = transaction.CreateOverlay(tenant, request.Overlay, server.IngressRanges)
 		return err
 	})

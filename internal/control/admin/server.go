@@ -72,7 +72,9 @@ type Server struct {
 	// KnowsAllGateways reports whether the store has every running incarnation.
 	KnowsAllGateways func() bool
 	// WaitForHostReports precedes the allocation of a VNI or an address.
-	WaitForHostReports func(context.Context) (silentSinceUnixUs int64)
+	WaitForHostReports func(context.Context) (unreportedHosts []string)
+	// ListUnreportedHosts does not wait.
+	ListUnreportedHosts func() []string
 	// GatewayClient reaches GatewayService over mutual TLS.
 	GatewayClient *http.Client
 	// Mesh sends the queries whose replies reach RebootQueries.

@@ -92,5 +92,8 @@ func (server *Server) GetIdentity(ctx context.Context, request *ovgatev1.GetIden
 		response.Brokers = state.ListBrokers()
 		response.Revocations = state.ListServerRevocations()
 	})
+	if getCaller(ctx).Role == directory.RoleOperator {
+		response.Restrictions = server.listRestrictions()
+	}
 	return response, nil
 }

@@ -27,14 +27,14 @@ func (server *Server) CreateVMs(ctx context.Context, request *ovgatev1.CreateVMs
 		}
 	}
 	order = append(order, allocated...)
-	var silentSinceUnixUs int64
+	var unreportedHosts []string
 	if len(allocated) > 0 {
-		silentSinceUnixUs = server.WaitForHostReports(ctx)
+		unreportedHosts = server.WaitForHostReports(ctx)
 	}
 
 	response, created := &ovgatev1.CreateVMsResponse{Vms: make([]*ovgatev1.VM, len(order))}, make([]bool, len(order))
 	createRange := func(transaction *directory.Transaction, start, end int) error {
-		transaction.SilentSinceUnixUs = silentSinceUnixUs
+		transaction.UnreportedHosts = unreportedHosts
 		for _, index := range order[start:end] {
 			vm, isNew, err := transaction.CreateVM(request.Vms[index])
 			if err != nil {

@@ -154,6 +154,11 @@ func (broker *Broker) evaluateAttempt(current *attempt) (denied *refusal) {
 }
 
 func (broker *Broker) planAttempt(state *directory.State, current *attempt, now time.Time) *refusal {
+	if err := state.CheckFence(connect.CodeUnavailable); err != nil {
+		denied := newUnavailable("%s", directory.GetErrorMessage(err))
+		denied.isMiss = true // Another control node may just have stored the confirmation.
+		return denied
+	}
 	caller, err := state.Authenticate(current.authorization, now)
 	if err != nil {
 		return newMiss(err)

@@ -124,35 +124,14 @@ func TestShutOffDomainStopsOnlyAVMThatHasNeverRun(t *testing.T) {
 	test.requireVM(ovgatev1.State_STATE_RUNNING, "a")
 }
 
-// newMigratedReport returns the report of a host that runs the domain as id, with a placement that was issued at issuedAt.
-func newMigratedReport(runNumber byte, id model.VMID, host string, issuedAt time.Time) *ovgatev1.ReportDomainRequest {
-	payload, _ := proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: host, IssuedUnixMS: issuedAt.UnixMilli()}))
+// newMigratedReport returns the report of a host that runs the domain as id, with a placement.
+func newMigratedReport(runNumber byte, id model.VMID, host string) *ovgatev1.ReportDomainRequest {
+	payload, _ := proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: host}))
 	report := newRunReport(runNumber)
 	report.Inherited, report.VmId = true, id[:]
 	report.Claim = wire.EncodeClaim(newClaim(host, id, 1001, model.StateRunning))
 	report.Claim.Grants = []*ovgatev1.Signed{{Payload: payload}}
 	return report
-}
-
-func TestStoppedVMAdoptsOnlyAProvenLaterRun(t *testing.T) {
-	test := newDomainTest(t)
-	requireCode(t, "stop", test.reportStop("a", GetVMID(test.reportDomain("a", newRunReport(1)).Location)), success)
-	id, later := deriveVMID(newRunReport(2)), time.Now().Add(time.Minute)
-	unproven := newMigratedReport(2, id, "b", later)
-	unproven.Claim = nil
-	for name, report := range map[string]*ovgatev1.ReportDomainRequest{
-		"no claim":                 unproven,
-		"earlier run":              newMigratedReport(2, id, "b", time.Now().Add(-time.Minute)),
-		"another host's placement": newMigratedReport(2, id, "a", later),
-		"another VM's placement":   newMigratedReport(2, model.NewVMID(), "b", later),
-	} {
-		_, err := test.transaction.ReportDomain("b", report)
-		requireCode(t, name, err, connect.CodeFailedPrecondition)
-	}
-	test.reportDomain("b", newMigratedReport(2, id, "b", later))
-	if adopted := test.requireVM(ovgatev1.State_STATE_RUNNING, "b"); adopted != id {
-		t.Errorf("the run has the ID %s, expected %s", adopted, id)
-	}
 }
 
 func TestRunKeepsItsIDInAStoreFromBeforeTheFirstRun(t *testing.T) {
@@ -190,25 +169,25 @@ func TestDomainMatchesEverySpellingOfItsUUID(t *testing.T) {
 func TestRepeatedImportAdoptsOnlyTheIDOfItsOwnDomain(t *testing.T) {
 	imported := &ovgatev1.VM{Name: "db", Overlay: "net", Address: "10.0.0.9", ProviderId: testUUID}
 	for name, test := range map[string]struct {
-		providerID, address, importedHost, placedHost string
-		isAdopted                                     bool
-		code                                          connect.Code
+		providerID, importedHost, placedHost string
+		isAdopted                            bool
+		code                                 connect.Code
 	}{
-		"same import":              {testUUID, "10.0.0.9", "a", "a", true, success},
-		"no host":                  {testUUID, "10.0.0.9", "", "a", true, success},
-		"another domain's ID":      {"another", "10.0.0.9", "a", "a", false, success},
-		"another address":          {testUUID, "10.0.0.8", "a", "a", false, success},
-		"another host":             {testUUID, "10.0.0.9", "b", "a", false, connect.CodeFailedPrecondition},
-		"another host's placement": {testUUID, "10.0.0.9", "", "b", false, connect.CodeFailedPrecondition},
+		"same import":              {testUUID, "a", "a", true, success},
+		"no host":                  {testUUID, "", "a", true, success},
+		"another domain's ID":      {"another", "a", "a", false, success},
+		"another host":             {testUUID, "b", "a", false, connect.CodeFailedPrecondition},
+		"another host's placement": {testUUID, "", "b", false, connect.CodeFailedPrecondition},
 	} {
 		transaction, _ := newVMTransaction(t)
 		imported.Host = test.importedHost
-		vm, _, err := transaction.CreateVM(imported)
+		_, _, err := transaction.CreateVM(imported)
 		requireCode(t, "creation", err, success)
-		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{Tenant: vm.Tenant, Vni: vm.Vni, Address: test.address, ProviderId: test.providerID})
-		report := newMigratedReport(1, id, "a", time.Time{})
+		// The placement of an older version has other low bits.
+		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{ProviderId: test.providerID})^0xabcdef
+		report := newMigratedReport(1, id, "a")
 		report.Claim.Grants[0].Payload, _ = proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: test.placedHost, DomainHash: domainHash}))
-		vm, err = transaction.ReportDomain("a", report)
+		vm, err := transaction.ReportDomain("a", report)
 		requireCode(t, name, err, test.code)
 		if isAdopted := bytes.Equal(vm.GetLocation().GetVmId(), id[:]); isAdopted != test.isAdopted {
 			t.Errorf("%s: the report returned %v, expected the ID %s: %t", name, vm, id, test.isAdopted)

@@ -65,7 +65,7 @@ func (transaction *Transaction) setOwnership(vm *ovgatev1.StoredVM, ownership mo
 	vm = proto.CloneOf(vm)
 	vm.Location = wire.EncodeLocation(ownership.Location)
 	vm.Grants = wire.EncodeGrants(ownership.Chain...)
-	vm.StoppedOn, vm.DepartedUnixMs = "", 0
+	vm.StoppedOn, vm.InventoryHost, vm.DepartedUnixMs = "", "", 0
 	transaction.setVM(vm)
 	return vm
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 )
 
-// IsRestored reports whether the store descends from a backup.
-func (state *State) IsRestored() bool { return state.GetEntry(restoreKey).Record != nil }
-
 // ListRevocations returns every revocation, sorted by node name.
 func (state *State) ListRevocations() []*ovgatev1.Revocation {
 	return slices.SortedFunc(maps.Values(state.revocations), func(a, b *ovgatev1.Revocation) int { return cmp.Compare(a.Name, b.Name) })

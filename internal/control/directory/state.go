@@ -74,16 +74,15 @@ type State struct {
 	vmsByAddress    map[overlayAddress]*ovgatev1.StoredVM
 	vmsByProviderID map[string]*ovgatev1.StoredVM
 	// vmsByUUID has the VMs whose provider ID is a UUID in another spelling than libvirt's, under that of libvirt.
-	vmsByUUID         map[string]*ovgatev1.StoredVM
-	vmsByProviderHash map[uint64]*ovgatev1.StoredVM
-	vmCountByVNI      map[uint32]int
-	quotaUsage        map[string]int // bytes by tenant
-	tokensByHint      map[string]*ovgatev1.StoredToken
-	tokenRevocations  map[string]*ovgatev1.TokenRevocation // by token name
-	revocationCounts  map[string]int                       // of tokenRevocations, by tenant
-	publications      publicationIndex
-	vmSpellings       spellingIndex
-	unregistered      unregisteredIndex
+	vmsByUUID        map[string]*ovgatev1.StoredVM
+	vmCountByVNI     map[uint32]int
+	quotaUsage       map[string]int // bytes by tenant
+	tokensByHint     map[string]*ovgatev1.StoredToken
+	tokenRevocations map[string]*ovgatev1.TokenRevocation // by token name
+	revocationCounts map[string]int                       // of tokenRevocations, by tenant
+	publications     publicationIndex
+	vmSpellings      spellingIndex
+	unregistered     unregisteredIndex
 
 	revocations       map[string]*ovgatev1.Revocation // by node name
 	serverRevocations map[string]*ovgatev1.Revocation // by node name
@@ -93,32 +92,31 @@ type State struct {
 // NewState returns a State without records.
 func NewState() *State {
 	return &State{
-		Tenants:           map[string]*ovgatev1.Tenant{},
-		Overlays:          map[uint32]*Overlay{},
-		Tokens:            map[string]*ovgatev1.StoredToken{},
-		VMs:               map[model.VMID]*ovgatev1.StoredVM{},
-		Tombstones:        map[model.VMID]*ovgatev1.Location{},
-		Services:          map[string]*ovgatev1.Service{},
-		Hosts:             map[string]*ovgatev1.StoredNode{},
-		Controls:          map[string]*ovgatev1.StoredNode{},
-		Gateways:          map[model.IncarnationID]*ovgatev1.StoredGateway{},
-		Drains:            map[string]*ovgatev1.Drain{},
-		entries:           map[string]Entry{},
-		overlaysByName:    nameIndex[Overlay]{},
-		vmsByName:         nameIndex[ovgatev1.StoredVM]{},
-		servicesByName:    nameIndex[ovgatev1.Service]{},
-		vmsByAddress:      map[overlayAddress]*ovgatev1.StoredVM{},
-		vmsByProviderID:   map[string]*ovgatev1.StoredVM{},
-		vmsByUUID:         map[string]*ovgatev1.StoredVM{},
-		vmsByProviderHash: map[uint64]*ovgatev1.StoredVM{},
-		vmCountByVNI:      map[uint32]int{},
-		quotaUsage:        map[string]int{},
-		tokensByHint:      map[string]*ovgatev1.StoredToken{},
-		tokenRevocations:  map[string]*ovgatev1.TokenRevocation{},
-		revocationCounts:  map[string]int{},
-		publications:      newPublicationIndex(),
-		vmSpellings:       spellingIndex{},
-		unregistered:      newUnregisteredIndex(),
+		Tenants:          map[string]*ovgatev1.Tenant{},
+		Overlays:         map[uint32]*Overlay{},
+		Tokens:           map[string]*ovgatev1.StoredToken{},
+		VMs:              map[model.VMID]*ovgatev1.StoredVM{},
+		Tombstones:       map[model.VMID]*ovgatev1.Location{},
+		Services:         map[string]*ovgatev1.Service{},
+		Hosts:            map[string]*ovgatev1.StoredNode{},
+		Controls:         map[string]*ovgatev1.StoredNode{},
+		Gateways:         map[model.IncarnationID]*ovgatev1.StoredGateway{},
+		Drains:           map[string]*ovgatev1.Drain{},
+		entries:          map[string]Entry{},
+		overlaysByName:   nameIndex[Overlay]{},
+		vmsByName:        nameIndex[ovgatev1.StoredVM]{},
+		servicesByName:   nameIndex[ovgatev1.Service]{},
+		vmsByAddress:     map[overlayAddress]*ovgatev1.StoredVM{},
+		vmsByProviderID:  map[string]*ovgatev1.StoredVM{},
+		vmsByUUID:        map[string]*ovgatev1.StoredVM{},
+		vmCountByVNI:     map[uint32]int{},
+		quotaUsage:       map[string]int{},
+		tokensByHint:     map[string]*ovgatev1.StoredToken{},
+		tokenRevocations: map[string]*ovgatev1.TokenRevocation{},
+		revocationCounts: map[string]int{},
+		publications:     newPublicationIndex(),
+		vmSpellings:      spellingIndex{},
+		unregistered:     newUnregisteredIndex(),
 
 		revocations:       map[string]*ovgatev1.Revocation{},
 		serverRevocations: map[string]*ovgatev1.Revocation{},
@@ -213,7 +211,6 @@ func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
 	updateIndex(state.vmsByAddress, overlayAddress{vm.Vni, vm.Address}, vm, add)
 	if vm.ProviderId != "" {
 		updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
-		updateIndex(state.vmsByProviderHash, hashProviderID(vm.ProviderId), vm, add)
 	}
 	if normalized := normalizeProviderID(vm.ProviderId); normalized != vm.ProviderId {
 		updateIndex(state.vmsByUUID, normalized, vm, add)

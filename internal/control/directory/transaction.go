@@ -22,10 +22,8 @@ type Change struct {
 // Transaction applies writes to its State at once, so that later mutations see them, and can undo them.
 type Transaction struct {
 	*State
-	// MayLackWrites is set by the caller if the store may have rolled back without a restore.
-	MayLackWrites bool
-	// SilentSinceUnixUs is set by the caller to the time of a possible rollback, if some host has been silent since.
-	SilentSinceUnixUs int64
+	// UnreportedHosts is set by a caller that allocates, to the hosts that have not reported since a possible rollback.
+	UnreportedHosts []string
 
 	log          []Change
 	byteCount    int

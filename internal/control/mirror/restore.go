@@ -13,9 +13,9 @@ import (
 	"github.com/ovgate/ovgate/internal/control/store"
 )
 
-// ReviseBackup is store.Config.ReviseBackup. It applies directory.Transaction.RecordRestore and RecordBackupTime to values,
+// ReviseBackup is store.Config.ReviseBackup. It applies directory.Transaction.RecordRestore to values,
 // and deletes the control nodes other than members, which would count in verdict quorums.
-func ReviseBackup(values map[string][]byte, startedUnixMS int64, members []store.Member) error {
+func ReviseBackup(values map[string][]byte, members []store.Member) error {
 	state := directory.NewState()
 	for storeKey, value := range values {
 		key, isRecord := strings.CutPrefix(storeKey, keyPrefix)
@@ -37,7 +37,6 @@ func ReviseBackup(values map[string][]byte, startedUnixMS int64, members []store
 	if err := transaction.RecordRestore(time.Now()); err != nil {
 		return err
 	}
-	transaction.RecordBackupTime(startedUnixMS)
 	for _, change := range transaction.Rollback() {
 		value, err := proto.Marshal(change.Current.Record)
 		if err != nil {

@@ -32,8 +32,6 @@ const (
 type backupHeader struct {
 	Format   string `json:"format"`
 	Revision int64  `json:"revision"`
-	// StartedUnixMS precedes every write that the backup lacks. It is 0 in the backup of an older version.
-	StartedUnixMS int64 `json:"started_unix_ms"`
 }
 
 type backupRecord struct {
@@ -44,10 +42,9 @@ type backupRecord struct {
 // Backup writes all keys and values at one revision to output. The backup
 // includes every write that was confirmed before the call.
 func (s *Store) Backup(ctx context.Context, output io.Writer) error {
-	startedAt := time.Now()
 	listing, err := s.listPrefix(ctx, "")
 	if err == nil {
-		err = encodeBackup(output, listing, startedAt)
+		err = encodeBackup(output, listing)
 	}
 	if err != nil {
 		return fmt.Errorf("back up store: %w", err)
@@ -55,10 +52,10 @@ func (s *Store) Backup(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-func encodeBackup(output io.Writer, listing Update, startedAt time.Time) error {
+func encodeBackup(output io.Writer, listing Update) error {
 	compressor := gzip.NewWriter(output)
 	encoder := json.NewEncoder(compressor)
-	if err := encoder.Encode(backupHeader{Format: backupFormat, Revision: listing.Revision, StartedUnixMS: startedAt.UnixMilli()}); err != nil {
+	if err := encoder.Encode(backupHeader{Format: backupFormat, Revision: listing.Revision}); err != nil {
 		return err
 	}
 	for _, change := range listing.Changes {
@@ -120,19 +117,19 @@ func Restore(config Config, input io.Reader) (err error) {
 		return err
 	}
 	if config.ReviseBackup != nil {
-		if records, err = reviseRecords(records, header.StartedUnixMS, config.ReviseBackup); err != nil {
+		if records, err = reviseRecords(records, config.ReviseBackup); err != nil {
 			return err
 		}
 	}
 	return createEmbedded(config, header.Revision, records)
 }
 
-func reviseRecords(records []backupRecord, startedUnixMS int64, revise func(map[string][]byte, int64) error) (revised []backupRecord, err error) {
+func reviseRecords(records []backupRecord, revise func(map[string][]byte) error) (revised []backupRecord, err error) {
 	values := make(map[string][]byte, len(records))
 	for _, record := range records {
 		values[string(record.Key)] = record.Value
 	}
-	err = revise(values, startedUnixMS)
+	err = revise(values)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		revised = append(revised, backupRecord{Key: []byte(key), Value: values[key]})
 	}

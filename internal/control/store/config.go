@@ -127,8 +127,7 @@ type Config struct {
 	// GetKeyPair, if not nil, returns the certificate for each handshake between members. Otherwise each one reads the files of TLS.
 	GetKeyPair func() *tls.Certificate
 	// ReviseBackup, if not nil, may change the values, by key, that Restore is about to write.
-	// startedUnixMS is the time of the backup, or 0 if it states none.
-	ReviseBackup func(values map[string][]byte, startedUnixMS int64) error
+	ReviseBackup func(values map[string][]byte) error
 
 	// compactionRetention replaces defaultCompactionRetention in tests.
 	compactionRetention time.Duration

@@ -52,8 +52,6 @@ const (
 	NodeServiceReportDomainProcedure = "/ovgate.v1.NodeService/ReportDomain"
 	// NodeServiceReportStopProcedure is the fully-qualified name of the NodeService's ReportStop RPC.
 	NodeServiceReportStopProcedure = "/ovgate.v1.NodeService/ReportStop"
-	// NodeServiceRepeatStopProcedure is the fully-qualified name of the NodeService's RepeatStop RPC.
-	NodeServiceRepeatStopProcedure = "/ovgate.v1.NodeService/RepeatStop"
 	// NodeServiceLookupLocationsProcedure is the fully-qualified name of the NodeService's
 	// LookupLocations RPC.
 	NodeServiceLookupLocationsProcedure = "/ovgate.v1.NodeService/LookupLocations"
@@ -88,8 +86,6 @@ type NodeServiceClient interface {
 	ReportDomain(context.Context, *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error)
 	// ReportStop stores the deletion of a VM ID, and keeps the VM's record as a stopped one.
 	ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error)
-	// RepeatStop stores a stop again, if the store has lost it. It fails with failed_precondition if the VM is not registered.
-	RepeatStop(context.Context, *v1.RepeatStopRequest) (*v1.RepeatStopResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
@@ -145,12 +141,6 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ReportStop")),
 			connect.WithClientOptions(opts...),
 		),
-		repeatStop: connect.NewClient[v1.RepeatStopRequest, v1.RepeatStopResponse](
-			httpClient,
-			baseURL+NodeServiceRepeatStopProcedure,
-			connect.WithSchema(nodeServiceMethods.ByName("RepeatStop")),
-			connect.WithClientOptions(opts...),
-		),
 		lookupLocations: connect.NewClient[v1.LookupLocationsRequest, v1.LookupLocationsResponse](
 			httpClient,
 			baseURL+NodeServiceLookupLocationsProcedure,
@@ -180,7 +170,6 @@ type nodeServiceClient struct {
 	reportLocations   *connect.Client[v1.ReportLocationsRequest, v1.ReportLocationsResponse]
 	reportDomain      *connect.Client[v1.ReportDomainRequest, v1.ReportDomainResponse]
 	reportStop        *connect.Client[v1.ReportStopRequest, v1.ReportStopResponse]
-	repeatStop        *connect.Client[v1.RepeatStopRequest, v1.RepeatStopResponse]
 	lookupLocations   *connect.Client[v1.LookupLocationsRequest, v1.LookupLocationsResponse]
 	reportVerdict     *connect.Client[v1.ReportVerdictRequest, v1.ReportVerdictResponse]
 	reportRevocations *connect.Client[v1.ReportRevocationsRequest, v1.ReportRevocationsResponse]
@@ -240,15 +229,6 @@ func (c *nodeServiceClient) ReportStop(ctx context.Context, req *v1.ReportStopRe
 	return nil, err
 }
 
-// RepeatStop calls ovgate.v1.NodeService.RepeatStop.
-func (c *nodeServiceClient) RepeatStop(ctx context.Context, req *v1.RepeatStopRequest) (*v1.RepeatStopResponse, error) {
-	response, err := c.repeatStop.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // LookupLocations calls ovgate.v1.NodeService.LookupLocations.
 func (c *nodeServiceClient) LookupLocations(ctx context.Context, req *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error) {
 	response, err := c.lookupLocations.CallUnary(ctx, connect.NewRequest(req))
@@ -290,8 +270,6 @@ type NodeServiceHandler interface {
 	ReportDomain(context.Context, *v1.ReportDomainRequest) (*v1.ReportDomainResponse, error)
 	// ReportStop stores the deletion of a VM ID, and keeps the VM's record as a stopped one.
 	ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error)
-	// RepeatStop stores a stop again, if the store has lost it. It fails with failed_precondition if the VM is not registered.
-	RepeatStop(context.Context, *v1.RepeatStopRequest) (*v1.RepeatStopResponse, error)
 	// LookupLocations returns the directory's current locations.
 	LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error)
 	// ReportVerdict stores a verdict, which starts the quarantine of the incarnation's address.
@@ -343,12 +321,6 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ReportStop")),
 		connect.WithHandlerOptions(opts...),
 	)
-	nodeServiceRepeatStopHandler := connect.NewUnaryHandlerSimple(
-		NodeServiceRepeatStopProcedure,
-		svc.RepeatStop,
-		connect.WithSchema(nodeServiceMethods.ByName("RepeatStop")),
-		connect.WithHandlerOptions(opts...),
-	)
 	nodeServiceLookupLocationsHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceLookupLocationsProcedure,
 		svc.LookupLocations,
@@ -381,8 +353,6 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceReportDomainHandler.ServeHTTP(w, r)
 		case NodeServiceReportStopProcedure:
 			nodeServiceReportStopHandler.ServeHTTP(w, r)
-		case NodeServiceRepeatStopProcedure:
-			nodeServiceRepeatStopHandler.ServeHTTP(w, r)
 		case NodeServiceLookupLocationsProcedure:
 			nodeServiceLookupLocationsHandler.ServeHTTP(w, r)
 		case NodeServiceReportVerdictProcedure:
@@ -420,10 +390,6 @@ func (UnimplementedNodeServiceHandler) ReportDomain(context.Context, *v1.ReportD
 
 func (UnimplementedNodeServiceHandler) ReportStop(context.Context, *v1.ReportStopRequest) (*v1.ReportStopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.ReportStop is not implemented"))
-}
-
-func (UnimplementedNodeServiceHandler) RepeatStop(context.Context, *v1.RepeatStopRequest) (*v1.RepeatStopResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.NodeService.RepeatStop is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) LookupLocations(context.Context, *v1.LookupLocationsRequest) (*v1.LookupLocationsResponse, error) {

@@ -72,8 +72,6 @@ type Config struct {
 	Controls    *feed.Client
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
-	// FindStopReceipt returns the receipt of a domain's last stop on this host, or nil.
-	FindStopReceipt func(providerID string) *ovgatev1.Signed
 }
 
 // Manager follows the domains of one libvirt daemon. It is safe for concurrent use.

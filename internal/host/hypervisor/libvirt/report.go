@@ -114,9 +114,6 @@ func (manager *Manager) addClaim(request *ovgatev1.ReportDomainRequest) *ovgatev
 // For a domain that is shut off, it returns a VM that has run and that the other nodes have on this host.
 func (manager *Manager) sendReport(request *ovgatev1.ReportDomainRequest) (*ovgatev1.VMIdentity, error) {
 	request = manager.addClaim(request)
-	if len(request.RunId) > 0 && len(request.VmId) == 0 {
-		request.StopReceipt = manager.FindStopReceipt(request.ProviderId)
-	}
 	vm, err := manager.Controls.ReportDomain(manager.ctx, request)
 	if err != nil || vm == nil || !request.ConfirmsStop {
 		return vm, err

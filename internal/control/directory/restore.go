@@ -1,0 +1,137 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/feed"
+)
+
+// A restored store cannot know the writes that followed its backup. So it is fenced: it grants
+// nothing until an operator has repeated them and confirmed the result. Open sessions, locations
+// and verdicts are not affected. See journal/restore-confirmation.md.
+
+const (
+	// restoreKey holds the time of the last restore.
+	restoreKey = "restore"
+	// fenceKey exists from a restore until its confirmation. docs/control-store.md names it.
+	fenceKey = "restore-fence"
+	// hostReportsKey exists from a restore until every host has reported its VMs.
+	hostReportsKey = "restore-host-reports"
+	// portQuarantineKey holds the start of the quarantine of every free public port.
+	portQuarantineKey = "restore-port-quarantine"
+
+	// maxListedCount bounds the hosts or VMs that one error names.
+	maxListedCount = 10
+)
+
+func (transaction *Transaction) setTime(key string, value time.Time) {
+	transaction.setRecord(key, &ovgatev1.Record{Body: &ovgatev1.Record_RestoredUnixUs{RestoredUnixUs: value.UnixMicro()}})
+}
+
+func (transaction *Transaction) deleteIfPresent(key string) {
+	if transaction.GetEntry(key).Record != nil {
+		transaction.setRecord(key, nil)
+	}
+}
+
+// RecordRestore prepares the records of a backup for use at now. A drain loses its deadline, which
+// was meant for the sessions of an earlier time.
+func (transaction *Transaction) RecordRestore(now time.Time) error {
+	for _, key := range []string{restoreKey, fenceKey, hostReportsKey} {
+		transaction.setTime(key, now)
+	}
+	for name, drain := range maps.Clone(transaction.Drains) {
+		if err := transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: drain.Draining, DecidedUnixUs: now.UnixMicro()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsFenced reports whether a restore awaits its confirmation.
+func (state *State) IsFenced() bool { return state.GetEntry(fenceKey).Record != nil }
+
+// CheckFence returns an error with the given code while IsFenced holds.
+func (state *State) CheckFence(code connect.Code) error {
+	if !state.IsFenced() {
+		return nil
+	}
+	return NewError(code, "the control plane's store was restored from a backup, and admits nothing new until an operator runs 'ovgate confirm-restore'")
+}
+
+// ConfirmRestore ends the fence, and starts the quarantine of the free public ports. It makes at most two writes.
+func (transaction *Transaction) ConfirmRestore(now time.Time) {
+	if transaction.IsFenced() {
+		transaction.setRecord(fenceKey, nil)
+		transaction.setTime(portQuarantineKey, now)
+	}
+}
+
+// EndPortQuarantine ends the quarantine that ConfirmRestore has started.
+func (transaction *Transaction) EndPortQuarantine() { transaction.deleteIfPresent(portQuarantineKey) }
+
+// CheckPortQuarantine fails while a free public port may have had a use that a restore has lost, less than quarantine ago.
+func (state *State) CheckPortQuarantine(quarantine time.Duration) error {
+	end := time.UnixMicro(state.GetEntry(portQuarantineKey).Record.GetRestoredUnixUs()).Add(quarantine)
+	if !time.Now().Before(end) {
+		return nil
+	}
+	return NewError(connect.CodeFailedPrecondition, "after a restore of the store, every free public port is in quarantine until %s, or until an operator runs 'ovgate confirm-restore --ports'",
+		end.UTC().Format(time.RFC3339))
+}
+
+// AwaitsHostReports reports whether a host may not have reported its VMs since a restore.
+func (state *State) AwaitsHostReports() bool { return state.GetEntry(hostReportsKey).Record != nil }
+
+// RecordHostReports ends AwaitsHostReports.
+func (transaction *Transaction) RecordHostReports() { transaction.deleteIfPresent(hostReportsKey) }
+
+// CheckHostReports fails unless unreportedHosts is empty. Each of them may run a VM that a rollback has lost.
+func CheckHostReports(unreportedHosts []string) error {
+	if len(unreportedHosts) == 0 {
+		return nil
+	}
+	return NewError(connect.CodeUnavailable, "no address or VNI is allocated, because the store may have rolled back and these hosts have not reported their VMs since: %s; "+
+		"start their agents, remove them with 'ovgate node remove', or name the address or VNI", joinFirst(unreportedHosts, ", "))
+}
+
+// checkAllocation fails unless every address and VNI that the store has as free is unused.
+func (transaction *Transaction) checkAllocation() error {
+	if transaction.IsFenced() {
+		return NewError(connect.CodeUnavailable, "no address or VNI is allocated between a restore of the store and 'ovgate confirm-restore': name the address or VNI")
+	}
+	return CheckHostReports(transaction.UnreportedHosts)
+}
+
+func joinFirst(items []string, separator string) string {
+	if len(items) > maxListedCount {
+		items = append(items[:maxListedCount:maxListedCount], "and more")
+	}
+	return strings.Join(items, separator)
+}
+
+// DescribeAdmissions returns what changes, which state includes, mean for the sessions that gateways
+// admit without a broker: those of published services and of conditional tickets.
+func (state *State) DescribeAdmissions(changes []Change) (described []feed.Change) {
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Key == fenceKey }) {
+		changes = slices.Clone(changes)
+		for key, entry := range state.entries {
+			changes = append(changes, Change{Key: key, Current: entry})
+		}
+	}
+	for _, change := range changes {
+		// Every conditional ticket depends on the digest of a VM.
+		if state.IsFenced() && change.Current.Record.GetVm() != nil {
+			described = append(described, Change{Previous: change.Current}.DescribeAccess()...)
+			change.Current = Entry{}
+		}
+		described = append(described, change.DescribeAccess()...)
+	}
+	return append(described, state.DescribePublications(changes)...)
+}
