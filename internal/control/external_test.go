@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 	"github.com/ovgate/ovgate/internal/control/store/storetest"
@@ -41,4 +44,20 @@ func TestExternalRestoreEndsEveryStream(t *testing.T) {
 	waitForSnapshot(1)
 	restoreSnapshot()
 	waitForSnapshot(2)
+}
+
+// docs/control-store.md has this step for a restored external cluster.
+func TestExternalStoreIsFencedByAnEmptyKey(t *testing.T) {
+	cluster, etcd := startExternalCluster(t)
+	cluster.registerHost("host-0")
+	cluster.stopAll()
+	etcdClient, err := clientv3.New(clientv3.Config{Endpoints: []string{etcd.Endpoint}})
+	requireSuccess(t, err)
+	defer etcdClient.Close()
+	requireSuccess(t, getError(etcdClient.Put(t.Context(), "/ovgate/records/restore-fence", "")))
+	cluster.startNode(0)
+	cluster.waitUntilReady()
+	requireCode(t, "a ticket before the confirmation", getError(cluster.requestTickets(0, cluster.operatorToken, "web")), connect.CodeUnavailable)
+	requireSuccess(t, getError(cluster.newOperator(0).ConfirmRestore(t.Context(), &ovgatev1.ConfirmRestoreRequest{Inventory: &ovgatev1.VMInventory{}})))
+	requireCode(t, "a ticket for an unknown VM", getError(cluster.requestTickets(0, cluster.operatorToken, "web")), connect.CodeNotFound)
 }

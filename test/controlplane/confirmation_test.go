@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -145,7 +146,7 @@ func TestRestoreQuarantinesPortsThatNoGatewayRemembers(t *testing.T) {
 	test := startWebTest(t, "--publish")
 	test.RunOvgate("service", "create", "other", "--overlay=default", "--port=7", "--backend=web")
 	test.takeBackup()()
-	test.waitForLog("control-0", `"force":true`)
+	test.waitForLog("control-0", "force=true")
 	test.waitForStatus("every free public port is in quarantine", true)
 	test.requireRefusal("in quarantine", "service", "publish", "other", "--public-port=20007")
 	test.requireRefusal("in quarantine", "service", "publish", "other")
@@ -182,28 +183,31 @@ func TestRestoredStoreAwaitsItsHostsOnlyOnce(t *testing.T) {
 	test.RunSim("node", "kill", "host-1")
 	restoreBackup()
 	test.requireRefusal("not reported their VMs since: host-1;", "overlay", "create", "first", "--tenant=demo", "--cidr=10.8.0.0/24")
+	if !test.hasRecord("restore-host-reports") {
+		t.Fatal("the store has no record that it awaits a host")
+	}
 	test.RunSim("node", "start", "host-1")
-	test.waitForStatus("have not reported", false)
 	harness.WaitUntil(t, harness.IOTimeout, func() error {
-		path := filepath.Join(t.TempDir(), "ovgate.backup")
-		test.RunOvgate("backup", path)
-		return checkBackupLacksKey(t, path, "/ovgate/records/restore-host-reports")
+		if test.hasRecord("restore-host-reports") {
+			return errors.New("the store still awaits a host")
+		}
+		return nil
 	})
 	test.RunSim("node", "kill", "controls", "host-1")
 	test.RunSim("node", "start", "controls")
 	test.RunOvgate("overlay", "create", "second", "--tenant=demo", "--cidr=10.8.0.0/24")
 }
 
-func checkBackupLacksKey(t *testing.T, path, key string) error {
+// hasRecord searches a new backup for key.
+func (test webTest) hasRecord(key string) bool {
+	path := filepath.Join(test.t.TempDir(), "ovgate.backup")
+	test.RunOvgate("backup", path)
 	file, err := os.Open(path)
-	requireSuccess(t, err)
+	requireSuccess(test.t, err)
 	defer file.Close()
 	decompressor, err := gzip.NewReader(file)
-	requireSuccess(t, err)
+	requireSuccess(test.t, err)
 	content, err := io.ReadAll(decompressor)
-	requireSuccess(t, err)
-	if bytes.Contains(content, base64.StdEncoding.AppendEncode(nil, []byte(key))) {
-		return fmt.Errorf("the backup has the key %s", key)
-	}
-	return nil
+	requireSuccess(test.t, err)
+	return bytes.Contains(content, base64.StdEncoding.AppendEncode(nil, []byte("records/"+key)))
 }

@@ -31,15 +31,16 @@ func (server *Server) ConfirmRestore(ctx context.Context, request *ovgatev1.Conf
 	if server.Mirror.Read(func(state *directory.State) { pending, err = checkInventory(state) }); err != nil {
 		return nil, err
 	}
-	// Each row makes at most two writes.
-	if err := server.writeRanges(ctx, 2*len(pending), func(transaction *directory.Transaction, start, end int) (records []audit.Record, _ error) {
-		for _, row := range pending[start/2 : end/2] {
+	rowCount := server.Mirror.Catalog.MaxWriteCount() / 2 // Each row makes at most two writes.
+	if err := server.writeParts(ctx, func(transaction *directory.Transaction, partIndex int) (records []audit.Record, isLast bool, _ error) {
+		end := min(len(pending), (partIndex+1)*rowCount)
+		for _, row := range pending[partIndex*rowCount : end] {
 			if previous := transaction.ApplyInventoryRow(row); previous != nil {
 				records = append(records, describeChange(previous.Tenant, previous.Name, slog.String("vm_id", directory.GetVMID(previous.Location).String()),
 					slog.String("host", row.Host), slog.Bool("stopped", row.State == ovgatev1.State_STATE_STOPPED))...)
 			}
 		}
-		return records, nil
+		return records, end == len(pending), nil
 	}); err != nil {
 		return nil, err
 	}

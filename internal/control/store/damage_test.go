@@ -363,14 +363,48 @@ func TestDamagedRevisionChangesNoTransactionsOutcome(t *testing.T) {
 	c.reopenUntilReady()
 }
 
-// docs/known-issues.md has this bug. A replica of an earlier version has no checksums.
-func TestKnownBugDamageBeforeAnUpgradeIsNotDetected(t *testing.T) {
-	c := newFilledCluster(t, 1)
-	c.stop(0)
-	requireSuccess(t, os.Remove(c.findFile(0, "checksums")))
-	damageFile(t, c.findFile(0, databasePattern), flipValueBit)
-	c.startAndWait(0)
-	if value := readRecords(t, c.store(0))[recordPrefix+"00000042"]; value != "walue-42" {
-		t.Errorf("the record is %q, expected the damaged one; if the bug is fixed, update the known issues", value)
+// removeChecksums stops the cluster, and leaves the replicas of a version without checksums.
+func (c *testCluster) removeChecksums() {
+	c.stop(c.allIndexes()...)
+	for index := range c.configs {
+		requireSuccess(c.t, os.Remove(c.findFile(index, "checksums")))
 	}
+}
+
+func TestDamageBeforeAnUpgradeIsOutvoted(t *testing.T) {
+	t.Parallel()
+	for damaged := range 3 {
+		t.Run(fmt.Sprint(damaged), func(t *testing.T) {
+			c := newFilledCluster(t, 3)
+			c.removeChecksums()
+			damageFile(t, c.findFile(damaged, databasePattern), flipValueBit)
+			c.start(0, 1, 2)
+			// A damaged replica with the newest log needs the operator. An unneeded repair does no harm.
+			waitUntil(t, "the damaged member is ready or has no majority", func() bool {
+				reason := c.members[damaged].Load().waitReason.Load()
+				return c.store(damaged) != nil || (reason != nil && strings.Contains(*reason, "no majority"))
+			})
+			if c.store(damaged) == nil {
+				c.stop(damaged)
+				c.eraseDisk(damaged)
+				c.start(damaged)
+			}
+			c.waitUntilReady(0, 1, 2)
+			c.verifyRecords(0, 1, 2)
+		})
+	}
+}
+
+func TestDamageBeforeAnUpgradeStopsMembersWithoutAMajority(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.removeChecksums()
+	damageFile(t, c.findFile(0, databasePattern), flipValueBit)
+	c.eraseDisk(2)
+	c.start(0, 1, 2)
+	c.requireWaiting("no majority", 0, 1)
+	c.stop(0)
+	c.eraseDisk(0)
+	c.startAndWait(0)
+	c.waitUntilReady(1, 2)
+	c.verifyRecords(0, 1, 2)
 }

@@ -156,16 +156,13 @@ func (d *dataDirectory) createCluster(baseRevision int64, records []backupRecord
 	})
 }
 
-// installCopy installs a replica that consists of log and the content of database.
-func (d *dataDirectory) installCopy(log raftLog, database io.Reader) error {
-	return d.installReplica(log, func(databasePath string) error {
-		file, err := os.OpenFile(databasePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(file, database)
-		return errors.Join(err, file.Close())
-	})
+func writeDatabaseFile(path string, database io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, database)
+	return errors.Join(err, file.Close())
 }
 
 // installReplica builds a replica and atomically makes it the current one. A

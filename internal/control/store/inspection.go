@@ -28,6 +28,8 @@ type databaseSummary struct {
 	// minimumIndex is revisionChecksum.MinimumIndex for revision, or 0 if it is unknown.
 	minimumIndex uint64
 	content      contentSum
+	// history is only read from a database without checksums.
+	history historyHashes
 }
 
 func (s *databaseSummary) getChecksum() revisionChecksum {
@@ -133,7 +135,7 @@ func (s *databaseSummary) readMember(key, value []byte) error {
 
 // readRevisions replays the history in keys, and compares each revision that has a checksum and is not compacted.
 func (s *databaseSummary) readRevisions(keys *bbolt.Bucket, checksums []revisionChecksum) error {
-	s.content.hashByKey = map[string]uint64{}
+	s.content.hashByKey, s.history = map[string]uint64{}, historyHashes{}
 	nextIndex, _ := findChecksum(checksums, s.compactedRevision)
 	verifyBefore := func(revision int64) error {
 		for ; nextIndex < len(checksums) && checksums[nextIndex].Revision < revision; nextIndex++ {
@@ -155,7 +157,11 @@ func (s *databaseSummary) readRevisions(keys *bbolt.Bucket, checksums []revision
 		if len(pair.Key) == 0 || !mvcc.IsTombstone(key) && pair.ModRevision != s.revision {
 			return fmt.Errorf("revision %d holds the key %.64q of revision %d", s.revision, pair.Key, pair.ModRevision)
 		}
-		s.content.applyChange(Change{Key: string(pair.Key), Value: pair.Value, Deleted: mvcc.IsTombstone(key), ModRevision: pair.ModRevision})
+		change := Change{Key: string(pair.Key), Value: pair.Value, Deleted: mvcc.IsTombstone(key), ModRevision: pair.ModRevision}
+		s.content.applyChange(change)
+		if len(checksums) == 0 {
+			s.history[mvcc.BytesToRev(key)] = hashChange(change)
+		}
 		return nil
 	}); err != nil {
 		return err

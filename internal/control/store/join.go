@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -22,10 +23,13 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 		}
 		reason := plan.waitReason
 		if plan.action != actionWait {
-			if detail = n.executePlan(ctx, plan); detail == nil {
+			if detail = n.executePlan(ctx, plan, statuses); detail == nil {
 				break
 			}
 			reason = "cannot install a replica in " + n.config.DataDirectory + "; retrying"
+			if errors.Is(detail, errNoMajority) {
+				reason = detail.Error()
+			}
 		}
 		if err := waiter.waitForRetry(ctx, reason, detail); err != nil {
 			return nil, err
@@ -43,13 +47,17 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 	return etcd.connectClient()
 }
 
-func (n *node) executePlan(ctx context.Context, plan startPlan) error {
+func (n *node) executePlan(ctx context.Context, plan startPlan, statuses map[string]memberStatus) error {
 	if plan.action == actionCreate {
 		n.config.Logger.Warn("creating a new, empty store because every member has an empty data directory", "members", n.config.memberNames())
 		return n.directory.createCluster(1, nil)
 	}
 	var lastEntry logPosition
-	err := n.readSource(ctx, plan, func(log raftLog, database io.Reader) error {
+	path := plainReplicaPath
+	if plan.action == actionCopyLeader {
+		path = barrierReplicaPath
+	}
+	err := n.readReplica(ctx, plan.source.Name, path, func(log raftLog, database io.Reader) error {
 		// The source may have restarted with another disk since it sent its status.
 		if lastEntry = log.lastEntry(); log.ClusterID != plan.source.ClusterID || lastEntry.compare(plan.source.LastEntry) < 0 {
 			return fmt.Errorf("log of cluster %x ends at %+v, expected cluster %x and at least %+v",
@@ -57,7 +65,12 @@ func (n *node) executePlan(ctx context.Context, plan startPlan) error {
 		}
 		log.CurrentTerm = max(log.CurrentTerm, plan.minimumTerm)
 		n.copiedTerm = log.CurrentTerm
-		return n.directory.installCopy(log, database)
+		return n.directory.installReplica(log, func(databasePath string) error {
+			if err := writeDatabaseFile(databasePath, database); err != nil || len(log.Checksums) > 0 {
+				return err
+			}
+			return n.compareReplicas(ctx, databasePath, plan.source.Name, statuses)
+		})
 	})
 	if err != nil {
 		return fmt.Errorf("copy replica of %s: %w", plan.source.Name, err)
@@ -70,14 +83,10 @@ func (n *node) executePlan(ctx context.Context, plan startPlan) error {
 	return nil
 }
 
-// readSource passes the replica of plan.source to install.
-func (n *node) readSource(ctx context.Context, plan startPlan, install func(raftLog, io.Reader) error) error {
-	path := plainReplicaPath
-	if plan.action == actionCopyLeader {
-		path = barrierReplicaPath
-	}
+// readReplica passes the named member's replica to install. A peer serves it at path.
+func (n *node) readReplica(ctx context.Context, name, path string, install func(raftLog, io.Reader) error) error {
 	for _, peer := range n.config.listPeers() {
-		if peer.Name == plan.source.Name {
+		if peer.Name == name {
 			return n.peerClient.fetchReplica(ctx, peer, path, install)
 		}
 	}
