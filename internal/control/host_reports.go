@@ -8,12 +8,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
-// hostReportDelay covers a host's longest wait before it subscribes again, and its reports after the snapshot.
-const hostReportDelay = 4 * time.Second
+const (
+	// registrationDelay covers a host's longest wait before it subscribes again. It registers after each snapshot.
+	registrationDelay = 3 * time.Second
+	// reportDelay covers the reports that follow a registration on the same connection.
+	reportDelay = time.Second
+	// remoteReportDelay replaces both for a host that is only heard. It may report to another control node, or have yet to notice that its connections are dead.
+	remoteReportDelay = 25 * time.Second
+)
 
 // storeListing describes a listing of the store by the mirror.
 type storeListing struct {
@@ -22,70 +29,68 @@ type storeListing struct {
 	mayLackWrites atomic.Bool
 	// hasVerdicts is set once adoptDeadGateways is complete.
 	hasVerdicts atomic.Bool
-	// subscribers is the set of the names of the nodes that have had the feed since.
-	subscribers sync.Map
 
 	mutex sync.Mutex
-	// lateHosts is nil for hostReportDelay. It then has the hosts without any contact in that time, each with the time of its first, or zero.
-	lateHosts map[string]time.Time
+	// reportTimes has each host that has yet to report, with the time by which it will have, or zero without any contact.
+	reportTimes map[string]time.Time
 }
 
 func (n *node) recordListing() {
-	listing := &storeListing{listedAt: time.Now()}
+	listing := &storeListing{listedAt: time.Now(), reportTimes: map[string]time.Time{}}
 	n.mirror.Read(func(state *directory.State) {
 		isNew := len(state.Controls) == 0
-		listing.mayLackWrites.Store(state.AwaitsHostReports() || (len(n.storeConfig.Members) < 2 && !isNew))
+		if state.AwaitsHostReports() || (len(n.storeConfig.Members) < 2 && !isNew) {
+			listing.mayLackWrites.Store(true)
+			for name := range state.Hosts {
+				listing.reportTimes[name] = time.Time{}
+			}
+		}
 	})
 	n.lastListing.Store(listing)
 }
 
-// updateLateHosts returns the sorted names of the hosts that are late with their reports at now. hasContact has every registered host.
-func (listing *storeListing) updateLateHosts(hasContact map[string]bool, now time.Time) []string {
+// recordContact notes that the named node will have reported by reportedAt. It keeps an earlier time.
+func (listing *storeListing) recordContact(name string, reportedAt time.Time) {
 	listing.mutex.Lock()
 	defer listing.mutex.Unlock()
-	if listing.lateHosts == nil {
-		listing.lateHosts = map[string]time.Time{}
-		for name, isInContact := range hasContact {
-			if !isInContact {
-				listing.lateHosts[name] = time.Time{}
-			}
-		}
+	if previous, isAwaited := listing.reportTimes[name]; isAwaited && (previous.IsZero() || reportedAt.Before(previous)) {
+		listing.reportTimes[name] = reportedAt
 	}
-	for name, contactAt := range listing.lateHosts {
-		switch isInContact, isRegistered := hasContact[name]; {
-		case !isRegistered, !contactAt.IsZero() && now.Sub(contactAt) >= hostReportDelay:
-			delete(listing.lateHosts, name)
-		case isInContact && contactAt.IsZero():
-			listing.lateHosts[name] = now
-		}
-	}
-	listing.mayLackWrites.Store(len(listing.lateHosts) > 0)
-	return slices.Sorted(maps.Keys(listing.lateHosts))
 }
 
-// listUnreportedHosts returns the hosts that may run VMs which the store lacks. It knows none before hostReportDelay has passed.
-func (n *node) listUnreportedHosts() []string {
-	listing := n.lastListing.Load()
-	age := time.Since(listing.listedAt)
-	if !listing.mayLackWrites.Load() || age < hostReportDelay {
-		return nil
+// removeReportedHosts returns the sorted names of the hosts that are registered and have not reported at now.
+func (listing *storeListing) removeReportedHosts(registered map[string]*ovgatev1.StoredNode, now time.Time) []string {
+	listing.mutex.Lock()
+	defer listing.mutex.Unlock()
+	maps.DeleteFunc(listing.reportTimes, func(name string, reportedAt time.Time) bool {
+		return registered[name] == nil || (!reportedAt.IsZero() && !now.Before(reportedAt))
+	})
+	// The delay is for the hosts that the store lacks.
+	if len(listing.reportTimes) == 0 && now.Sub(listing.listedAt) >= registrationDelay+reportDelay {
+		listing.mayLackWrites.Store(false)
 	}
-	var names []string
-	n.mirror.Read(func(state *directory.State) { names = slices.Collect(maps.Keys(state.Hosts)) })
-	hasContact := map[string]bool{}
+	return slices.Sorted(maps.Keys(listing.reportTimes))
+}
+
+// listUnreportedHosts returns the hosts that may run VMs which the store lacks.
+func (n *node) listUnreportedHosts() (names []string) {
+	listing, now := n.lastListing.Load(), time.Now()
+	var hasOtherControls bool
+	n.mirror.Read(func(state *directory.State) {
+		names, hasOtherControls = listing.removeReportedHosts(state.Hosts, now), len(state.Controls) > 1
+	})
 	for _, name := range names {
-		_, hasSubscribed := listing.subscribers.Load(name)
-		// A host that is only heard may report to another control node.
-		host := n.mesh.GetHost(name)
-		hasContact[name] = hasSubscribed || (host != nil && n.mesh.IsHeardWithin(host, age))
+		if host := n.mesh.GetHost(name); hasOtherControls && host != nil && n.mesh.IsHeardWithin(host, now.Sub(listing.listedAt)) {
+			listing.recordContact(name, now.Add(remoteReportDelay))
+		}
 	}
-	return listing.updateLateHosts(hasContact, time.Now())
+	return names
 }
 
 // waitForHostReports returns listUnreportedHosts once the hosts have had the time to report, or ctx has ended.
 func (n *node) waitForHostReports(ctx context.Context) []string {
 	if listing := n.lastListing.Load(); listing.mayLackWrites.Load() {
-		wait.Sleep(ctx, hostReportDelay-time.Since(listing.listedAt))
+		wait.Sleep(ctx, registrationDelay+reportDelay-time.Since(listing.listedAt))
 	}
 	return n.listUnreportedHosts()
 }

@@ -4,23 +4,27 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
-func TestLateHostCountsAsReportedAfterItsDelayOrItsRemoval(t *testing.T) {
-	listing, start := &storeListing{}, time.Now()
-	for _, step := range []struct {
-		elapsed    time.Duration
-		hasContact map[string]bool
-		expected   []string
-	}{
-		{0, map[string]bool{"punctual": true, "late": false, "removed": false}, []string{"late", "removed"}},
-		{time.Hour, map[string]bool{"punctual": true, "late": true, "removed": false, "new": false}, []string{"late", "removed"}},
-		{time.Hour + hostReportDelay - 1, map[string]bool{"late": true}, []string{"late"}},
-		{time.Hour + hostReportDelay, map[string]bool{"late": true}, nil},
-	} {
-		names := listing.updateLateHosts(step.hasContact, start.Add(step.elapsed))
-		if !slices.Equal(names, step.expected) || listing.mayLackWrites.Load() != (step.expected != nil) {
-			t.Fatalf("after %s the late hosts are %v and mayLackWrites is %t, expected %v", step.elapsed, names, listing.mayLackWrites.Load(), step.expected)
+func TestHostIsAwaitedUntilItsEarliestReportOrItsRemoval(t *testing.T) {
+	start := time.Now()
+	listing := &storeListing{listedAt: start, reportTimes: map[string]time.Time{"late": {}, "removed": {}}}
+	listing.mayLackWrites.Store(true)
+	registered := map[string]*ovgatev1.StoredNode{"late": {}, "removed": {}, "new": {}}
+	requireHosts := func(elapsed time.Duration, expected ...string) {
+		t.Helper()
+		if names := listing.removeReportedHosts(registered, start.Add(elapsed)); !slices.Equal(names, expected) || listing.mayLackWrites.Load() != (expected != nil) {
+			t.Fatalf("after %s the unreported hosts are %v and mayLackWrites is %t, expected %v", elapsed, names, listing.mayLackWrites.Load(), expected)
 		}
 	}
+	listing.recordContact("new", start.Add(3*time.Hour))
+	requireHosts(time.Hour, "late", "removed")
+	delete(registered, "removed")
+	for _, elapsed := range []time.Duration{3 * time.Hour, 2 * time.Hour, 4 * time.Hour} {
+		listing.recordContact("late", start.Add(elapsed))
+	}
+	requireHosts(2*time.Hour-1, "late")
+	requireHosts(2 * time.Hour)
 }

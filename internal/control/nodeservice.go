@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -153,10 +152,14 @@ func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.R
 	if err := validateRegistration(ctx, registration, ovgatev1.Role_ROLE_HOST); err != nil {
 		return nil, err
 	}
-	return &ovgatev1.RegisterHostResponse{}, service.mirror.Reports.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) error {
+	if err := service.mirror.Reports.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) error {
 		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: registration, Signed: request.Registration})
 		return nil
-	}))
+	})); err != nil {
+		return nil, err
+	}
+	service.lastListing.Load().recordContact(registration.Name, time.Now().Add(reportDelay))
+	return &ovgatev1.RegisterHostResponse{}, nil
 }
 
 func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.ReportGatewayRequest) (*ovgatev1.ReportGatewayResponse, error) {
@@ -201,7 +204,7 @@ func (service nodeService) ReportVerdict(ctx context.Context, request *ovgatev1.
 }
 
 func (service nodeService) Subscribe(ctx context.Context, stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) error {
-	return service.hub.Serve(ctx, getPeer(ctx).Role, subscriberQuorum{service.mirror, service.credentials, getPeerCertificate(ctx), &service.lastListing}, stream)
+	return service.hub.Serve(ctx, getPeer(ctx).Role, subscriberQuorum{service.mirror, service.credentials, getPeerCertificate(ctx)}, stream)
 }
 
 // subscriberQuorum also ends a stream at the first heartbeat at which its subscriber's certificate is not valid.
@@ -209,15 +212,6 @@ type subscriberQuorum struct {
 	feed.Quorum
 	credentials *pki.Credentials
 	certificate *x509.Certificate
-	lastListing *atomic.Pointer[storeListing]
-}
-
-func (quorum subscriberQuorum) Synchronize(ctx context.Context) error {
-	err := quorum.Quorum.Synchronize(ctx)
-	if err == nil {
-		quorum.lastListing.Load().subscribers.Store(quorum.certificate.Subject.CommonName, true)
-	}
-	return err
 }
 
 func (quorum subscriberQuorum) CheckQuorum() (time.Duration, error) {

@@ -182,7 +182,7 @@ func TestRestoredStoreAwaitsItsHostsOnlyOnce(t *testing.T) {
 	restoreBackup := test.takeBackup()
 	test.RunSim("node", "kill", "host-1")
 	restoreBackup()
-	test.requireRefusal("not reported their VMs since: host-1;", "overlay", "create", "first", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.requireRefusal("host-1; start their agents", "overlay", "create", "first", "--tenant=demo", "--cidr=10.8.0.0/24")
 	if !test.hasRecord("restore-host-reports") {
 		t.Fatal("the store has no record that it awaits a host")
 	}

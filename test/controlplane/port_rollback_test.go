@@ -98,6 +98,7 @@ func TestPortQuarantineOutlastsARollbackAndEveryGatewayProcess(t *testing.T) {
 			requireSuccess(t, os.WriteFile(getPath("gateway-1"), []byte("damaged"), 0o600))
 
 			rollBack()
+			test.RunOvgate("confirm-restore", "--ports")
 			// No running node knows the lost use, so the store accepts this until a gateway reports it.
 			test.requireRefusal("port 20001 is stored", "service", "publish", "other", "--public-port=20001")
 			test.RunSim("node", "start", "gateways")

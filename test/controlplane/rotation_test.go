@@ -90,12 +90,13 @@ func TestRetiredCAExcludesOnlyTheNodesWithoutANewCertificate(t *testing.T) {
 
 func TestTokenLogsInAfterARestoreFromBeforeAReplacementOfTheCA(t *testing.T) {
 	test := startWebTest(t)
-	rollBack, adminDirectory := test.takeBackup(), test.copyClusterDirectory()
+	rollBack, adminDirectory := test.takeUnconfirmedBackup(), test.copyClusterDirectory()
 	for _, step := range []string{"add", "activate", "retire"} {
 		test.runRotationStep(adminDirectory, step)
 	}
 	rollBack()
 	test.logIn()
+	test.RunOvgate("confirm-restore", "--force")
 	test.RunOvgate("tenant", "list")
 }
 
