@@ -10,6 +10,7 @@
 //	ownership.go what the gateways and the directory say about this host's VMs
 //	directory.go registration and reports to the control plane
 //	gateways.go  registrations and verdicts
+//	fencing.go   claims on sessions that move between gateways
 //	evidence.go  whether a connection from a file is dead
 //	state.go     the state file
 //	deletions.go the files of unconfirmed deletions

@@ -65,10 +65,13 @@ type resetEvidence struct {
 	isUnused map[[4]byte]bool
 	// undecided lists the addresses for SendQueries.
 	undecided []netip.Addr
+	// adopters and claimants cache the results of ListAdopters and ListClaimants.
+	adopters  []model.IncarnationID
+	claimants map[[4]byte][]model.IncarnationID
 }
 
 func (agent *Agent) newResetEvidence() datapath.Evidence {
-	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}}
+	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}, claimants: map[[4]byte][]model.IncarnationID{}}
 }
 
 func (evidence *resetEvidence) HasVerdict(incarnation model.IncarnationID) bool {
@@ -78,6 +81,24 @@ func (evidence *resetEvidence) HasVerdict(incarnation model.IncarnationID) bool 
 func (evidence *resetEvidence) IsHeard(incarnation model.IncarnationID) bool {
 	peers := evidence.agent.mesh
 	return peers.IsHeard(peers.GetPeer(incarnation))
+}
+
+func (evidence *resetEvidence) HasCurrentFeed() bool { return evidence.agent.hasCurrentFeed() }
+
+func (evidence *resetEvidence) ListAdopters() []model.IncarnationID {
+	if evidence.adopters == nil {
+		evidence.adopters = evidence.agent.mesh.ListAdopters()
+	}
+	return evidence.adopters
+}
+
+func (evidence *resetEvidence) ListClaimants(address [4]byte) []model.IncarnationID {
+	claimants, found := evidence.claimants[address]
+	if !found {
+		claimants = evidence.agent.plane.ListClaimants(address)
+		evidence.claimants[address] = claimants
+	}
+	return claimants
 }
 
 func (evidence *resetEvidence) IsAddressUnused(address [4]byte) bool {

@@ -192,9 +192,9 @@ func (agent *Agent) handleSnapshot() {
 	agent.updateGatewayAddressesLocked(time.Now())
 }
 
-// updateGatewayAddressesLocked includes the gateways with a recent verdict, whose connections the guests may still have.
+// updateGatewayAddressesLocked includes the addresses of adopted sessions, and the gateways with a recent verdict, whose connections the guests may still have.
 func (agent *Agent) updateGatewayAddressesLocked(now time.Time) {
-	var addresses []netip.Addr
+	addresses := agent.plane.ListClaimedAddresses()
 	for _, peer := range agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY) {
 		addresses = append(addresses, peer.IngressAddress)
 	}

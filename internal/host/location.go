@@ -82,6 +82,14 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		case *ovgatev1.MeshMessage_FallbackGrant:
 			agent.goroutines.Go(func() { agent.domains.ApplyFallbackGrant(body.FallbackGrant) })
 			return
+		case *ovgatev1.MeshMessage_SessionClaims:
+			if agent.handleSessionClaims(sender, body.SessionClaims) {
+				return
+			}
+		case *ovgatev1.MeshMessage_HolderDenial:
+			if agent.handleHolderDenial(sender, body.HolderDenial) {
+				return
+			}
 		case *ovgatev1.MeshMessage_AddressReply:
 			agent.handleAddressReply(body.AddressReply)
 			return

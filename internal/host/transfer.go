@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,7 @@ func (agent *Agent) buildTransfer(vm VM, ownership placement.Transfer, destinati
 	if !destination.Endpoint.IsValid() {
 		ownership.Grants = nil
 	}
+	connections, fences := conntrack.SplitEncoding(connections)
 	return &ovgatev1.Transfer{
 		Version:            transferVersion,
 		Vm:                 encodeVM(vm),
@@ -58,6 +60,7 @@ func (agent *Agent) buildTransfer(vm VM, ownership placement.Transfer, destinati
 		Destination:        wire.EncodeHost(destination),
 		Gateways:           agent.encodeGateways(),
 		Connections:        connections,
+		Fences:             fences,
 	}
 }
 
@@ -85,7 +88,7 @@ func decodeTransfer(data []byte) (*transfer, error) {
 		// The guest of a QEMU process runs on after its offer, which the destination also keeps in a file.
 		addConnections = decoded.connections.AddUnverified
 	}
-	if err := addConnections(message.Connections); err != nil {
+	if err := addConnections(slices.Concat(message.Connections, message.Fences)); err != nil {
 		return nil, fmt.Errorf("handoff of VM %s: %w: %w", vm.ID, err, ErrInvalid)
 	}
 	return decoded, nil

@@ -621,8 +621,12 @@ type Registration struct {
 	CertificateIssuedUnix int64 `protobuf:"varint,30,opt,name=certificate_issued_unix,json=certificateIssuedUnix,proto3" json:"certificate_issued_unix,omitempty"`
 	// A host asks the gateways for a fallback_grant.
 	SupportsFallbackGrants bool `protobuf:"varint,35,opt,name=supports_fallback_grants,json=supportsFallbackGrants,proto3" json:"supports_fallback_grants,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Hosts: the agent answers SessionClaims, and delivers only the packets of a session's holder.
+	FencesSessions bool `protobuf:"varint,70,opt,name=fences_sessions,json=fencesSessions,proto3" json:"fences_sessions,omitempty"`
+	// Gateways: the incarnation may send SessionClaims, and answers every HolderQuery.
+	AdoptsSessions bool `protobuf:"varint,71,opt,name=adopts_sessions,json=adoptsSessions,proto3" json:"adopts_sessions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -763,6 +767,20 @@ func (x *Registration) GetCertificateIssuedUnix() int64 {
 func (x *Registration) GetSupportsFallbackGrants() bool {
 	if x != nil {
 		return x.SupportsFallbackGrants
+	}
+	return false
+}
+
+func (x *Registration) GetFencesSessions() bool {
+	if x != nil {
+		return x.FencesSessions
+	}
+	return false
+}
+
+func (x *Registration) GetAdoptsSessions() bool {
+	if x != nil {
+		return x.AdoptsSessions
 	}
 	return false
 }
@@ -1061,7 +1079,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xef\x04\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xc1\x05\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1081,7 +1099,9 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0esends_receipts\x18\x14 \x01(\bR\rsendsReceipts\x12'\n" +
 	"\x0fsupports_grants\x18\x15 \x01(\bR\x0esupportsGrants\x126\n" +
 	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\x128\n" +
-	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\"\xa9\x01\n" +
+	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\x12'\n" +
+	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
+	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

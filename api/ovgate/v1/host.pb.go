@@ -1240,7 +1240,9 @@ type Transfer struct {
 	OverdueSegments [][]byte `protobuf:"bytes,15,rep,name=overdue_segments,json=overdueSegments,proto3" json:"overdue_segments,omitempty"`
 	Generation      uint64   `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
-	Grants        []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The holders of the connections that have had a claim. Package conntrack defines the encoding.
+	Fences        []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1357,13 @@ func (x *Transfer) GetGeneration() uint64 {
 func (x *Transfer) GetGrants() []*Signed {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *Transfer) GetFences() []byte {
+	if x != nil {
+		return x.Fences
 	}
 	return nil
 }
@@ -1475,7 +1484,9 @@ type VMConnections struct {
 	// The Grants with which the VM has arrived, if the directory may lack them. Replaces the earlier value, if present.
 	ArrivalGrants []*Signed `protobuf:"bytes,15,rep,name=arrival_grants,json=arrivalGrants,proto3" json:"arrival_grants,omitempty"`
 	// HostService has connected the VM, so its hypervisor may delete it after the agent's restart.
-	HasApiPort    bool `protobuf:"varint,40,opt,name=has_api_port,json=hasApiPort,proto3" json:"has_api_port,omitempty"`
+	HasApiPort bool `protobuf:"varint,40,opt,name=has_api_port,json=hasApiPort,proto3" json:"has_api_port,omitempty"`
+	// As in Transfer.
+	Fences        []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1554,13 @@ func (x *VMConnections) GetHasApiPort() bool {
 		return x.HasApiPort
 	}
 	return false
+}
+
+func (x *VMConnections) GetFences() []byte {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 var File_ovgate_v1_host_proto protoreflect.FileDescriptor
@@ -1620,7 +1638,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\x89\x04\n" +
+	"\rWatchResponse\"\xa1\x04\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1635,13 +1653,14 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x06grants\x18\x15 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\"z\n" +
+	"\x06grants\x18\x15 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x16\n" +
+	"\x06fences\x18F \x01(\fR\x06fences\"z\n" +
 	"\x10GatewayDocuments\x127\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x11.ovgate.v1.SignedR\rregistrations\x12-\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +
 	"\x0fHostStateRecord\x127\n" +
 	"\bgateways\x18\x01 \x01(\v2\x1b.ovgate.v1.GatewayDocumentsR\bgateways\x12*\n" +
-	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"\xd3\x01\n" +
+	"\x03vms\x18\x02 \x03(\v2\x18.ovgate.v1.VMConnectionsR\x03vms\"\xeb\x01\n" +
 	"\rVMConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12/\n" +
@@ -1649,7 +1668,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	" \x01(\v2\x11.ovgate.v1.SignedR\tplacement\x128\n" +
 	"\x0earrival_grants\x18\x0f \x03(\v2\x11.ovgate.v1.SignedR\rarrivalGrants\x12 \n" +
 	"\fhas_api_port\x18( \x01(\bR\n" +
-	"hasApiPort2\xbf\x05\n" +
+	"hasApiPort\x12\x16\n" +
+	"\x06fences\x18F \x01(\fR\x06fences2\xbf\x05\n" +
 	"\vHostService\x12=\n" +
 	"\x06Attach\x12\x18.ovgate.v1.AttachRequest\x1a\x19.ovgate.v1.AttachResponse\x12:\n" +
 	"\x05Offer\x12\x17.ovgate.v1.OfferRequest\x1a\x18.ovgate.v1.OfferResponse\x12@\n" +

@@ -77,6 +77,65 @@ func (LocationCause) EnumDescriptor() ([]byte, []int) {
 	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{0}
 }
 
+// ClaimOutcome has the values of model.ClaimOutcome.
+type ClaimOutcome int32
+
+const (
+	ClaimOutcome_CLAIM_OUTCOME_UNSPECIFIED ClaimOutcome = 0
+	ClaimOutcome_CLAIM_OUTCOME_GRANTED     ClaimOutcome = 1
+	ClaimOutcome_CLAIM_OUTCOME_NOT_RUNNING ClaimOutcome = 2
+	ClaimOutcome_CLAIM_OUTCOME_CONFLICT    ClaimOutcome = 3
+	ClaimOutcome_CLAIM_OUTCOME_SUPERSEDED  ClaimOutcome = 4
+	ClaimOutcome_CLAIM_OUTCOME_ENDED       ClaimOutcome = 5
+)
+
+// Enum value maps for ClaimOutcome.
+var (
+	ClaimOutcome_name = map[int32]string{
+		0: "CLAIM_OUTCOME_UNSPECIFIED",
+		1: "CLAIM_OUTCOME_GRANTED",
+		2: "CLAIM_OUTCOME_NOT_RUNNING",
+		3: "CLAIM_OUTCOME_CONFLICT",
+		4: "CLAIM_OUTCOME_SUPERSEDED",
+		5: "CLAIM_OUTCOME_ENDED",
+	}
+	ClaimOutcome_value = map[string]int32{
+		"CLAIM_OUTCOME_UNSPECIFIED": 0,
+		"CLAIM_OUTCOME_GRANTED":     1,
+		"CLAIM_OUTCOME_NOT_RUNNING": 2,
+		"CLAIM_OUTCOME_CONFLICT":    3,
+		"CLAIM_OUTCOME_SUPERSEDED":  4,
+		"CLAIM_OUTCOME_ENDED":       5,
+	}
+)
+
+func (x ClaimOutcome) Enum() *ClaimOutcome {
+	p := new(ClaimOutcome)
+	*p = x
+	return p
+}
+
+func (x ClaimOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ClaimOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_ovgate_v1_mesh_proto_enumTypes[1].Descriptor()
+}
+
+func (ClaimOutcome) Type() protoreflect.EnumType {
+	return &file_ovgate_v1_mesh_proto_enumTypes[1]
+}
+
+func (x ClaimOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ClaimOutcome.Descriptor instead.
+func (ClaimOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{1}
+}
+
 // MeshMessage is the body of an authenticated control message between two incarnations.
 type MeshMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -113,6 +172,10 @@ type MeshMessage struct {
 	//	*MeshMessage_GuestReply
 	//	*MeshMessage_FallbackGrant
 	//	*MeshMessage_FallbackAck
+	//	*MeshMessage_SessionClaims
+	//	*MeshMessage_ClaimResults
+	//	*MeshMessage_HolderQuery
+	//	*MeshMessage_HolderDenial
 	Body          isMeshMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -434,6 +497,42 @@ func (x *MeshMessage) GetFallbackAck() *FallbackAck {
 	return nil
 }
 
+func (x *MeshMessage) GetSessionClaims() *SessionClaims {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_SessionClaims); ok {
+			return x.SessionClaims
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetClaimResults() *ClaimResults {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_ClaimResults); ok {
+			return x.ClaimResults
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetHolderQuery() *HolderQuery {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_HolderQuery); ok {
+			return x.HolderQuery
+		}
+	}
+	return nil
+}
+
+func (x *MeshMessage) GetHolderDenial() *HolderDenial {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_HolderDenial); ok {
+			return x.HolderDenial
+		}
+	}
+	return nil
+}
+
 type isMeshMessage_Body interface {
 	isMeshMessage_Body()
 }
@@ -567,6 +666,22 @@ type MeshMessage_FallbackAck struct {
 	FallbackAck *FallbackAck `protobuf:"bytes,68,opt,name=fallback_ack,json=fallbackAck,proto3,oneof"`
 }
 
+type MeshMessage_SessionClaims struct {
+	SessionClaims *SessionClaims `protobuf:"bytes,70,opt,name=session_claims,json=sessionClaims,proto3,oneof"`
+}
+
+type MeshMessage_ClaimResults struct {
+	ClaimResults *ClaimResults `protobuf:"bytes,71,opt,name=claim_results,json=claimResults,proto3,oneof"`
+}
+
+type MeshMessage_HolderQuery struct {
+	HolderQuery *HolderQuery `protobuf:"bytes,72,opt,name=holder_query,json=holderQuery,proto3,oneof"`
+}
+
+type MeshMessage_HolderDenial struct {
+	HolderDenial *HolderDenial `protobuf:"bytes,73,opt,name=holder_denial,json=holderDenial,proto3,oneof"`
+}
+
 func (*MeshMessage_Heartbeat) isMeshMessage_Body() {}
 
 func (*MeshMessage_LocationUpdate) isMeshMessage_Body() {}
@@ -628,6 +743,14 @@ func (*MeshMessage_GuestReply) isMeshMessage_Body() {}
 func (*MeshMessage_FallbackGrant) isMeshMessage_Body() {}
 
 func (*MeshMessage_FallbackAck) isMeshMessage_Body() {}
+
+func (*MeshMessage_SessionClaims) isMeshMessage_Body() {}
+
+func (*MeshMessage_ClaimResults) isMeshMessage_Body() {}
+
+func (*MeshMessage_HolderQuery) isMeshMessage_Body() {}
+
+func (*MeshMessage_HolderDenial) isMeshMessage_Body() {}
 
 // Hello presents the sender's signed Registration. It is the only unauthenticated control message.
 type Hello struct {
@@ -1436,8 +1559,10 @@ type DomainConnections struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// Package conntrack defines the encoding.
-	Connections   []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
-	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Connections []byte `protobuf:"bytes,2,opt,name=connections,proto3" json:"connections,omitempty"`
+	First       bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// As in Transfer.
+	Fences        []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1616,13 @@ func (x *DomainConnections) GetFirst() bool {
 		return x.First
 	}
 	return false
+}
+
+func (x *DomainConnections) GetFences() []byte {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 // GrantRequest goes from a host that runs a guest, but whose location is refused, to the VM's recorded owner.
@@ -1718,6 +1850,397 @@ func (x *GuestReply) GetMayHaveGuest() bool {
 	return false
 }
 
+// SessionClaim asks for a guest connection's packets.
+type SessionClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the high bits: the ingress address (32), the gateway's port (16), the guest's port (16).
+	Connection uint64 `protobuf:"fixed64,1,opt,name=connection,proto3" json:"connection,omitempty"`
+	SessionId  uint64 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// At least 1.
+	Term uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The sequence number of the SYN that the guest has accepted.
+	InitialSequence uint32 `protobuf:"fixed32,4,opt,name=initial_sequence,json=initialSequence,proto3" json:"initial_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SessionClaim) Reset() {
+	*x = SessionClaim{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionClaim) ProtoMessage() {}
+
+func (x *SessionClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
+func (*SessionClaim) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SessionClaim) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetInitialSequence() uint32 {
+	if x != nil {
+		return x.InitialSequence
+	}
+	return 0
+}
+
+// SessionClaims goes from a gateway to a VM's host, which answers with ClaimResults. It is never held or forwarded.
+type SessionClaims struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The epoch at which the sender knows the VM to run on that host.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// At most 16.
+	Claims        []*SessionClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionClaims) Reset() {
+	*x = SessionClaims{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionClaims) ProtoMessage() {}
+
+func (x *SessionClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
+func (*SessionClaims) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SessionClaims) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *SessionClaims) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SessionClaims) GetClaims() []*SessionClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// ClaimResult repeats a claim, with the agent's record after its decision.
+type ClaimResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *SessionClaim          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Outcome       ClaimOutcome           `protobuf:"varint,2,opt,name=outcome,proto3,enum=ovgate.v1.ClaimOutcome" json:"outcome,omitempty"`
+	Holder        uint64                 `protobuf:"fixed64,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Term          uint32                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimResult) Reset() {
+	*x = ClaimResult{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimResult) ProtoMessage() {}
+
+func (x *ClaimResult) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
+func (*ClaimResult) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ClaimResult) GetClaim() *SessionClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ClaimResult) GetOutcome() ClaimOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return ClaimOutcome_CLAIM_OUTCOME_UNSPECIFIED
+}
+
+func (x *ClaimResult) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *ClaimResult) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// ClaimResults repeats the vm_id and epoch of its SessionClaims.
+type ClaimResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Results       []*ClaimResult         `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimResults) Reset() {
+	*x = ClaimResults{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimResults) ProtoMessage() {}
+
+func (x *ClaimResults) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
+func (*ClaimResults) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ClaimResults) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *ClaimResults) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ClaimResults) GetResults() []*ClaimResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// HolderQuery goes from a VM's host to a gateway, which claims the connections that it holds and denies the others.
+// It does neither for a session that it is transferring or has stored for a transfer.
+type HolderQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// As in SessionClaim. At most 32.
+	Connections   []uint64 `protobuf:"fixed64,4,rep,packed,name=connections,proto3" json:"connections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderQuery) Reset() {
+	*x = HolderQuery{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderQuery) ProtoMessage() {}
+
+func (x *HolderQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
+func (*HolderQuery) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *HolderQuery) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *HolderQuery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HolderQuery) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *HolderQuery) GetConnections() []uint64 {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
+// HolderDenial answers a HolderQuery.
+type HolderDenial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The query, with only the connections that the sender denies.
+	Denied *HolderQuery `protobuf:"bytes,1,opt,name=denied,proto3" json:"denied,omitempty"`
+	// The incarnations with adopts_sessions and without a verdict that the sender knows.
+	Adopters      []uint64 `protobuf:"fixed64,2,rep,packed,name=adopters,proto3" json:"adopters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderDenial) Reset() {
+	*x = HolderDenial{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderDenial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderDenial) ProtoMessage() {}
+
+func (x *HolderDenial) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
+func (*HolderDenial) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *HolderDenial) GetDenied() *HolderQuery {
+	if x != nil {
+		return x.Denied
+	}
+	return nil
+}
+
+func (x *HolderDenial) GetAdopters() []uint64 {
+	if x != nil {
+		return x.Adopters
+	}
+	return nil
+}
+
 // SilenceQuery asks a witness whether it also has not heard a gateway incarnation.
 type SilenceQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1730,7 +2253,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +2265,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +2278,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -1785,7 +2308,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2320,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2333,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -1847,7 +2370,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2382,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2395,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -1906,7 +2429,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2441,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2454,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -1951,7 +2474,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2486,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2499,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -2003,7 +2526,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2538,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2551,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -2063,7 +2586,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xef\x0f\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xef\x11\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -2099,7 +2622,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\vguest_reply\x18B \x01(\v2\x15.ovgate.v1.GuestReplyH\x00R\n" +
 	"guestReply\x12:\n" +
 	"\x0efallback_grant\x18C \x01(\v2\x11.ovgate.v1.SignedH\x00R\rfallbackGrant\x12;\n" +
-	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAckB\x06\n" +
+	"\ffallback_ack\x18D \x01(\v2\x16.ovgate.v1.FallbackAckH\x00R\vfallbackAck\x12A\n" +
+	"\x0esession_claims\x18F \x01(\v2\x18.ovgate.v1.SessionClaimsH\x00R\rsessionClaims\x12>\n" +
+	"\rclaim_results\x18G \x01(\v2\x17.ovgate.v1.ClaimResultsH\x00R\fclaimResults\x12;\n" +
+	"\fholder_query\x18H \x01(\v2\x16.ovgate.v1.HolderQueryH\x00R\vholderQuery\x12>\n" +
+	"\rholder_denial\x18I \x01(\v2\x17.ovgate.v1.HolderDenialH\x00R\fholderDenialB\x06\n" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
@@ -2145,11 +2672,12 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\x05grant\"L\n" +
 	"\x0fAbandonedDomain\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12%\n" +
-	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\"`\n" +
+	"\x0ereserved_epoch\x18\x02 \x01(\x04R\rreservedEpoch\"x\n" +
 	"\x11DomainConnections\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12 \n" +
 	"\vconnections\x18\x02 \x01(\fR\vconnections\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\":\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12\x16\n" +
+	"\x06fences\x18F \x01(\fR\x06fences\":\n" +
 	"\fGrantRequest\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\fR\x05runId\"@\n" +
@@ -2164,7 +2692,36 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
 	"GuestReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"P\n" +
+	"\x0emay_have_guest\x18\x02 \x01(\bR\fmayHaveGuest\"\x8c\x01\n" +
+	"\fSessionClaim\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x01 \x01(\x06R\n" +
+	"connection\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\rR\x04term\x12)\n" +
+	"\x10initial_sequence\x18\x04 \x01(\aR\x0finitialSequence\"k\n" +
+	"\rSessionClaims\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
+	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\"\x9b\x01\n" +
+	"\vClaimResult\x12-\n" +
+	"\x05claim\x18\x01 \x01(\v2\x17.ovgate.v1.SessionClaimR\x05claim\x121\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x17.ovgate.v1.ClaimOutcomeR\aoutcome\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"k\n" +
+	"\fClaimResults\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
+	"\aresults\x18\x03 \x03(\v2\x16.ovgate.v1.ClaimResultR\aresults\"p\n" +
+	"\vHolderQuery\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12 \n" +
+	"\vconnections\x18\x04 \x03(\x06R\vconnections\"Z\n" +
+	"\fHolderDenial\x12.\n" +
+	"\x06denied\x18\x01 \x01(\v2\x16.ovgate.v1.HolderQueryR\x06denied\x12\x1a\n" +
+	"\badopters\x18\x02 \x03(\x06R\badopters\"P\n" +
 	"\fSilenceQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\vasked_at_ns\x18\x02 \x01(\x03R\taskedAtNs\"r\n" +
@@ -2190,7 +2747,14 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x1aLOCATION_CAUSE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bLOCATION_CAUSE_ANNOUNCEMENT\x10\x01\x12\x1b\n" +
 	"\x17LOCATION_CAUSE_REDIRECT\x10\x02\x12\x1e\n" +
-	"\x1aLOCATION_CAUSE_PROBE_REPLY\x10\x03B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x1aLOCATION_CAUSE_PROBE_REPLY\x10\x03*\xba\x01\n" +
+	"\fClaimOutcome\x12\x1d\n" +
+	"\x19CLAIM_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15CLAIM_OUTCOME_GRANTED\x10\x01\x12\x1d\n" +
+	"\x19CLAIM_OUTCOME_NOT_RUNNING\x10\x02\x12\x1a\n" +
+	"\x16CLAIM_OUTCOME_CONFLICT\x10\x03\x12\x1c\n" +
+	"\x18CLAIM_OUTCOME_SUPERSEDED\x10\x04\x12\x17\n" +
+	"\x13CLAIM_OUTCOME_ENDED\x10\x05B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_mesh_proto_rawDescOnce sync.Once
@@ -2204,86 +2768,102 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_mesh_proto_rawDescData
 }
 
-var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
-	(*MeshMessage)(nil),         // 1: ovgate.v1.MeshMessage
-	(*Hello)(nil),               // 2: ovgate.v1.Hello
-	(*Heartbeat)(nil),           // 3: ovgate.v1.Heartbeat
-	(*Challenge)(nil),           // 4: ovgate.v1.Challenge
-	(*AddressConflict)(nil),     // 5: ovgate.v1.AddressConflict
-	(*AddressQuery)(nil),        // 6: ovgate.v1.AddressQuery
-	(*AddressReply)(nil),        // 7: ovgate.v1.AddressReply
-	(*GatewayQuery)(nil),        // 8: ovgate.v1.GatewayQuery
-	(*LocationUpdate)(nil),      // 9: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 10: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 11: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 12: ovgate.v1.UnknownVM
-	(*InventoryQuery)(nil),      // 13: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 14: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 15: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 16: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 17: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 18: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 19: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 20: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 21: ovgate.v1.GuestReply
-	(*SilenceQuery)(nil),        // 22: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 23: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 24: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 25: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 26: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 27: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 28: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 29: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 30: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 31: ovgate.v1.Location
+	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
+	(*MeshMessage)(nil),         // 2: ovgate.v1.MeshMessage
+	(*Hello)(nil),               // 3: ovgate.v1.Hello
+	(*Heartbeat)(nil),           // 4: ovgate.v1.Heartbeat
+	(*Challenge)(nil),           // 5: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 6: ovgate.v1.AddressConflict
+	(*AddressQuery)(nil),        // 7: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 8: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 9: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 10: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 11: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 12: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 13: ovgate.v1.UnknownVM
+	(*InventoryQuery)(nil),      // 14: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 15: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 16: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 17: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 18: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 19: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 20: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 21: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 22: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 23: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 24: ovgate.v1.SessionClaims
+	(*ClaimResult)(nil),         // 25: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 26: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 27: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 28: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 29: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 30: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 31: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 32: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 33: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 34: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 35: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 36: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 37: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 38: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
-	3,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	9,  // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	10, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	11, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	12, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	22, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	23, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	25, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	28, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	26, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	27, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	4,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
-	5,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	29, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	30, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	24, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	6,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
-	7,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
-	8,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	28, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	13, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	14, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	15, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	17, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	18, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	28, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	16, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	20, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	21, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	28, // 29: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	19, // 30: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	28, // 31: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	28, // 32: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	31, // 33: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 34: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	31, // 35: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	31, // 36: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	28, // 37: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
+	10, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	11, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	12, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	13, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	29, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	30, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	32, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	35, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	33, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	34, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	5,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	6,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	36, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	37, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	31, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	7,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	8,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	9,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	35, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	14, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	15, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	16, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	18, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	19, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	35, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	17, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	21, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	22, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	35, // 29: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	20, // 30: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	24, // 31: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	26, // 32: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	27, // 33: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	28, // 34: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	35, // 35: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	35, // 36: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	38, // 37: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 38: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	38, // 39: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	38, // 40: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	35, // 41: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	23, // 42: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	23, // 43: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 44: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	25, // 45: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	27, // 46: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -2325,14 +2905,18 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_GuestReply)(nil),
 		(*MeshMessage_FallbackGrant)(nil),
 		(*MeshMessage_FallbackAck)(nil),
+		(*MeshMessage_SessionClaims)(nil),
+		(*MeshMessage_ClaimResults)(nil),
+		(*MeshMessage_HolderQuery)(nil),
+		(*MeshMessage_HolderDenial)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   27,
+			NumEnums:      2,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,7 @@ func (identity *Identity) NewRegistration(node pki.Identity, endpoint netip.Addr
 		SupportsGrants:         true,
 		SupportsFallbackGrants: true,
 		SendsReceipts:          node.Role == ovgatev1.Role_ROLE_HOST,
+		FencesSessions:         node.Role == ovgatev1.Role_ROLE_HOST,
 	}
 }
 

@@ -1,15 +1,19 @@
 package datapath
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
 type metrics struct {
 	inbound, outbound, forwarded     trafficCounter
-	drops                            *prometheus.CounterVec
+	drops, claims                    *prometheus.CounterVec
 	tickles, resets, retransmissions prometheus.Counter
 }
 
@@ -56,10 +60,15 @@ func newMetrics(plane *Plane) *metrics {
 		outbound:        newTrafficCounter("from_guest"),
 		forwarded:       newTrafficCounter("forwarded"),
 		drops:           newCounters("dropped_packets_total", "Dropped packets, by reason.", "reason"),
+		claims:          newCounters("session_claims_total", "Gateways' claims on guest connections, by outcome.", "outcome"),
 		tickles:         newCounters("tickle_acks_total", "Tickle ACKs sent to guests.").WithLabelValues(),
 		resets:          newCounters("resets_total", "Resets sent to guests for dead gateways.").WithLabelValues(),
 		retransmissions: newCounters("retransmitted_packets_total", "Segments that the agent retransmitted for its guests.").WithLabelValues(),
 	}
+}
+
+func (m *metrics) countClaim(outcome model.ClaimOutcome) {
+	m.claims.WithLabelValues(strings.ToLower(strings.TrimPrefix(ovgatev1.ClaimOutcome(outcome).String(), "CLAIM_OUTCOME_"))).Inc()
 }
 
 // CountDrops records count dropped datagrams or frames.

@@ -171,6 +171,10 @@ func (batch *inboundBatch) bufferOverdueSegment(segment inboundPacket) (dropReas
 	return dropReason
 }
 
+func getInboundKey(inbound *packet.Packet) conntrack.Key {
+	return conntrack.Key{Gateway: inbound.Source, GatewayPort: inbound.TCP.SourcePort(), GuestPort: inbound.TCP.DestinationPort()}
+}
+
 func getOutboundKey(outbound *packet.Packet) conntrack.Key {
 	return conntrack.Key{Gateway: outbound.Destination, GatewayPort: outbound.TCP.DestinationPort(), GuestPort: outbound.TCP.SourcePort()}
 }

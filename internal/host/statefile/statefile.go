@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
 	"github.com/ovgate/ovgate/internal/util/wait"
@@ -107,7 +108,7 @@ func decodeState(data []byte, placements map[model.VMID]savedPlacement) (gateway
 			if err != nil {
 				return gateways, connections, err
 			}
-			connections[id] = append(connections[id], vm.Connections...)
+			connections[id] = append(append(connections[id], vm.Connections...), vm.Fences...)
 			saved := placements[id]
 			if grant, err := wire.DecodeGrant(vm.Placement); err == nil && grant.VM == id {
 				saved = saved.replaceGrant(grant)
@@ -195,6 +196,9 @@ func (file *File) takeRecord(source Source, requestsSnapshot bool) (record *ovga
 		file.addPlacements(record.Vms)
 	} else {
 		record.Vms = pending.added
+	}
+	for _, vm := range record.Vms {
+		vm.Connections, vm.Fences = conntrack.SplitEncoding(vm.Connections)
 	}
 	if isSnapshot || pending.hasChangedGateways {
 		record.Gateways = source.EncodeGateways()

@@ -72,16 +72,23 @@ func (packet *Packet) GetDestinationPort() uint16 {
 	if packet.TCP != nil {
 		return packet.TCP.DestinationPort()
 	}
+	sourcePort, _ := packet.GetQuotedPorts()
+	return sourcePort
+}
+
+// GetQuotedPorts takes an ICMP message, and returns the ports of the segment that it quotes. A missing one is 0.
+func (packet *Packet) GetQuotedPorts() (sourcePort, destinationPort uint16) {
+	var ports [4]byte
 	icmp := header.ICMPv4(header.IPv4(packet.Data).Payload())
 	switch quoted := icmp.Payload(); icmp.Type() {
 	case header.ICMPv4DstUnreachable, header.ICMPv4TimeExceeded, header.ICMPv4ParamProblem:
 		if len(quoted) >= header.IPv4MinimumSize {
 			if offset := int(header.IPv4(quoted).HeaderLength()); offset+2 <= len(quoted) {
-				return binary.BigEndian.Uint16(quoted[offset:])
+				copy(ports[:], quoted[offset:])
 			}
 		}
 	}
-	return 0
+	return binary.BigEndian.Uint16(ports[:]), binary.BigEndian.Uint16(ports[2:])
 }
 
 // ParseUnreachable returns the ports and the sequence number that an ICMP error from EncodeUnreachable quotes.

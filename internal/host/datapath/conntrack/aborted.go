@@ -88,7 +88,7 @@ func (table *Table) appendAborts(buffer []byte) []byte {
 	return buffer
 }
 
-// TrimEncoding shortens a result of Encode toward maxSize bytes by its oldest abort records. It keeps every connection.
+// TrimEncoding shortens the connections of SplitEncoding toward maxSize bytes by its oldest abort records. It keeps every connection.
 func TrimEncoding(data []byte, maxSize int) []byte {
 	for len(data) > maxSize && data[flagsOffset]&flagAborted != 0 {
 		data = data[RecordSize:]

@@ -6,6 +6,8 @@
 //
 // An entry is verified if it comes from a gateway's packet, and some agent has tracked the guest ever
 // since. One from a file is unverified until the agent hears its gateway.
+//
+// A session may move to another gateway. fence.go decides who holds it, and inquiry.go asks when the record cannot tell.
 package conntrack
 
 import (
@@ -35,10 +37,7 @@ const (
 )
 
 // Key identifies a connection of one guest.
-type Key struct {
-	Gateway                [4]byte
-	GatewayPort, GuestPort uint16
-}
+type Key = model.ConnectionKey
 
 const (
 	flagGatewayFin = 1 << iota
@@ -58,6 +57,8 @@ const (
 	flagsClosed = flagGatewayFin | flagGuestFin
 	// flagAcknowledged encodes isAcknowledged of an abortRecord.
 	flagAcknowledged = flagHandshake
+	// flagFullHistory encodes hasFullHistory of a connection that is not dead.
+	flagFullHistory = flagUnansweredACK
 )
 
 type entry struct {
@@ -86,6 +87,10 @@ type entry struct {
 	// gatewaySequence and gatewayAck are the last numbers that TrackGatewayNumbers has seen on this host, if hasGatewayNumbers.
 	gatewaySequence, gatewayAck seqnum.Value
 	hasGatewayNumbers           bool
+	// hasFullHistory is set if agents have tracked the connection without a gap since the guest's SYN-ACK, so that it lacks no fence.
+	hasFullHistory bool
+	// isDenied is set once no gateway can have adopted the session.
+	isDenied bool
 }
 
 func (value entry) isDead() bool { return value.flags&flagDead != 0 }
@@ -104,6 +109,12 @@ type Table struct {
 	aborted map[Key]abortRecord
 	// abortCounts holds the last abortRecord.serialNumber of each gateway address.
 	abortCounts map[[4]byte]uint32
+
+	fences    map[Key]fence
+	inquiries map[Key]inquiry
+	// queryRound counts the calls of ListQueries with an inquiry.
+	queryRound    uint64
+	hasNewInquiry bool
 }
 
 // Len returns the number of connections, including recently closed ones.
@@ -132,7 +143,7 @@ func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags
 		next.flags = 0
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
-		next.initialSequence = previous.initialSequence
+		next.initialSequence, next.hasFullHistory = previous.initialSequence, previous.hasFullHistory
 		next.guestAck, next.isReset = previous.guestAck, previous.isReset
 		next.gatewaySequence, next.gatewayAck, next.hasGatewayNumbers = previous.gatewaySequence, previous.gatewayAck, previous.hasGatewayNumbers
 	}
@@ -196,6 +207,9 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	if flags.Contains(header.TCPFlagFin) {
 		next.flags |= flagGuestFin
 	}
+	if flags.Contains(header.TCPFlagSyn) && previous.flags&flagHandshake != 0 {
+		next.hasFullHistory = true
+	}
 	if flags.Intersects(header.TCPFlagPsh | header.TCPFlagFin) {
 		next.flags &^= flagHandshake
 	}
@@ -255,6 +269,7 @@ func (table *Table) GetIncarnation(key Key) model.IncarnationID {
 // and for those that ListResets has not ended.
 func (table *Table) Sweep() (tickles []Tickle) {
 	table.sweepAborted()
+	table.sweepFences()
 	for key, value := range table.entries {
 		isClosed := value.hasEnded() || value.isDisowned()
 		if (isClosed && value.idleCount > 0) || value.idleCount >= idleSweepCount+maxProbeCount {
@@ -298,6 +313,8 @@ func appendRecord(buffer []byte, key Key, value entry) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(value.incarnation))
 	if value.isDead() && value.hasUnansweredACK {
 		value.flags |= flagUnansweredACK
+	} else if !value.isDead() && value.hasFullHistory {
+		value.flags |= flagFullHistory
 	}
 	return append(buffer, value.flags, value.idleCount)
 }
@@ -308,10 +325,14 @@ func AppendConnection(buffer []byte, key Key, incarnation model.IncarnationID) [
 }
 
 // Encode returns the encoding of all connections. Encodings may be concatenated; the later record of a key wins.
+// Pass it to SplitEncoding before it leaves the process.
 func (table *Table) Encode() []byte {
 	buffer := table.appendAborts(make([]byte, 0, RecordSize*len(table.entries)))
 	for key, value := range table.entries {
 		buffer = appendRecord(buffer, key, value)
+	}
+	for key, value := range table.fences {
+		buffer = appendFence(buffer, key, value)
 	}
 	return buffer
 }
@@ -321,14 +342,24 @@ func (table *Table) Decode(data []byte) error {
 	if len(data)%RecordSize != 0 {
 		return fmt.Errorf("decode connections: %d bytes are not a multiple of the record size %d", len(data), RecordSize)
 	}
-	for ; len(data) > 0; data = data[RecordSize:] {
+	for rest := data; len(rest) > 0; rest = rest[getRecordSize(rest):] {
+		if getRecordSize(rest) > len(rest) {
+			return fmt.Errorf("decode connections: the last fence has %d bytes, expected %d", len(rest), FenceSize)
+		}
+	}
+	for ; len(data) > 0; data = data[getRecordSize(data):] {
 		key := Key{Gateway: [4]byte(data), GatewayPort: binary.BigEndian.Uint16(data[4:]), GuestPort: binary.BigEndian.Uint16(data[6:])}
 		value := entry{incarnation: model.IncarnationID(binary.BigEndian.Uint64(data[8:])), flags: data[flagsOffset] &^ flagUnansweredACK, idleCount: data[17]}
+		if isFence(data) {
+			table.decodeFence(key, value, data[RecordSize:])
+			continue
+		}
 		if value.flags&flagAborted != 0 {
 			table.addAbort(key, decodeAbort(value))
 			continue
 		}
 		value.hasUnansweredACK = value.isDead() && data[flagsOffset]&flagUnansweredACK != 0
+		value.hasFullHistory = !value.isDead() && data[flagsOffset]&flagFullHistory != 0
 		table.setEntry(key, value)
 	}
 	return nil
@@ -345,5 +376,6 @@ func (table *Table) AddUnverified(data []byte) error {
 			table.setEntry(key, entry{incarnation: value.incarnation, flags: (value.flags & flagsClosed) | flagUnverified, idleCount: idleSweepCount})
 		}
 	}
+	table.addUnverifiedFences(saved.fences)
 	return err
 }

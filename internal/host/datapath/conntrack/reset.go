@@ -16,6 +16,7 @@ const (
 
 // Evidence is what the owner of a Table knows about the gateways.
 type Evidence interface {
+	AdoptionEvidence
 	HasVerdict(incarnation model.IncarnationID) bool
 	// IsHeard reports whether an incarnation runs now, so that no later one can have had its address.
 	IsHeard(incarnation model.IncarnationID) bool
@@ -51,18 +52,25 @@ func (table *Table) IsAwaitingSocket(key Key) bool { return table.entries[key].i
 // address may have reused the 4-tuple. Such a connection is dead only if the address is unused. Until
 // then the answers to its tickles go to the holder, which resets a connection that it does not have.
 func (table *Table) ListResets(evidence Evidence) (tickles []Tickle, needsRepetition bool) {
+	table.concludeInquiries(evidence)
 	for key, value := range table.entries {
 		if !value.isDead() {
+			if holder, isFenced := table.GetHolder(key); isFenced && holder == 0 {
+				continue
+			}
 			isVerified := value.flags&flagUnverified == 0
 			if !isVerified && evidence.IsHeard(value.incarnation) {
 				value.flags &^= flagUnverified
 				table.entries[key] = value
 			}
-			if !evidence.HasVerdict(value.incarnation) {
+			if !value.isOrphan() && !evidence.HasVerdict(value.incarnation) {
 				needsRepetition = needsRepetition || !isVerified
 				continue
 			}
 			needsRepetition = true
+			if !table.mayReset(key, evidence) {
+				continue
+			}
 			if value.idleCount == refusedIdleCount {
 				value.idleCount = idleSweepCount
 			}

@@ -200,11 +200,17 @@ func (manager *Manager) acceptDestination(destination *mesh.Peer, incoming *ovga
 
 // SendConnections sends destination the encoded connections of the VM id, once.
 func (manager *Manager) SendConnections(destination *mesh.Peer, id model.VMID, connections []byte) {
-	isFirst := true
+	connections, fences := conntrack.SplitEncoding(connections)
+	var answers []*ovgatev1.DomainConnections
 	for part := range slices.Chunk(conntrack.TrimEncoding(connections, maxBurstSize), connectionPartSize) {
-		answer := &ovgatev1.DomainConnections{VmId: id[:], Connections: part, First: isFirst}
+		answers = append(answers, &ovgatev1.DomainConnections{Connections: part})
+	}
+	for part := range slices.Chunk(fences, connectionPartSize/conntrack.FenceSize*conntrack.FenceSize) {
+		answers = append(answers, &ovgatev1.DomainConnections{Fences: part})
+	}
+	for index, answer := range answers {
+		answer.VmId, answer.First = id[:], index == 0
 		manager.Mesh.Send(destination, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_DomainConnections{DomainConnections: answer}})
-		isFirst = false
 	}
 }
 
@@ -225,5 +231,5 @@ func (manager *Manager) addConnections(source *mesh.Peer, answer *ovgatev1.Domai
 	if spare, _ := wire.DecodeGrant(follower.GetRecord().Domain.GetSpareGrant()); offer.Source.GetName() != source.Name && spare.From != source.Name {
 		return fmt.Errorf("VM %s is not arriving from the sender", id)
 	}
-	return follower.AddConnections(answer.Connections, answer.First)
+	return follower.AddConnections(slices.Concat(answer.Connections, answer.Fences), answer.First)
 }

@@ -81,7 +81,7 @@ func (f *Follower) offerLocked(destination model.Host) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	message.Connections = f.encodeConnectionsLocked()
+	message.Connections, message.Fences = conntrack.SplitEncoding(f.encodeConnectionsLocked())
 	message.ReservedEpoch = f.record.ReservedEpoch
 	return proto.Marshal(message)
 }

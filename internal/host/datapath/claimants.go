@@ -1,0 +1,65 @@
+package datapath
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+// claimants holds, for each ingress address, the gateways that have sent this agent a claim with it, in ascending order.
+type claimants struct {
+	// mutex is the last one in the lock order, apart from that of the mesh.
+	mutex     sync.Mutex
+	byAddress map[[4]byte][]model.IncarnationID
+}
+
+func (known *claimants) addGateway(address [4]byte, gateway model.IncarnationID) (isNewAddress bool) {
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	if known.byAddress == nil {
+		known.byAddress = map[[4]byte][]model.IncarnationID{}
+	}
+	gateways := known.byAddress[address]
+	if index, found := slices.BinarySearch(gateways, gateway); !found {
+		known.byAddress[address] = slices.Insert(gateways, index, gateway)
+	}
+	return len(gateways) == 0
+}
+
+func (known *claimants) hasAddress(address [4]byte) bool {
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	return len(known.byAddress[address]) > 0
+}
+
+// removeForgotten keeps a gateway with a verdict, because the resets of its connections need their addresses.
+func (known *claimants) removeForgotten(peers *mesh.Mesh) {
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	for address, gateways := range known.byAddress {
+		known.byAddress[address] = slices.DeleteFunc(gateways, func(gateway model.IncarnationID) bool { return !peers.IsKnown(gateway) })
+		if len(known.byAddress[address]) == 0 {
+			delete(known.byAddress, address)
+		}
+	}
+}
+
+// ListClaimants implements that method of conntrack.AdoptionEvidence.
+func (plane *Plane) ListClaimants(address [4]byte) []model.IncarnationID {
+	plane.claimants.mutex.Lock()
+	defer plane.claimants.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(plane.claimants.byAddress[address]), func(gateway model.IncarnationID) bool { return plane.Mesh.GetPeer(gateway) == nil })
+}
+
+// ListClaimedAddresses returns the ingress addresses that may outlast their own gateways.
+func (plane *Plane) ListClaimedAddresses() (addresses []netip.Addr) {
+	plane.claimants.mutex.Lock()
+	defer plane.claimants.mutex.Unlock()
+	for address := range plane.claimants.byAddress {
+		addresses = append(addresses, netip.AddrFrom4(address))
+	}
+	return addresses
+}

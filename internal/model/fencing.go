@@ -1,0 +1,58 @@
+package model
+
+import "math"
+
+// Term orders the holders of one session's guest leg. Terms of different sessions are unrelated.
+type Term uint32
+
+// FirstTerm is that of the gateway that has opened the session.
+const FirstTerm Term = 1
+
+// Next returns the term of a successor. Terms never wrap, so a session with the last one stays on its holder.
+func (term Term) Next() (next Term, exists bool) {
+	if term == math.MaxUint32 {
+		return 0, false
+	}
+	return term + 1, true
+}
+
+// ConnectionKey identifies a TCP connection of one guest. Gateway is an ingress address.
+type ConnectionKey struct {
+	Gateway                [4]byte
+	GatewayPort, GuestPort uint16
+}
+
+// SessionClaim asks a VM's agent to make its sender the holder of a guest connection.
+type SessionClaim struct {
+	Connection ConnectionKey
+	Session    SessionID
+	Term       Term
+	// InitialSequence is the sequence number of the SYN that the guest has accepted.
+	InitialSequence uint32
+}
+
+// ClaimOutcome is an agent's decision on a SessionClaim. Only ClaimGranted changes the holder.
+type ClaimOutcome int32
+
+// The values equal those of the protobuf enum.
+const (
+	ClaimGranted ClaimOutcome = 1 + iota
+	// ClaimNotRunning means that the VM does not run on the host at the claim's epoch. The claimant repeats it.
+	ClaimNotRunning
+	// ClaimConflict means that another session has the connection's key. The agent asks that
+	// session's holder whether it has ended, and the claimant repeats the claim.
+	ClaimConflict
+	// ClaimSuperseded means that another holder has the same or a higher term. It is final.
+	ClaimSuperseded
+	// ClaimEnded means that the agent has reset the connection, or that a later one has replaced it. It is final.
+	ClaimEnded
+)
+
+// ClaimResult answers a SessionClaim.
+type ClaimResult struct {
+	Claim   SessionClaim
+	Outcome ClaimOutcome
+	// Holder and Term describe the agent's record after the decision. Each is 0 if the agent does not know it.
+	Holder IncarnationID
+	Term   Term
+}

@@ -1,0 +1,4 @@
+package model
+
+// SessionID identifies a session on every gateway that holds it. It is random.
+type SessionID uint64
