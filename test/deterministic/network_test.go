@@ -1,5 +1,5 @@
 // Package deterministic runs the state machines of locations, handoffs, verdicts, leases,
-// drains and guests' connections on a simulated clock and network. A seed determines the whole run.
+// drains, guests' connections and session transfers on a simulated clock and network. A seed determines the whole run.
 //
 // The product's code makes the decisions: placement.Table, locator.Table, liveness.Monitor,
 // conntrack.Table, directory.State and directory.Janitor. This package replaces the daemons' I/O and the

@@ -16,6 +16,11 @@ import (
 
 var removesSafeguards = flag.Bool("safeguards", false, "run TestSimulationDetectsRemovedSafeguards, which builds the simulation once for each safeguard")
 
+const (
+	fencePath   = "host/datapath/conntrack/fence.go"
+	inquiryPath = "host/datapath/conntrack/inquiry.go"
+)
+
 // safeguards maps a name to a file under internal/, the safeguard's text, and its replacement.
 var safeguards = map[string][3]string{
 	"epoch comparison":       {"model/location.go", "return location.Epoch > other.Epoch", "return location.Epoch != 0"},
@@ -38,6 +43,23 @@ var safeguards = map[string][3]string{
 	"address is held":        {"control/directory/leases.go", "if !gateway.Released {", "if gateway.Verdict == nil {"},
 	"unverified entries":     {"host/datapath/conntrack/reset.go", "isVerified := value.flags&flagUnverified == 0", "isVerified := true"},
 	"tickle SYN":             {"host/datapath/conntrack/reset.go", "IsSYN: isSYN}", "IsSYN: false}"},
+	"fence":                  {fencePath, "isAdmitted = present.isVerified && sender == present.holder", "isAdmitted = present.isVerified"},
+	"foreign address":        {fencePath, "isAdmitted = !isForeign", "isAdmitted = true"},
+	"unverified fence":       {fencePath, "added.isVerified = false", ""},
+	"order of terms":         {fencePath, "claim.Term < present.term || ", ""},
+	"claim's epoch":          {fencePath, "claimEpoch != runningEpoch", "false"},
+	"terms of one session":   {fencePath, "isFenced && present.session == claim.Session", "isFenced"},
+	"claim's connection":     {fencePath, "value.isDead() || isOtherConnection", "value.isDead() || isOtherConnection && false"},
+	"SYN on a held port":     {fencePath, "case !isTracked || value.isDead():", "case !isTracked || true:"},
+	"SYN clears the fence":   {fencePath, "delete(table.fences, key)", ""},
+	"route to the holder":    {fencePath, "return 0, isFenced", "return present.holder, isFenced"},
+	"fence in a handoff":     {"host/datapath/conntrack/conntrack.go", "buffer = appendFence(buffer, key, value)", "_, _ = key, value"},
+	"inquiry before a reset": {"host/datapath/conntrack/reset.go", "!table.mayReset(key, evidence)", "false"},
+	"gap in the history":     {inquiryPath, "isFenced || value.hasFullHistory", "true"},
+	"waiting successor":      {inquiryPath, "evidence.ListClaimants(key.Gateway)", "nil"},
+	"denials after verdicts": {inquiryPath, "open.kind == kind && slices.Equal(open.asked, asked)", "open.kind == kind && !slices.ContainsFunc(open.awaited, func(id model.IncarnationID) bool { return !slices.Contains(asked, id) })"},
+	"round of a denial":      {inquiryPath, " && denial.Round >= open.firstRound", ""},
+	"denied fence":           {"host/datapath/conntrack/reset.go", "!value.isOrphan() && ", ""},
 	"order of drains":        {"cluster/feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
 	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},
 	"restored deadline":      {"control/directory/restore.go", "Draining: drain.Draining, DecidedUnixUs:", "Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs:"},
@@ -63,7 +85,7 @@ func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
 			if err := errors.Join(err, os.WriteFile(alteredPath, []byte(altered), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 				t.Fatal(err)
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^Test(Simulation|Partitions|DrainsThroughRestores|WitnessFaultsCauseNoVerdict)$", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^Test(Simulation|Transfers|Partitions|DrainsThroughRestores|WitnessFaultsCauseNoVerdict)$", ".").CombinedOutput()
 			violations := violationPattern.FindAll(output, -1)
 			if len(violations) == 0 {
 				t.Fatalf("the simulation found no violation:\n%s", output)

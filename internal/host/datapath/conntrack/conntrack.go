@@ -91,6 +91,8 @@ type entry struct {
 	hasFullHistory bool
 	// isDenied is set once no gateway can have adopted the session.
 	isDenied bool
+	// acceptedSequence is that of the last SYN that the guest has accepted on this host, or 0.
+	acceptedSequence seqnum.Value
 }
 
 func (value entry) isDead() bool { return value.flags&flagDead != 0 }
@@ -138,12 +140,15 @@ func (table *Table) setEntry(key Key, value entry) {
 func (table *Table) TrackInbound(key Key, incarnation model.IncarnationID, flags header.TCPFlags) (isNew bool) {
 	previous := table.entries[key]
 	next := entry{incarnation: incarnation, flags: previous.flags}
-	isNew = previous.incarnation != incarnation
+	if isNew = previous.incarnation != incarnation; !isNew {
+		// A SYN keeps them, because it may be a late one that the guest refuses.
+		next.acceptedSequence, next.hasFullHistory = previous.acceptedSequence, previous.hasFullHistory
+	}
 	if isNew || flags.Contains(header.TCPFlagSyn) || previous.flags&flagUnverified != 0 {
 		next.flags = 0
 	} else {
 		next.guestNext, next.guestSentAt = previous.guestNext, previous.guestSentAt
-		next.initialSequence, next.hasFullHistory = previous.initialSequence, previous.hasFullHistory
+		next.initialSequence = previous.initialSequence
 		next.guestAck, next.isReset = previous.guestAck, previous.isReset
 		next.gatewaySequence, next.gatewayAck, next.hasGatewayNumbers = previous.gatewaySequence, previous.gatewayAck, previous.hasGatewayNumbers
 	}
@@ -206,9 +211,6 @@ func (table *Table) TrackOutbound(key Key, flags header.TCPFlags) (incarnation m
 	}
 	if flags.Contains(header.TCPFlagFin) {
 		next.flags |= flagGuestFin
-	}
-	if flags.Contains(header.TCPFlagSyn) && previous.flags&flagHandshake != 0 {
-		next.hasFullHistory = true
 	}
 	if flags.Intersects(header.TCPFlagPsh | header.TCPFlagFin) {
 		next.flags &^= flagHandshake

@@ -55,12 +55,12 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 		result.Holder, result.Term = present.holder, present.term
 	}
 	isSameSession := isFenced && present.session == claim.Session
-	isLaterConnection := !isFenced && value.hasFullHistory && value.initialSequence != 0 && value.initialSequence != seqnum.Value(claim.InitialSequence)
+	isOtherConnection := value.acceptedSequence != 0 && value.acceptedSequence != seqnum.Value(claim.InitialSequence)
 	switch {
 	case isSameSession && (claim.Term < present.term || claim.Term == present.term && claimant != present.holder):
 		result.Outcome = model.ClaimSuperseded
 		return result, nil
-	case value.isDead() || isLaterConnection:
+	case value.isDead() || isOtherConnection:
 		result.Outcome = model.ClaimEnded
 		return result, nil
 	case present.isVerified && !isSameSession:
@@ -82,6 +82,20 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 	return model.ClaimResult{Claim: claim, Outcome: model.ClaimGranted, Holder: claimant, Term: claim.Term}, encoded
 }
 
+// TrackSYNACK takes a guest's segment with the SYN flag, which shows the SYN that it has accepted.
+func (table *Table) TrackSYNACK(key Key, ack seqnum.Value) {
+	value, isTracked := table.entries[key]
+	if !isTracked || value.isDead() {
+		return
+	}
+	value.acceptedSequence = 0
+	// Otherwise a late SYN has come between, or the guest answers a tickle.
+	if ack == value.initialSequence+1 {
+		value.acceptedSequence, value.hasFullHistory = value.initialSequence, true
+	}
+	table.entries[key] = value
+}
+
 // AdmitInbound reports whether the guest may receive a packet of sender, and precedes all tracking of it. isForeign means
 // that the key's address is not sender's own. An ICMP error has no flags. encoded is the change of the record, or nil.
 func (table *Table) AdmitInbound(key Key, sender model.IncarnationID, isForeign bool, flags header.TCPFlags, sequence seqnum.Value) (isAdmitted bool, encoded []byte) {
@@ -94,7 +108,8 @@ func (table *Table) AdmitInbound(key Key, sender model.IncarnationID, isForeign 
 		isAdmitted = present.isVerified && sender == present.holder
 	case isForeign || sequence == present.initialSequence:
 		return false, nil
-	case !isTracked || value.isDead() || present.isVerified && table.IsClosed(key):
+	case !isTracked || value.isDead():
+		// A FIN or a RST may not have ended the connection, so otherwise the SYN waits for the gateways' denials.
 		delete(table.fences, key)
 		delete(table.inquiries, key)
 		return true, appendFence(nil, key, fence{})
