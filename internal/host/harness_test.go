@@ -67,6 +67,8 @@ type testCluster struct {
 	authority *pki.Authority
 	// bufferTime is the clock of the agents' packet buffers, in nanoseconds. Only a test advances it.
 	bufferTime atomic.Int64
+	// adoptsSessions is the capability of the gateways that start from now on.
+	adoptsSessions bool
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -146,6 +148,9 @@ type testGateway struct {
 	data        *tunnel.Socket
 	packets     chan tunnelPacket
 	unknownVMs  chan model.VMID
+	// claimResults and holderQueries lose the messages that find them full.
+	claimResults  chan *ovgatev1.ClaimResults
+	holderQueries chan *ovgatev1.HolderQuery
 	// ignoredCause makes the gateway drop the updates with that cause.
 	ignoredCause atomic.Int32
 
@@ -160,6 +165,7 @@ func (cluster *testCluster) startGateway(name string, address netip.Addr) *testG
 	gateway := &testGateway{
 		t: t, incarnation: identity.Incarnation, locations: map[model.VMID]model.Location{},
 		packets: make(chan tunnelPacket, 8192), unknownVMs: make(chan model.VMID, 1024),
+		claimResults: make(chan *ovgatev1.ClaimResults, 64), holderQueries: make(chan *ovgatev1.HolderQuery, 64),
 	}
 	control, err := tunnel.Listen(loopback, tunnel.SocketOptions{})
 	requireSuccess(t, err)
@@ -168,6 +174,7 @@ func (cluster *testCluster) startGateway(name string, address netip.Addr) *testG
 	credentials, signer := cluster.newCredentials(ovgatev1.Role_ROLE_GATEWAY, name), cluster.newCredentials(ovgatev1.Role_ROLE_CONTROL, "control")
 	registration := identity.NewRegistration(credentials.Identity, control.Endpoint())
 	registration.IngressAddress, registration.DataPorts = address.String(), []uint32{uint32(gateway.data.Endpoint().Port())}
+	registration.AdoptsSessions = cluster.adoptsSessions
 	gateway.signed, err = signer.Sign(registration)
 	requireSuccess(t, err)
 	gateway.verdict, err = signer.Sign(&ovgatev1.Verdict{Incarnation: registration.Incarnation, Gateway: name, IngressAddress: address.String()})
@@ -217,6 +224,8 @@ func (gateway *testGateway) handleMessage(sender *mesh.Peer, message *ovgatev1.M
 			gateway.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: ack}})
 		}
 	}
+	offerMessage(gateway.claimResults, message.GetClaimResults())
+	offerMessage(gateway.holderQueries, message.GetHolderQuery())
 	update := message.GetLocationUpdate()
 	location, err := wire.DecodeLocation(update.GetLocation())
 	if err != nil || int32(update.Cause) == gateway.ignoredCause.Load() {
@@ -229,6 +238,12 @@ func (gateway *testGateway) handleMessage(sender *mesh.Peer, message *ovgatev1.M
 	}
 	ack := &ovgatev1.LocationAck{Location: wire.EncodeLocation(gateway.locations[location.VM])}
 	gateway.mesh.Send(sender, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationAck{LocationAck: ack}})
+}
+
+func offerMessage[Message any](channel chan *Message, message *Message) {
+	if message != nil && len(channel) < cap(channel) {
+		channel <- message
+	}
 }
 
 // greet makes the gateway and agent known to each other.

@@ -10,7 +10,7 @@ import (
 
 // These limits keep each message and its answer within the MTU of control messages.
 const (
-	MaxSessionClaimCount      = 16
+	MaxSessionClaimCount      = 15
 	MaxQueriedConnectionCount = 32
 )
 
