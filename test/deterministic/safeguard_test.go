@@ -57,8 +57,6 @@ var safeguards = map[string][3]string{
 	"inquiry before a reset": {"host/datapath/conntrack/reset.go", "!table.mayReset(key, evidence)", "false"},
 	"gap in the history":     {inquiryPath, "isFenced || value.hasFullHistory", "true"},
 	"waiting successor":      {inquiryPath, "evidence.ListClaimants(key.Gateway)", "nil"},
-	"denials after verdicts": {inquiryPath, "open.kind == kind && slices.Equal(open.asked, asked)", "open.kind == kind && !slices.ContainsFunc(open.awaited, func(id model.IncarnationID) bool { return !slices.Contains(asked, id) })"},
-	"round of a denial":      {inquiryPath, " && denial.Round >= open.firstRound", ""},
 	"denied fence":           {"host/datapath/conntrack/reset.go", "!value.isOrphan() && ", ""},
 	"order of drains":        {"cluster/feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
 	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},

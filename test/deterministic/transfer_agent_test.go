@@ -115,6 +115,12 @@ func (s *transferSimulation) runVM() {
 	case vm.losesRecords && s.drawEvent(5*time.Second):
 		s.attachVM(s.startAgent(vm.agent.machine), nil)
 	}
+	if len(s.sessions) > 0 && s.drawEvent(50*time.Millisecond) {
+		// The guest writes on a session that is not idle.
+		if session := drawElement(s.simulation, s.sessions[max(0, len(s.sessions)-16):]); session.id%2 == 0 && vm.sockets[session.key] == session {
+			s.sendFromGuest(session, header.TCPFlagAck)
+		}
+	}
 	if s.now%time.Second == 0 {
 		vm.offer = vm.table.Encode()
 		vm.stateFiles[vm.agent.machine] = append(vm.stateFiles[vm.agent.machine], vm.offer)

@@ -255,6 +255,11 @@ func (s *transferSimulation) decideCommit(holder, successor *adopter, session *t
 		case stored == nil || stored.state != legStored || stored.peer != holder || stored.attempt != attempt:
 		case isCommitted:
 			stored.state = legClaiming
+			if holder.isAlive() && !s.isCalm && s.random.IntN(16) == 0 {
+				// The holder dies before the claim, and the successor is cut off from the hosts.
+				s.endAdopter(holder, 0)
+				s.network.isBlocked = func(from, to *machine) bool { return from == successor.machine && to.role == roleHost }
+			}
 			s.repeatMessages(successor, stored)
 		default:
 			successor.discardStoredLeg(stored)
