@@ -400,6 +400,25 @@ func TestHandoffAndOfferHaveFencesInTheirOwnField(t *testing.T) {
 	}
 }
 
+// The gateway stands in for the destination of a QEMU process.
+func TestConnectionListHasWholeFencesInTheirOwnField(t *testing.T) {
+	t.Parallel()
+	const fenceCount = 50
+	path := newTestPath(t, newRecordingGuest())
+	var sent, received conntrack.Table
+	for port := range uint16(fenceCount) {
+		sent.ApplyClaim(1, model.SessionClaim{Connection: model.ConnectionKey{GatewayPort: port}, Term: 2}, 1, 1)
+	}
+	path.agent.domains.SendConnections(path.agent.mesh.GetPeer(path.gateway.incarnation), path.vm.ID, sent.Encode())
+	for index := 0; received.CountUnverifiedFences() < fenceCount; index++ {
+		part := receiveValue(t, path.gateway.connectionParts)
+		if _, fences := conntrack.SplitEncoding(part.Connections); fences != nil || part.First != (index == 0) {
+			t.Fatalf("part %d is %v, expected no fence among its connections, and first only in part 0", index, part)
+		}
+		requireSuccess(t, received.AddUnverified(part.Fences))
+	}
+}
+
 func TestInvalidClaimsAreDropped(t *testing.T) {
 	t.Parallel()
 	path := newTestPath(t, datapath.NewMemoryPort(func([][]byte) {}))

@@ -148,9 +148,10 @@ type testGateway struct {
 	data        *tunnel.Socket
 	packets     chan tunnelPacket
 	unknownVMs  chan model.VMID
-	// claimResults and holderQueries lose the messages that find them full.
-	claimResults  chan *ovgatev1.ClaimResults
-	holderQueries chan *ovgatev1.HolderQuery
+	// These three lose the messages that find them full.
+	claimResults    chan *ovgatev1.ClaimResults
+	holderQueries   chan *ovgatev1.HolderQuery
+	connectionParts chan *ovgatev1.DomainConnections
 	// ignoredCause makes the gateway drop the updates with that cause.
 	ignoredCause atomic.Int32
 
@@ -166,6 +167,7 @@ func (cluster *testCluster) startGateway(name string, address netip.Addr) *testG
 		t: t, incarnation: identity.Incarnation, locations: map[model.VMID]model.Location{},
 		packets: make(chan tunnelPacket, 8192), unknownVMs: make(chan model.VMID, 1024),
 		claimResults: make(chan *ovgatev1.ClaimResults, 64), holderQueries: make(chan *ovgatev1.HolderQuery, 64),
+		connectionParts: make(chan *ovgatev1.DomainConnections, 64),
 	}
 	control, err := tunnel.Listen(loopback, tunnel.SocketOptions{})
 	requireSuccess(t, err)
@@ -226,6 +228,7 @@ func (gateway *testGateway) handleMessage(sender *mesh.Peer, message *ovgatev1.M
 	}
 	offerMessage(gateway.claimResults, message.GetClaimResults())
 	offerMessage(gateway.holderQueries, message.GetHolderQuery())
+	offerMessage(gateway.connectionParts, message.GetDomainConnections())
 	update := message.GetLocationUpdate()
 	location, err := wire.DecodeLocation(update.GetLocation())
 	if err != nil || int32(update.Cause) == gateway.ignoredCause.Load() {
