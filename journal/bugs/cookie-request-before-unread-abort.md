@@ -9,3 +9,5 @@
 **No fix in the agent.** At that instant, this guest looks like one whose full accept queue has dropped the request, and which needs the retransmission unchanged. Changing every copy would reset that guest's sessions. Reading the device first, or a minimum interval between copies, only narrows the race, because a real guest takes its packets at any later time. A direct connection has the same race. No code was tried.
 
 **Test.** `datapath.TestKnownBugRetransmissionPrecedesTheUnreadAbort`.
+
+**Fixed since** in the gateway: [no payload has a cookie's numbers](../syn-cookies.md). `tcp.TestRequestIsReadOnceAfterAnUnseenAbort` has replaced that test.

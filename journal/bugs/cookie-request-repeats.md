@@ -19,3 +19,5 @@ An encoding has the newest 2,048 records of each gateway, or 36 KiB. Without tha
 The gateway cannot close that gap for free. A probe gets the same RST from a listener that has never created the socket. So it would have to hold every request until the guest has confirmed the socket, which costs each session a round trip, and still leaves a duplicate.
 
 **Tests.** `datapath.TestRetransmissionDoesNotReachAGuestThatHasAborted`, `datapath.TestAbortOutlastsARestartOfTheAgent`, `conntrack.TestDecodedAbortRejectsOnlyItsOwnConnection`, `datapath.TestAcknowledgedRequestMatchesNoCookieAgain` and `lost_abort_test.go` in `test/failures`. `datapath.TestKnownBugHandoffOmitsOldRecords` shows what remains.
+
+**Since then,** [no payload has a cookie's numbers](../syn-cookies.md), and the agent changes no segment.

@@ -14,3 +14,5 @@
 - Probe eight sequence numbers back with an old acknowledgment number, so that a listener's RST is out of sequence. This is the most promising one. It needs tests against request sockets, netfilter and gVisor, and the agent must not record that RST as an abort.
 
 **Test.** `tcp.TestKnownGuestsFirstBytesGetNoTimerRepair` shows that no probe or ICMP error follows the resume.
+
+**Narrowed since.** Each handshake now ends with [a probe](../syn-cookies.md), and a D-SACK block in the answer shows the socket. Only a guest without such blocks is left.

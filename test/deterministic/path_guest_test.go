@@ -115,9 +115,9 @@ func (x *transfer) receiveInGuest(segment header.TCP) {
 		guest.next = max(guest.next, guest.unacknowledged)
 	}
 	guest.windowEdge = max(guest.windowEdge, segment.AckNumber()+uint32(segment.WindowSize()))
-	isExpected := segment.SequenceNumber() == guest.receiveNext
-	if isExpected {
-		guest.receiveNext += uint32(len(segment.Payload()))
+	// A segment may begin with old bytes (RFC 9293, section 3.10.7.4).
+	if oldSize, size := guest.receiveNext-segment.SequenceNumber(), uint32(len(segment.Payload())); oldSize < size {
+		guest.receiveNext += size - oldSize
 	}
 	if len(segment.Payload()) > 0 || int32(segment.SequenceNumber()-guest.receiveNext) < 0 {
 		x.sendFromGuest(0, guest.highest, 0)

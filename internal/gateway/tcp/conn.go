@@ -11,6 +11,7 @@
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (restart.go).
+//   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the Owner. Flush then emits the packets.
@@ -71,6 +72,8 @@ type Conn struct {
 	// cookieDistance is RCV.NXT minus SND.UNA at the end of the handshake.
 	cookieDistance seqnum.Value
 	socketCheck    socketCheck
+	// handshakeCount counts the SYN-ACKs that have ended stateSynSent.
+	handshakeCount uint8
 
 	endpoints
 	timestamps timestamps
@@ -87,8 +90,7 @@ type Conn struct {
 func (c *Conn) Open(config Config, owner Owner) {
 	*c = Conn{owner: owner, state: stateSynSent, isPaused: true, endpoints: newEndpoints(config.Local, config.Remote)}
 	c.timestamps.offset = config.TimestampOffset
-	initial := seqnum.Value(config.InitialSequence)
-	c.send = sender{unacknowledged: initial, next: initial + 1, offeredMSS: header.TCPMaximumMSS, mss: int32(config.MTU - baseHeaderSize)}
+	c.send = newSender(seqnum.Value(config.InitialSequence), config.MTU)
 }
 
 // Write queues a copy of data.
@@ -143,6 +145,11 @@ func (c *Conn) Resume(now time.Duration) {
 // Abort sends a RST if the connection is open and not paused, and releases it.
 func (c *Conn) Abort(now time.Duration) {
 	if c.state == stateSynchronized && !c.isPaused {
+		if c.send.awaitsProbeAnswer {
+			// No handshake follows an abort, so the last message need not wait.
+			c.send.awaitsProbeAnswer = false
+			c.sendNewData(c.send.congestionWindow, now)
+		}
 		c.emitSegment(segment{sequence: c.send.next, flags: header.TCPFlagRst | header.TCPFlagAck}, now)
 	}
 	c.Release()

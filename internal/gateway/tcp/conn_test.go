@@ -21,6 +21,9 @@ const (
 	testMSS                           = 1000
 
 	ack, fin, rst, syn = header.TCPFlagAck, header.TCPFlagFin, header.TCPFlagRst, header.TCPFlagSyn
+
+	// ackAndProbe is the last ACK of a handshake, and the probe that follows it.
+	ackAndProbe = "A 0+0 ack 0, A -8+1 ack 0"
 )
 
 // script acts as the guest, one packet at a time. Its sequence numbers are stream offsets.
@@ -119,7 +122,15 @@ func encodeTimestamp(value uint32) []byte {
 	return binary.BigEndian.AppendUint64([]byte{1, 1, 8, 10}, uint64(value)<<32)
 }
 
+// connect returns a connection whose two directions have carried very different amounts, so that no segment can match a cookie.
 func connect(t testing.TB, options ...byte) *script {
+	s := connectAtCookie(t, options...)
+	s.cookieDistance += 1 << 30
+	return s
+}
+
+// connectAtCookie returns a confirmed connection whose numbers are still those of its handshake.
+func connectAtCookie(t testing.TB, options ...byte) *script {
 	s := runHandshake(t, options...)
 	s.confirmConnection(s.now)
 	s.now += time.Minute
@@ -137,9 +148,9 @@ func runHandshake(t testing.TB, options ...byte) *script {
 	s.inject(ack, 0, 77, nil, nil)
 	s.expect("R 77+0")
 	s.inject(syn|ack, -1, 0, nil, append(options, mssOption...))
-	s.expect("connected, A 0+0 ack 0")
-	s.expectTimer(20*time.Millisecond, "A 0+0 ack 0")
-	s.expectTimer(40*time.Millisecond, "A 0+0 ack 0")
+	s.expect("connected, " + ackAndProbe)
+	s.expectTimer(20*time.Millisecond, ackAndProbe)
+	s.expectTimer(40*time.Millisecond, ackAndProbe)
 	return s
 }
 
@@ -308,7 +319,7 @@ func TestSegmentOppositeToAZeroWindowIsRefused(t *testing.T) {
 }
 
 func TestActiveCloseWithEarlyFin(t *testing.T) {
-	s := connect(t, sackOption...)
+	s := connectAtCookie(t, sackOption...)
 	s.CloseWrite()
 	s.expect("FA 0+0 ack 0")
 	s.inject(ack|fin, 4, 1, []byte("e"), nil)
@@ -346,11 +357,12 @@ func FuzzConn(f *testing.F) {
 		f.Add(input, seed%3 != 0)
 	}
 	f.Fuzz(func(t *testing.T, input []byte, hasSACK bool) {
-		s := connect(t, sackOption...)
+		s := connectAtCookie(t, sackOption...)
 		s.hasSACK, s.timestamps.isEnabled = hasSACK, hasSACK
 		for ; len(input) >= 8 && s.state != stateClosed; input = input[8:] {
 			s.applyFuzzEvent(input)
 			s.Flush(s.now)
+			s.requireNoPayloadAtCookie()
 			s.checkInvariants()
 		}
 	})

@@ -7,21 +7,28 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
-// Linux 6.1 checks only the difference of a segment's two numbers against a SYN cookie. Once the
-// guest has closed and forgotten its socket, a segment with that difference would open another one.
+// A listener opens a socket for each segment that matches its SYN cookie, also after the connection's
+// first socket has ended, and the guest would read that segment's payload again. So no segment with payload
+// and no probe matches: it begins up to 15 bytes earlier, which a socket trims and a listener resets.
+// Linux 6.1 checks only the difference of the two numbers, so a match is possible anywhere in the stream.
 
-// minFinTimeout is the lowest value of Linux's tcp_fin_timeout, for which it remembers a closed socket.
-const minFinTimeout = time.Second
+const (
+	// cookieSequenceRange is the distance from the matching sequence number at which no segment matches
+	// any more. Linux takes a smaller distance for another MSS, and accepts a shifted stream.
+	cookieSequenceRange = 8
+	// minFinTimeout is the lowest value of Linux's tcp_fin_timeout, for which it remembers a closed socket.
+	minFinTimeout = time.Second
+)
 
-// getCookieRange returns the two sequence numbers between which a segment may match.
-func (c *Conn) getCookieRange() (low, high seqnum.Value) {
-	match := c.receive.next - c.cookieDistance
+// getCookieRange returns the two sequence numbers between which a segment with acknowledgment may match.
+func (c *Conn) getCookieRange(acknowledgment seqnum.Value) (low, high seqnum.Value) {
+	match := acknowledgment - c.cookieDistance
 	return match - cookieSequenceRange, match + cookieSequenceRange
 }
 
-// avoidCookie lowers the sequence number of a probe that may find no socket.
-func (c *Conn) avoidCookie(sequence seqnum.Value) seqnum.Value {
-	if low, high := c.getCookieRange(); sequence.InRange(low, high) {
+// avoidCookie returns the highest sequence number up to sequence that cannot match with acknowledgment.
+func (c *Conn) avoidCookie(sequence, acknowledgment seqnum.Value) seqnum.Value {
+	if low, high := c.getCookieRange(acknowledgment); sequence.InRange(low, high) {
 		return low
 	}
 	return sequence
@@ -49,7 +56,7 @@ func (c *Conn) checkSocket(sequence seqnum.Value, now time.Duration) seqnum.Valu
 	if !c.mayLackSocket(now) || c.receive.acknowledged != c.receive.next || c.socketCheck == socketAnswered {
 		return sequence
 	}
-	lowered := c.avoidCookie(sequence)
+	lowered := c.avoidCookie(sequence, c.receive.next)
 	if lowered != sequence {
 		c.socketCheck = socketAsked
 	}
@@ -65,19 +72,17 @@ func (c *Conn) finishSocketCheck() {
 	}
 }
 
-// emitDataAroundCookie is emitData with one segment for all of getCookieRange, which may repeat acknowledged bytes.
+// emitDataAroundCookie is emitData without a segment that begins inside getCookieRange.
 func (c *Conn) emitDataAroundCookie(start, end seqnum.Value, lastFlags header.TCPFlags, now time.Duration) (count uint32) {
-	low, high := c.getCookieRange()
-	switch {
-	case start.InRange(low, high):
-	case low.InRange(start, end):
-		count = c.emitData(start, low, header.TCPFlagAck, now)
-	default:
+	low, high := c.getCookieRange(c.getAcknowledgment(false, now))
+	// Of the segments that emitData would send, only the last one that begins before high can match.
+	mss := seqnum.Size(c.send.mss)
+	candidate := start.Add(min(start.Size(high-1), start.Size(end-1)) / mss * mss)
+	if !candidate.InRange(low+1, high) {
 		return c.emitData(start, end, lastFlags, now)
 	}
-	if high.LessThan(end) {
-		count += c.emitData(low, high, header.TCPFlagAck, now)
-		low = high
+	if candidate != start {
+		count = c.emitData(start, low, header.TCPFlagAck, now)
 	}
 	return count + c.emitData(low, end, lastFlags, now)
 }

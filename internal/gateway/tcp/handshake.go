@@ -55,6 +55,9 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 			send.timerAt = min(send.timerAt, now+minProbeTimeout)
 		}
 		return
+	case isReset && c.handshakeCount > 0:
+		c.finishConnection(stateClosed, ErrReset) // The owner has had OnConnected.
+		return
 	case isReset:
 		c.finishConnection(stateClosed, ErrRefused)
 		return
@@ -66,10 +69,12 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 		send.roundTrip.addSample(now - syn.sentAt)
 	}
 	send.open(in)
-	send.isUnconfirmed = true
+	send.isUnconfirmed, send.awaitsProbeAnswer = true, true
 	c.keepaliveAt = now + keepaliveDelay
 	c.state = stateSynchronized
-	c.owner.OnConnected()
+	if c.handshakeCount++; c.handshakeCount == 1 {
+		c.owner.OnConnected()
+	}
 }
 
 // abandonStalledHandshake changes the initial sequence number if in shows that the SYN-ACK was lost. gVisor
@@ -86,21 +91,30 @@ func (c *Conn) abandonStalledHandshake(in *incoming, now time.Duration) {
 	send.flights[0].end, send.flights[0].sentAt = send.next, now
 }
 
-// applySynAck takes the guest's initial sequence number and options.
-func (c *Conn) applySynAck(in *incoming, now time.Duration) {
-	send := &c.send
-	mtu := baseHeaderSize + int(send.mss)
+// getMTU returns the size of a packet with a full segment.
+func (c *Conn) getMTU() int {
+	mtu := baseHeaderSize + int(c.send.mss)
 	if c.timestamps.isEnabled {
 		mtu += timestampOptionSize
 	}
+	return mtu
+}
+
+// applySynAck takes the guest's initial sequence number and options. If it replaces an earlier one, the granted window stays.
+func (c *Conn) applySynAck(in *incoming, now time.Duration) {
+	send, receive, mtu := &c.send, &c.receive, c.getMTU()
+	window, credit := receive.next.Size(receive.edge), receive.credit
 	options := header.ParseSynOptions(in.options, true)
 	c.hasSACK = options.SACKPermitted
 	c.timestamps.isEnabled, c.timestamps.recent = options.TS, options.TSVal
 	send.offeredMSS = max(minMSS, options.MSS)
 	c.SetMTU(mtu)
-	c.receive.open(in.sequence+1, options.WS >= 0, now)
-	c.cookieDistance = c.receive.next - in.acknowledgment
-	c.receive.meanSegmentSize = uint16(send.mss)
+	receive.open(in.sequence+1, options.WS >= 0, now)
+	if c.handshakeCount > 0 {
+		receive.edge, receive.credit = receive.next.Add(window), credit
+	}
+	c.cookieDistance = receive.next - in.acknowledgment
+	receive.meanSegmentSize = uint16(send.mss)
 	send.windowScale = uint8(max(0, options.WS))
 	c.openGuestWrite(in, options)
 }

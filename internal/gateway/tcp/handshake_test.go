@@ -26,5 +26,5 @@ func TestHandshakeRestartsAfterALostSynAck(t *testing.T) {
 	s.inject(syn|ack, -1, 0, nil, mssOption)
 	s.expect("R 0+0")
 	s.inject(syn|ack, 4999, -handshakeDistance, nil, mssOption)
-	s.expect(fmt.Sprintf("connected, A %d+0 ack 5000", -handshakeDistance))
+	s.expect(fmt.Sprintf("connected, A %d+0 ack 5000, A %d+1 ack 5000", -handshakeDistance, -handshakeDistance-8))
 }

@@ -28,7 +28,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.selectOtherSynAck(&in, now)
 	}
 	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(&in) {
-		c.otherSynAcks = nil
+		c.handleProbeAnswer()
 		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
 		return
 	}
@@ -37,7 +37,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	case c.state == stateSynSent:
 		c.handleSynSent(&in, now)
 	case in.flags.Contains(header.TCPFlagRst):
-		c.handleReset(&in)
+		c.handleReset(&in, now)
 	case c.state == stateTimeWait && in.flags.Contains(header.TCPFlagSyn|header.TCPFlagAck) && !c.isPaused:
 		// A late duplicate of the SYN has reached the guest's listener. An ACK would not end that handshake.
 		c.emitSegment(segment{sequence: in.acknowledgment, flags: header.TCPFlagRst}, now)
@@ -67,10 +67,15 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 func (c *Conn) IsLastSegmentCurrent() bool { return c.isLastSegmentCurrent }
 
 // handleReset follows RFC 5961, section 3.2. TIME-WAIT ignores a RST (RFC 1337).
-func (c *Conn) handleReset(in *incoming) {
+func (c *Conn) handleReset(in *incoming, now time.Duration) {
 	receive := &c.receive
 	switch {
 	case c.state == stateTimeWait:
+	case in.sequence == receive.next && c.isProbeRefusal(in):
+		// After a split handshake, the guest may accept another initial sequence number until the short repeats end.
+		if c.otherSynAcks == nil || receive.repeatsLeft == 0 {
+			c.repeatHandshake(now)
+		}
 	case in.sequence == receive.next && receive.hasFin && c.send.queue.Len() == 0 && !in.flags.Contains(header.TCPFlagAck):
 		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
 		// answers a probe or the ACK of a resume, which changes nothing, or the FIN, which completes the connection.

@@ -1,36 +1,6 @@
 package tcp
 
-import (
-	"testing"
-
-	"gvisor.dev/gvisor/pkg/tcpip/header"
-)
-
-func TestUnconfirmedConnectionSendsOnlyAtItsFirstSequenceNumber(t *testing.T) {
-	for _, size := range []int{0, 1, 460, 461, testMSS - 1, testMSS, testMSS + 1, 4000} {
-		for _, mtu := range []int{1424, baseHeaderSize + testMSS - 1, 500} {
-			s := runHandshake(t)
-			s.Write(make([]byte, size))
-			s.CloseWrite()
-			s.Flush(s.now)
-			s.SetMTU(mtu)
-			for step := range 40 {
-				if s.now = s.GetDeadline(); step == 20 {
-					s.Resume(s.now)
-				}
-				s.RunTimers(s.now)
-				s.Flush(s.now)
-			}
-			for index, packet := range s.packets[1:] {
-				segment := header.TCP(packet[ipHeaderSize:])
-				offset, payloadSize := segment.SequenceNumber()-localInitial-1, len(segment.Payload())
-				if offset != 0 || len(packet) > mtu || (segment.Flags().Contains(fin) && payloadSize != size) {
-					t.Fatalf("size %d, MTU %d: packet %d is %s %d+%d, expected a first segment", size, mtu, index, segment.Flags(), offset, payloadSize)
-				}
-			}
-		}
-	}
-}
+import "testing"
 
 func TestRestartProbeRepeatsTheStreamsBytes(t *testing.T) {
 	const stream = "abcdefgh"

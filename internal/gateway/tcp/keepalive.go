@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
 // A guest can be without a connection that the gateway has, and send nothing that would show it: it has
 // lost the socket in a reboot, or it dropped the last ACK of the handshake because its accept queue
-// was full. A connection is unconfirmed until the guest's first segment after its SYN-ACK
+// was full. A connection is unconfirmed until a segment that only the guest's socket can have sent
 // (journal/silent-guests.md).
 const (
 	// keepaliveDelay is the guest's silence before the first keepalive probe.
@@ -21,9 +20,6 @@ const (
 	keepaliveInterval = time.Second
 	// After the short repeats, the ACK of an unconfirmed connection is repeated at half of its age, up to this interval.
 	maxConfirmationInterval = 4 * time.Second
-	// cookieSequenceRange is the distance from the true sequence number at which no ACK matches a SYN
-	// cookie any more. Linux takes a smaller distance for another MSS, and accepts a shifted stream.
-	cookieSequenceRange = 8
 )
 
 // confirmConnection takes an acceptable segment with a current acknowledgment as proof that the guest has the connection.
@@ -33,19 +29,21 @@ func (c *Conn) confirmConnection(now time.Duration) {
 		c.keepaliveAt = now + halfClosedKeepaliveDelay
 	}
 	if c.send.isUnconfirmed {
-		c.send.isUnconfirmed, c.otherSynAcks = false, nil
+		c.handleProbeAnswer()
+		c.send.isUnconfirmed = false
 		c.receive.repeatsLeft, c.receive.timerAt = 0, 0
 	}
 }
 
 // mayBeFromRequestSocket reports whether in is the ACK with which a listener answers an unacceptable
-// segment, such as a SYN that its repetition has overtaken. It confirms nothing, and its timestamp must
-// not be echoed: Linux completes a handshake only with that of a SYN-ACK. The answer to a keepalive
-// probe is exempt, since it is all that an idle guest sends, and a request socket lasts about a minute.
+// segment, such as a probe. It does not show a socket, and its timestamp must not be echoed: Linux completes
+// a handshake only with that of a SYN-ACK. Only a socket reports the probe's byte as a duplicate. The answer to a
+// keepalive probe is exempt, since it is all that an idle guest without SACK sends, and a request socket lasts about a minute.
 func (c *Conn) mayBeFromRequestSocket(in *incoming) bool {
 	s := &c.send
-	answersKeepalive := s.probeCount > 0 && s.queue.Len() == 0 && len(s.flights) == 0
-	return in.flags == header.TCPFlagAck && len(in.payload) == 0 && in.sequence == c.receive.next && in.acknowledgment == s.unacknowledged && !answersKeepalive
+	answersKeepalive := s.probeCount > 0 && !s.isFinQueued && s.queue.Len() == 0 && len(s.flights) == 0
+	return in.flags == header.TCPFlagAck && len(in.payload)+len(in.sackBlocks) == 0 &&
+		in.sequence == c.receive.next && in.acknowledgment == s.unacknowledged && !answersKeepalive
 }
 
 // KeepAlive makes the next Flush probe a guest that has been silent for keepaliveDelay, and calls
@@ -82,32 +80,12 @@ func (e *Endpoint) KeepAlive() {
 // GetProbeNumbers returns the sequence and acknowledgment numbers of an ACK that the guest must answer,
 // and that its firewall accepts. They remain valid after Abort.
 func (c *Conn) GetProbeNumbers() (sequence, acknowledgment uint32) {
-	return uint32(c.avoidCookie(c.send.getProbeSequence())), uint32(c.receive.next)
+	return uint32(c.avoidCookie(c.send.unacknowledged-1, c.receive.next)), uint32(c.receive.next)
 }
 
 // GetHandshakeEnd reports whether the connection awaits its SYN-ACK, and returns the sequence number after the SYN.
 func (c *Conn) GetHandshakeEnd() (sequence uint32, isAwaited bool) {
 	return uint32(c.send.next), c.state == stateSynSent
-}
-
-// getProbeSequence returns an old sequence number, which makes the guest repeat its ACK and window.
-func (s *sender) getProbeSequence() seqnum.Value {
-	if s.isUnconfirmed {
-		return s.unacknowledged - cookieSequenceRange
-	}
-	return s.unacknowledged - 1
-}
-
-// mustAwaitConfirmation keeps every segment at the first sequence number until the guest has the
-// connection. A listener would reset a later one, or take it for the first.
-func (s *sender) mustAwaitConfirmation() bool { return s.isUnconfirmed && len(s.flights) > 0 }
-
-// getFirstSegmentRange returns the outstanding sequence numbers that fit in one segment. A FIN takes no room in it.
-func (s *sender) getFirstSegmentRange() (start, end seqnum.Value) {
-	if min(s.getOutstanding(), int32(s.queue.Len())) > s.mss {
-		return s.unacknowledged, s.unacknowledged.Add(seqnum.Size(s.mss))
-	}
-	return s.unacknowledged, s.next
 }
 
 // getConfirmationTime returns the time after now at which an unconfirmed connection repeats its ACK.

@@ -37,7 +37,7 @@ func TestNoKeepaliveInAPause(t *testing.T) {
 }
 
 func TestKeepaliveAfterTheGuestsFinEndsNoOrderlyConnection(t *testing.T) {
-	s := connect(t)
+	s := connectAtCookie(t)
 	s.inject(ack|fin, 0, 0, nil, nil)
 	s.expect("fin, A 0+0 ack 1")
 	for range 100 {
@@ -50,6 +50,8 @@ func TestKeepaliveAfterTheGuestsFinEndsNoOrderlyConnection(t *testing.T) {
 
 func TestHandshakeAckIsRepeatedUntilTheGuestAnswers(t *testing.T) {
 	s := runHandshake(t)
+	s.inject(ack, 0, 0, nil, nil) // A request socket may have sent this answer.
+	s.expect("")
 	start, count := s.now, 0
 	for ; s.now-start < keepaliveDelay; count++ {
 		delay := s.GetDeadline() - s.now
@@ -69,25 +71,6 @@ func TestHandshakeAckIsRepeatedUntilTheGuestAnswers(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSegmentPrecedesTheConfirmation(t *testing.T) {
-	s := runHandshake(t)
-	s.Write(make([]byte, 1500))
-	s.CloseWrite()
-	s.expect("A 0+1000 ack 0")
-	// The duplicate spares the rest the wait for a delayed ACK.
-	s.expectTimer(5*time.Millisecond, "A 0+1000 ack 0")
-	s.inject(syn|ack, -1, 0, nil, nil)
-	s.expect("A 0+0 ack 0")
-	s.inject(ack, 0, 1000, nil, nil)
-	s.expect("acked 1000, FA 1000+500 ack 0")
-
-	s = runHandshake(t)
-	s.Write([]byte("x"))
-	s.expect("A 0+1 ack 0")
-	s.CloseWrite()
-	s.expect("")
-}
-
 func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
 	s := connect(t)
 	s.CloseWrite()
@@ -103,7 +86,7 @@ func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
 
 func TestLateFinAfterTheGuestsFinFollowsAnAck(t *testing.T) {
 	for delay, expected := range map[time.Duration]string{time.Second: "FA -7+8 ack 1", time.Minute: "A -7+0 ack 1, FA -7+8 ack 1"} {
-		s := connect(t)
+		s := connectAtCookie(t)
 		s.inject(ack|fin, 0, 0, nil, nil)
 		s.expect("fin, A 0+0 ack 1")
 		s.now += delay
@@ -116,7 +99,7 @@ func TestLateFinAfterTheGuestsFinFollowsAnAck(t *testing.T) {
 func TestProbesForAClosedSocketMatchNoCookie(t *testing.T) {
 	const replySize = 10
 	for requestSize := range 30 {
-		s := connect(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
+		s := connectAtCookie(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
 		s.Write(make([]byte, requestSize))
 		s.Flush(s.now)
 		s.inject(ack|fin, 0, requestSize, make([]byte, replySize), nil)
@@ -147,11 +130,11 @@ func TestProbesForAClosedSocketMatchNoCookie(t *testing.T) {
 func TestGuestsKeepaliveIsAnsweredAfterAPauseWithoutData(t *testing.T) {
 	s := runHandshake(t)
 	s.inject(ack, -1, 0, nil, nil)
-	s.expect("A 0+0 ack 0")
+	s.expect(ackAndProbe)
 	s.Pause(s.now)
 	s.now += 8 * time.Second
 	s.Resume(s.now)
-	s.expect("A -2+1 ack 0")
+	s.expect("A -8+1 ack 0")
 	s.inject(ack, 0, 0, nil, nil)
 	s.inject(ack, -1, 0, nil, nil)
 	s.expect("A 0+0 ack 0")

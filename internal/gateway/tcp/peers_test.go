@@ -2,11 +2,13 @@ package tcp_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
@@ -73,7 +75,7 @@ func startGVisorPeer(t *testing.T, output func([]byte)) peer {
 	}}
 }
 
-// newLinuxPeerFactory uses a TUN device in a new network namespace, with the given TCP options turned off.
+// newLinuxPeerFactory uses a TUN device in a new network namespace, with the given TCP options turned off, or set as NAME=VALUE.
 func newLinuxPeerFactory(disabledOptions ...string) peerFactory {
 	return func(t *testing.T, output func([]byte)) peer {
 		testenv.RequireRoot(t)
@@ -117,7 +119,8 @@ func createLinuxPeer(disabledOptions []string) (*os.File, net.Listener, error) {
 		netlink.LinkSetUp(tun),
 	)
 	for _, option := range disabledOptions {
-		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+option, []byte("0"), 0))
+		name, value, _ := strings.Cut(option, "=")
+		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(cmp.Or(value, "0")), 0))
 	}
 	listener, listenErr := net.Listen("tcp4", guestEndpoint.String())
 	return tun.Fds[0], listener, errors.Join(err, listenErr)

@@ -154,13 +154,14 @@ func (c *Conn) flushAck(now time.Duration) {
 		var options [4 + 8*maxSACKBlockCount]byte
 		c.emitSegment(segment{sequence: c.checkSocket(c.send.getAcceptableSequence(), now), flags: header.TCPFlagAck, options: c.appendSACKOption(options[:0])}, now)
 		r.isSACKDue = false
+		c.sendConfirmationProbe(now)
 		c.acknowledgeOtherSynAcks(now)
 	}
 	switch {
 	case r.timerAt != 0 || r.isRepeatDue:
 	case r.repeatsLeft > 0:
 		r.timerAt = now + min(repeatInterval<<r.repeatShift, MaxRetransmissionTimeout)
-	case c.send.isUnconfirmed:
+	case c.send.isUnconfirmed && len(c.send.flights) == 0:
 		r.timerAt = c.getConfirmationTime(now)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/protocol/packet"
@@ -55,8 +54,8 @@ func (c *Conn) probeGuest(now time.Duration) {
 	if c.restart.phase == restartRequesting {
 		c.requestSegment(now)
 	}
-	// The guest answers an old segment without processing its ACK, and limits its answers only for segments without data.
-	c.emitSegment(segment{sequence: c.send.unacknowledged - 1 - seqnum.Value(size), flags: header.TCPFlagAck, payloadSize: size, isProbe: true}, now)
+	// The guest answers an old segment without processing its ACK.
+	c.emitProbe(1+seqnum.Value(size), size, now)
 	c.restart.startAttemptTimer(now)
 	c.restart.attemptedAt = now
 }
@@ -223,28 +222,34 @@ func (c *Conn) emitUnreachable(sequence seqnum.Value, count int) {
 	}
 }
 
-// advertiseRestartWindow is receiver.advertiseWindow during a restart.
-func (c *Conn) advertiseRestartWindow(outgoing *segment, now time.Duration) (acknowledgment seqnum.Value, window uint16) {
+// getAcknowledgment returns the acknowledgment number of the next packet, which only a restart makes older than RCV.NXT.
+func (c *Conn) getAcknowledgment(isProbe bool, now time.Duration) seqnum.Value {
+	switch r := c.restart; {
+	case r == nil:
+	case !c.isHoldingAck():
+		if r.window == smallRestartWindow && now >= r.exactAckEnd && !c.hasLostGuestData() {
+			return c.receive.next - 1
+		}
+	case isProbe: // A guest without the connection takes the sequence number of its RST from this.
+	case r.guestUnacknowledged.LessThan(r.heldAcknowledgment):
+		return r.guestUnacknowledged
+	default:
+		return r.heldAcknowledgment
+	}
+	return c.receive.next
+}
+
+// advertiseRestartWindow returns the window field of a packet that is being sent during a restart.
+func (c *Conn) advertiseRestartWindow() uint16 {
 	r, receive := c.restart, &c.receive
 	if c.isHoldingAck() {
-		window = uint16(receive.getWindow() >> receive.windowScale)
-		if outgoing.isProbe {
-			// A guest without the connection takes the sequence number of its RST from this.
-			return receive.next, window
-		}
-		if r.guestUnacknowledged.LessThan(r.heldAcknowledgment) {
-			return r.guestUnacknowledged, window
-		}
-		return r.heldAcknowledgment, window
+		return uint16(receive.getWindow() >> receive.windowScale)
 	}
-	acknowledgment, window = receive.advertiseWindow()
-	if r.window == smallRestartWindow && now >= r.exactAckEnd && !c.hasLostGuestData() {
-		acknowledgment--
-	}
+	_, window := receive.advertiseWindow()
 	if r.window != 0 {
 		window = min(window, receive.encodeWindow(r.window))
 	}
-	return acknowledgment, window
+	return window
 }
 
 // encodeWindow returns the smallest window field that permits size bytes.

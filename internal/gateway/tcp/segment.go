@@ -99,7 +99,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 		case c.restart == nil:
 			acknowledgment, window = c.receive.advertiseWindow()
 		default:
-			acknowledgment, window = c.advertiseRestartWindow(&outgoing, now)
+			acknowledgment, window = c.getAcknowledgment(outgoing.isProbe, now), c.advertiseRestartWindow()
 		}
 	}
 	data := packet[ipHeaderSize:]

@@ -21,7 +21,7 @@ type sender struct {
 	queue                bytequeue.Queue
 	unacknowledged, next seqnum.Value
 	// acknowledgedTail holds the stream's bytes before unacknowledged, with 0 for the SYN, the FIN and earlier numbers.
-	acknowledgedTail [max(1+requestProbeSize, 2*cookieSequenceRange)]byte
+	acknowledgedTail [1 + requestProbeSize + 2*cookieSequenceRange]byte
 	// window is SND.WND, and windowSequence SND.WL1. SND.WL2 always equals unacknowledged.
 	window, maxWindow uint32
 	windowSequence    seqnum.Value
@@ -31,8 +31,9 @@ type sender struct {
 	mss        int32
 
 	isFinQueued, hasSentFin, isFinAcknowledged bool
-	// isUnconfirmed lasts from the SYN-ACK until the guest's next segment.
-	isUnconfirmed bool
+	// From the SYN-ACK on, isUnconfirmed lasts until the guest has shown a socket, and awaitsProbeAnswer
+	// until it has shown at least a request socket.
+	isUnconfirmed, awaitsProbeAnswer bool
 
 	congestionWindow, slowStartThreshold int32
 	// avoidanceCredit counts acknowledged bytes toward the next increase in congestion avoidance.
@@ -52,6 +53,10 @@ type sender struct {
 	// isResuming lasts from a resume until the next acknowledgment of new data.
 	isResuming          bool
 	retransmissionCount uint32
+}
+
+func newSender(initial seqnum.Value, mtu int) sender {
+	return sender{unacknowledged: initial, next: initial + 1, offeredMSS: header.TCPMaximumMSS, mss: int32(mtu - baseHeaderSize)}
 }
 
 // open takes the SYN-ACK, whose window is never scaled.
@@ -77,9 +82,6 @@ func (s *sender) getOutstanding() int32 { return int32(s.next - s.unacknowledged
 // getAcceptableSequence returns the sequence number for a bare ACK. Window scaling can shrink the
 // guest's window to below SND.NXT (RFC 7323, section 2.4), where the guest would discard every ACK.
 func (s *sender) getAcceptableSequence() seqnum.Value {
-	if s.isUnconfirmed {
-		return s.unacknowledged
-	}
 	return s.unacknowledged.Add(seqnum.Size(min(uint32(s.getOutstanding()), s.window)))
 }
 
@@ -204,7 +206,7 @@ func (s *sender) hasRepair() bool {
 
 // hasBacklog reports whether flushData would send with an unlimited allowance.
 func (s *sender) hasBacklog() bool {
-	isFinDue := s.isFinQueued && !s.hasSentFin && s.getUnsent() == 0 && !s.mustAwaitConfirmation()
+	isFinDue := s.isFinQueued && !s.hasSentFin && s.getUnsent() == 0 && !s.awaitsProbeAnswer
 	return s.isProbeDue || isFinDue || s.canRetransmit() || s.getSendableSize(s.congestionWindow) > 0
 }
 
@@ -213,10 +215,8 @@ func (s *sender) getSendableSize(pipeLimit int32) int32 {
 	unsent := s.getUnsent()
 	size := max(0, min(unsent, int32(s.window)-s.getOutstanding(), min(s.congestionWindow, pipeLimit)-s.getPipe()))
 	switch {
-	case s.mustAwaitConfirmation():
+	case s.awaitsProbeAnswer:
 		size = 0
-	case s.isUnconfirmed:
-		size = min(size, s.mss)
 	case size < unsent && len(s.flights) > 0:
 		size -= size % s.mss // Avoids the silly window syndrome. An ACK will follow.
 	}
@@ -234,7 +234,7 @@ func (c *Conn) sendNewData(pipeLimit int32, now time.Duration) bool {
 	s := &c.send
 	unsent, congestionSpace := s.getUnsent(), s.congestionWindow-s.getPipe()
 	size := s.getSendableSize(pipeLimit)
-	if size == unsent && s.isFinQueued && !s.hasSentFin && !s.mustAwaitConfirmation() {
+	if size == unsent && s.isFinQueued && !s.hasSentFin && !s.awaitsProbeAnswer {
 		s.hasSentFin = true
 		size++
 	}
@@ -284,21 +284,32 @@ func (c *Conn) retransmitFlight(index int, now time.Duration) {
 	}
 }
 
-// sendProbe retransmits the last segment (RFC 8985, section 7.3), or else probes a zero window with
-// an old sequence number, which makes the guest repeat its window.
+// sendProbe makes the guest repeat its ACK and its window.
 func (c *Conn) sendProbe(now time.Duration) {
 	s := &c.send
-	if len(s.flights) == 0 {
-		probe := segment{sequence: s.getProbeSequence(), flags: header.TCPFlagAck}
-		if c.receive.hasFin {
-			probe.sequence = c.avoidCookie(probe.sequence)
-		}
-		if s.probeCount > 0 && c.canProbeSocket() {
-			probe.payloadSize, probe.isProbe = 1, true
-		}
-		c.emitSegment(probe, now)
-		return
+	switch {
+	case s.awaitsProbeAnswer:
+		c.receive.isAckDue = true // flushAck adds the probe.
+	case len(s.flights) > 0:
+		c.sendTailProbe(now)
+	case s.probeCount > 0 && c.canProbeSocket():
+		c.emitProbe(1, 1, now)
+	default:
+		c.emitProbe(1, 0, now)
 	}
+}
+
+// emitProbe sends size acknowledged bytes from at least distance before SND.UNA. The guest answers such
+// a segment, and limits its answers only for those without payload.
+func (c *Conn) emitProbe(distance seqnum.Value, size int, now time.Duration) {
+	probe := segment{flags: header.TCPFlagAck, payloadSize: size, isProbe: size > 0}
+	probe.sequence = c.avoidCookie(c.send.unacknowledged-distance, c.getAcknowledgment(probe.isProbe, now))
+	c.emitSegment(probe, now)
+}
+
+// sendTailProbe retransmits the last segment (RFC 8985, section 7.3).
+func (c *Conn) sendTailProbe(now time.Duration) {
+	s := &c.send
 	index := len(s.flights) - 1
 	// A bare FIN is no probe for earlier data, because not every guest acknowledges it selectively.
 	if index > 0 && s.hasSentFin && s.getFlightSize(index) == 1 {
@@ -313,27 +324,21 @@ func (c *Conn) sendProbe(now time.Duration) {
 	c.retransmitFlight(index, now)
 }
 
-// emitRange sends the sequence numbers from start to end, and returns the number of packets. An
-// unconfirmed connection sends its first segment instead.
+// emitRange sends the sequence numbers from start to end, and returns the number of packets.
 func (c *Conn) emitRange(start, end seqnum.Value, now time.Duration) (count uint32) {
-	if c.send.isUnconfirmed {
-		start, end = c.send.getFirstSegmentRange()
-	}
 	lastFlags := header.TCPFlagAck | header.TCPFlagPsh
 	if c.send.hasSentFin && end == c.send.next {
 		// Netfilter forgets a connection 60 s after the guest's FIN, and tracks it again from any ACK but one with a FIN.
 		if c.receive.hasFin && now-c.receive.lastData >= halfClosedKeepaliveDelay {
-			c.emitSegment(segment{sequence: c.avoidCookie(start), flags: header.TCPFlagAck}, now)
+			c.emitSegment(segment{sequence: c.avoidCookie(start, c.receive.next), flags: header.TCPFlagAck}, now)
 		}
 		lastFlags |= header.TCPFlagFin
 		end--
 	}
 	if start == end {
-		start = c.checkSocket(start, now)
-	} else if c.mayLackSocket(now) {
-		return c.emitDataAroundCookie(start, end, lastFlags, now)
+		return c.emitData(c.checkSocket(start, now), end, lastFlags, now)
 	}
-	return c.emitData(start, end, lastFlags, now)
+	return c.emitDataAroundCookie(start, end, lastFlags, now)
 }
 
 // emitData sends the bytes from start to end, and returns the number of packets.

@@ -10,7 +10,7 @@ import (
 
 func TestProbeTellsAnOpenSocketFromAClosedOne(t *testing.T) {
 	for name, lastAnswer := range map[string]header.TCPFlags{"closed": ack, "forgotten": rst} {
-		s := connect(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
+		s := connectAtCookie(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
 		expectProbe := func(delay time.Duration, expectedResult bool, expected string) {
 			t.Helper()
 			s.now += delay
@@ -38,7 +38,7 @@ func TestProbeTellsAnOpenSocketFromAClosedOne(t *testing.T) {
 }
 
 func TestGuestWithUnacknowledgedBytesMayRead(t *testing.T) {
-	s := connect(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
+	s := connectAtCookie(t, header.TCPOptionNOP, header.TCPOptionNOP, header.TCPOptionSACKPermitted, 2)
 	s.inject(ack|fin, 0, 0, nil, nil)
 	s.send.queue.Append([]byte("behind a zero window"))
 	if !s.ProbeSocket(s.now) {

@@ -18,7 +18,7 @@ import (
 const maxOtherSynAckCount = 3
 
 func (c *Conn) recordOtherSynAck(in *incoming) {
-	if !c.send.isUnconfirmed || !in.flags.Contains(header.TCPFlagAck) || in.acknowledgment != c.send.unacknowledged || in.sequence+1 == c.receive.next {
+	if !c.send.awaitsProbeAnswer || !in.flags.Contains(header.TCPFlagAck) || in.acknowledgment != c.send.unacknowledged || in.sequence+1 == c.receive.next {
 		return
 	}
 	others := slices.DeleteFunc(c.otherSynAcks, func(other incoming) bool { return other.sequence == in.sequence })
@@ -36,7 +36,7 @@ func (c *Conn) acknowledgeOtherSynAcks(now time.Duration) {
 		c.timestamps.recent = other.timestamp
 		fields := repairAck{acknowledgment: other.sequence + 1, window: InitialWindow}
 		c.emitRepairAck(fields, now)
-		c.emitSegment(segment{sequence: c.send.getProbeSequence(), flags: header.TCPFlagAck, repair: &fields}, now)
+		c.emitSegment(segment{sequence: c.send.unacknowledged - cookieSequenceRange, flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
 	}
 	c.timestamps.recent = recent
 }
@@ -49,10 +49,7 @@ func (c *Conn) selectOtherSynAck(in *incoming, now time.Duration) {
 	if index < 0 || !isAck || in.sequence.InRange(receive.next, receive.edge+1) {
 		return
 	}
-	window, credit := receive.next.Size(receive.edge), receive.credit
 	c.applySynAck(&c.otherSynAcks[index], now)
-	receive.edge, receive.credit = receive.next.Add(window), credit
 	send.windowSequence = receive.next - 1
-	send.markAllLost(true)
 	c.otherSynAcks = nil
 }

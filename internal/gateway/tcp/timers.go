@@ -25,6 +25,8 @@ const (
 	timerTailProbe
 	timerReordering
 	timerPersist
+	// timerHandshake delays the SYN of repeatHandshake.
+	timerHandshake
 )
 
 // roundTripEstimator follows RFC 6298, section 2.
@@ -47,15 +49,15 @@ func (s *sender) getRetransmissionTimeout() time.Duration {
 	return min(timeout<<s.backoff, MaxRetransmissionTimeout)
 }
 
-// getProbeTimeout follows RFC 8985, section 7.2. After a resume, or with data that waits for the
-// confirmation, a user is waiting. So the probe does not allow for a delayed ACK, and the smoothed time may include such delays.
+// getProbeTimeout follows RFC 8985, section 7.2. After a resume, a user is waiting. So the probe
+// does not allow for a delayed ACK, and the smoothed time may include such delays.
 func (s *sender) getProbeTimeout() time.Duration {
 	timeout := 2*s.roundTrip.smoothed + minProbeTimeout
 	switch {
 	case s.probeCount > 0:
 		// A duplicate segment is acknowledged without delay.
 		timeout = max(timeout, minProbeInterval) << (s.probeCount - 1)
-	case s.isResuming || (s.isUnconfirmed && s.getUnsent() > 0):
+	case s.isResuming:
 		timeout = 2*s.roundTrip.minimum + minProbeTimeout
 	case s.getPipe() <= s.mss && s.sackedBytes == 0:
 		timeout += guestAckDelay
@@ -70,7 +72,7 @@ func (s *sender) startTimer(now time.Duration) {
 		s.timer, s.timerAt = timerTailProbe, now+s.getProbeTimeout()
 	case len(s.flights) > 0:
 		s.timer, s.timerAt = timerRetransmission, now+s.getRetransmissionTimeout()
-	case s.getUnsent() > 0:
+	case s.getUnsent() > 0 || s.isFinQueued && s.awaitsProbeAnswer:
 		s.timer, s.timerAt = timerPersist, now+s.getRetransmissionTimeout()
 	}
 }
@@ -112,6 +114,7 @@ func (c *Conn) deferProbe(now time.Duration) bool {
 func (s *sender) handleTimer(now time.Duration) (isTimeout bool) {
 	s.timerAt = 0
 	switch s.timer {
+	case timerHandshake:
 	case timerReordering:
 		s.detectLoss(now)
 	case timerTailProbe:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"testing"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -147,6 +146,12 @@ func TestDuplicateRequestDoesNotReachTheListenerOnAnyHost(t *testing.T) {
 				if isDelivered(header.TCPFlagSyn, 99, 0, "") || isDelivered(header.TCPFlagAck, 100, 500, "request") {
 					t.Error("a duplicate was delivered")
 				}
+				if isDelivered(header.TCPFlagAck, 100, 500, "") {
+					t.Error("a duplicate of the handshake's ACK was delivered")
+				}
+				if !isDelivered(header.TCPFlagAck, 92, 500, "") {
+					t.Error("the gateway's tickle was dropped")
+				}
 				if !isDelivered(header.TCPFlagSyn, 5000, 0, "") || !isDelivered(header.TCPFlagAck, 5001, 20, "request") {
 					t.Error("a segment of the next connection was dropped")
 				}
@@ -197,26 +202,6 @@ func (guest *movingGuest) sendRequest(t *testing.T, flags header.TCPFlags, paylo
 	return request
 }
 
-func TestAcknowledgedRequestMatchesNoCookieAgain(t *testing.T) {
-	const flags = header.TCPFlagAck | header.TCPFlagFin
-	sumWithLength := func(segment []byte) uint16 { return checksum.Checksum(segment, uint16(len(segment))) }
-	for payload, expected := range map[string]header.TCP{
-		"the request": newGatewaySegment(flags, 108, 500, "est").Payload(),
-		"request.":    newGatewaySegment(header.TCPFlagAck, 92, 500, "").Payload(),
-	} {
-		var guest movingGuest
-		request := guest.sendRequest(t, flags, payload)
-		for range 2 {
-			received := guest.deliverSegment(request)
-			if received.SequenceNumber() != expected.SequenceNumber() || received.Flags() != expected.Flags() || !bytes.Equal(received.Payload(), expected.Payload()) ||
-				sumWithLength(received) != sumWithLength(request.Payload()) {
-				t.Fatalf("the retransmission arrived as %x, expected %x with the request's sum", received, expected)
-			}
-			guest.moveToNewHost(t)
-		}
-	}
-}
-
 // After 4 GiB, a segment has the numbers of the first one. The 700 bytes before it are lost.
 func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
 	var guest movingGuest
@@ -227,46 +212,9 @@ func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
 		if received := guest.deliverSegment(wrapped); !bytes.Equal(received, wrapped.Payload()) {
 			t.Errorf("the segment arrived as %x, expected %x", received, wrapped.Payload())
 		}
-		// The next host cannot tell the two segments apart before the guest's ACK.
 		guest.moveToNewHost(t)
-		if received := guest.deliverSegment(wrapped); received.SequenceNumber() != 108 || string(received.Payload()) != " bytes" {
-			t.Errorf("%q arrived at sequence number %d, expected only bytes of the stream", received.Payload(), received.SequenceNumber())
+		if received := guest.deliverSegment(wrapped); !bytes.Equal(received, wrapped.Payload()) {
+			t.Errorf("on the next host, the segment arrived as %x, expected %x", received, wrapped.Payload())
 		}
-	}
-}
-
-// docs/known-issues.md has this bug, so the duplicate is expected to arrive.
-func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
-	var guest movingGuest
-	guest.moveToNewHost(t)
-	syn, request := newGatewaySegment(header.TCPFlagSyn, 99, 0, ""), newGatewaySegment(header.TCPFlagAck, 100, 500, "request")
-	guest.deliverSegment(syn)
-	guest.deliverSegment(request)
-	guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 107, flags: header.TCPFlagRst}.encode()})
-	for index := range uint16(2048) {
-		header.TCP(syn.Payload()).SetSourcePort(1024 + index)
-		guest.deliverSegment(syn)
-	}
-	if guest.deliverSegment(request) != nil {
-		t.Fatal("the duplicate arrived without a migration")
-	}
-	if guest.moveToNewHost(t); !bytes.Equal(guest.deliverSegment(request), request.Payload()) {
-		t.Error("the duplicate did not arrive; if the bug is fixed, update the known issues")
-	}
-}
-
-// docs/known-issues.md has this bug, so the retransmission is expected to arrive.
-func TestKnownBugRetransmissionPrecedesTheUnreadAbort(t *testing.T) {
-	var guest movingGuest
-	guest.moveToNewHost(t)
-	request := newGatewaySegment(header.TCPFlagAck, 100, 500, "request")
-	guest.deliverSegment(newGatewaySegment(header.TCPFlagSyn, 99, 0, ""))
-	guest.deliverSegment(request)
-	if !bytes.Equal(guest.deliverSegment(request), request.Payload()) {
-		t.Error("the retransmission did not arrive; if the bug is fixed, update the known issues")
-	}
-	guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 107, flags: header.TCPFlagRst}.encode()})
-	if guest.deliverSegment(request) != nil {
-		t.Error("the retransmission arrived after the agent had read the abort")
 	}
 }

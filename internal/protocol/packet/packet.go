@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
 	"github.com/ovgate/ovgate/internal/protocol/checksum"
 )
@@ -151,27 +150,6 @@ func (packet *Packet) ClampMSS(mtu int) bool {
 		options = options[size:]
 	}
 	return false
-}
-
-// AvoidSequenceRange makes a TCP segment that begins between low and high begin at high, by removing its first bytes.
-// If none would remain, it becomes an empty segment at low. No byte is added or changed, and a wrong checksum stays wrong.
-func (packet *Packet) AvoidSequenceRange(low, high seqnum.Value) {
-	ip, tcp, payload := header.IPv4(packet.Data), packet.TCP, packet.TCP.Payload()
-	ipSum, tcpSum := checksum.Sum(ip[:ip.HeaderLength()], 0), checksum.Sum(tcp, uint16(len(tcp)))
-	sequence, removedSize := high, int(seqnum.Value(tcp.SequenceNumber()).Size(high))
-	if removedSize >= len(payload) {
-		sequence, removedSize = low, len(payload)
-		tcp.SetFlags(uint8(tcp.Flags() &^ header.TCPFlagFin))
-	}
-	copy(payload, payload[removedSize:])
-	ip, tcp = ip[:len(ip)-removedSize], tcp[:len(tcp)-removedSize]
-	packet.Data, packet.TCP = ip, tcp
-	ip.SetTotalLength(uint16(len(ip)))
-	ip.SetChecksum(0)
-	ip.SetChecksum(checksum.Combine(ipSum, ^checksum.Sum(ip[:ip.HeaderLength()], 0)))
-	tcp.SetSequenceNumber(uint32(sequence))
-	tcp.SetChecksum(0)
-	tcp.SetChecksum(checksum.Combine(tcpSum, ^checksum.Sum(tcp, uint16(len(tcp)))))
 }
 
 // EmptySegmentSize is the size of a TCP packet without options and payload.

@@ -8,7 +8,6 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
 func newTCPPacket(t testing.TB, flags header.TCPFlags, options []byte, payloadSize int) *Packet {
@@ -145,28 +144,4 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestAvoidSequenceRangeKeepsBytesAndChecksums(t *testing.T) {
-	for payloadSize := range 40 {
-		for offset := range seqnum.Value(16) {
-			for _, isCorrupted := range []bool{false, true} {
-				packet := newTCPPacket(t, header.TCPFlagAck|header.TCPFlagFin, []byte{1, 1, 1, 1}, payloadSize)
-				if isCorrupted {
-					packet.Data[len(packet.Data)-1] ^= 1
-				}
-				sequence := seqnum.Value(packet.TCP.SequenceNumber())
-				expectedSequence, expected := sequence-8, bytes.Clone(packet.TCP.Payload()[min(int(offset), payloadSize):])
-				if len(expected) > 0 {
-					expectedSequence = sequence + offset
-				}
-				packet.AvoidSequenceRange(sequence-8, sequence+offset)
-				var parsed Packet
-				if err := Parse(packet.Data, &parsed); err != nil || hasValidChecksums(packet.Data) == isCorrupted || !bytes.Equal(parsed.TCP.Payload(), expected) ||
-					parsed.TCP.SequenceNumber() != uint32(expectedSequence) || parsed.TCP.Flags().Contains(header.TCPFlagFin) != (len(expected) > 0) {
-					t.Fatalf("payloadSize %d, offset %d, isCorrupted %t: got %x with error %v, expected %x at %d", payloadSize, offset, isCorrupted, packet.Data, err, expected, expectedSequence)
-				}
-			}
-		}
-	}
 }

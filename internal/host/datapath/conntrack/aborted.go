@@ -31,8 +31,6 @@ type abortRecord struct {
 	// requiresMatch limits the record to segments with its numbers. One from a handoff or a file may be older
 	// than the key's present connection, and a RST that precedes the gateway's first segment may be a firewall's.
 	requiresMatch bool
-	// isAcknowledged is set once the guest has acknowledged more than the SYN.
-	isAcknowledged bool
 }
 
 func (table *Table) addAbort(key Key, record abortRecord) {
@@ -51,13 +49,9 @@ func (table *Table) addAbort(key Key, record abortRecord) {
 
 // appendAbort encodes record as an entry that an agent without flagAborted removes at its next Sweep.
 func appendAbort(buffer []byte, key Key, record abortRecord) []byte {
-	flags := flagAborted | flagDisowned | uint8(record.state)
-	if record.isAcknowledged {
-		flags |= flagAcknowledged
-	}
 	return appendRecord(buffer, key, entry{
 		incarnation: model.IncarnationID(record.initialSequence)<<32 | model.IncarnationID(record.gatewayAck),
-		flags:       flags,
+		flags:       flagAborted | flagDisowned | uint8(record.state),
 		idleCount:   idleSweepCount + maxProbeCount + record.remainingSweepCount,
 	})
 }
@@ -69,7 +63,6 @@ func decodeAbort(value entry) abortRecord {
 		gatewayAck:          seqnum.Value(value.incarnation),
 		remainingSweepCount: min(max(value.idleCount-idleSweepCount-maxProbeCount, 1), halfClosedSweepCount),
 		requiresMatch:       true,
-		isAcknowledged:      value.flags&flagAcknowledged != 0,
 	}
 }
 
@@ -97,8 +90,7 @@ func TrimEncoding(data []byte, maxSize int) []byte {
 }
 
 func (record abortRecord) isLaterStateOf(other abortRecord) bool {
-	return record.initialSequence == other.initialSequence &&
-		(other.state < record.state || other.state == stateOpen && record.isAcknowledged && !other.isAcknowledged)
+	return record.initialSequence == other.initialSequence && other.state < record.state
 }
 
 func (table *Table) addMissingAborts(saved *Table) {
@@ -110,7 +102,7 @@ func (table *Table) addMissingAborts(saved *Table) {
 }
 
 // TrackAbort takes a guest's segment before TrackOutbound, and records it if it is the RST of a socket that has
-// received data. If the gateway misses that RST, its retransmission can match a SYN cookie, and the
+// received data. If the gateway misses that RST, a later ACK can match a SYN cookie, and the
 // guest would read the data again on a new socket. It returns the encoding of a new record, or nil.
 func (table *Table) TrackAbort(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (encoded []byte) {
 	if !flags.Contains(header.TCPFlagRst | header.TCPFlagAck) {

@@ -55,8 +55,6 @@ const (
 	// flagAborted encodes an abortRecord. No entry has it.
 	flagAborted
 	flagsClosed = flagGatewayFin | flagGuestFin
-	// flagAcknowledged encodes isAcknowledged of an abortRecord.
-	flagAcknowledged = flagHandshake
 	// flagFullHistory encodes hasFullHistory of a connection that is not dead.
 	flagFullHistory = flagUnansweredACK
 )

@@ -5,9 +5,9 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
-// A connection's first segment matches a SYN cookie for two minutes. Once the guest has closed its
-// socket, a duplicate would open another one, which reads the request again. So each SYN begins a
-// record, whose gatewayAck is that of the first segment, or 0 before it.
+// The last ACK of a handshake matches a SYN cookie for two minutes. Once the guest has closed its socket,
+// a duplicate would open another one, which reads a duplicate of the request. So each SYN begins a
+// record, whose gatewayAck is that of the handshake's ACK, or 0 before it.
 
 // recordState is encoded in the bits of flagsClosed.
 type recordState uint8
@@ -25,17 +25,16 @@ const (
 // cookieSequenceRange covers the sequence numbers that Linux takes for the same cookie with another MSS.
 const cookieSequenceRange = 8
 
-// IsLateDuplicate reports whether a gateway's segment repeats the SYN of an established connection, or the
-// first segment of an ended one. isEmpty means that it occupies no sequence number.
-func (table *Table) IsLateDuplicate(key Key, flags header.TCPFlags, sequence, ack seqnum.Value, isEmpty bool) bool {
+// IsLateDuplicate reports whether a gateway's segment repeats the SYN of an established connection, or matches
+// the cookie of an ended one. A gateway's tickles never match.
+func (table *Table) IsLateDuplicate(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) bool {
 	switch record := table.aborted[key]; {
 	case record.gatewayAck == 0 || flags.Contains(header.TCPFlagRst):
 		return false
 	case flags.Contains(header.TCPFlagSyn):
 		return sequence == record.initialSequence
 	default:
-		// The tickles that follow a RST can have the same numbers.
-		hasEnded := record.state == stateClosed || record.state == stateReset && !isEmpty
+		hasEnded := record.state == stateClosed || record.state == stateReset
 		return hasEnded && ack == record.gatewayAck && sequence.InWindow(record.initialSequence+1, cookieSequenceRange)
 	}
 }
@@ -68,32 +67,6 @@ func (table *Table) TrackProgress(key Key, flags header.TCPFlags, sequence, ack 
 		return nil
 	}
 	return table.updateRecord(key, record)
-}
-
-// TrackAcknowledgment takes a guest's segment, and has the result of TrackProgress.
-func (table *Table) TrackAcknowledgment(key Key, flags header.TCPFlags, ack seqnum.Value) (encoded []byte) {
-	record := table.aborted[key]
-	isFirst := record.state == stateOpen && record.gatewayAck != 0 && !record.isAcknowledged
-	if !isFirst || !isFromSocket(flags) || !ack.InWindow(record.initialSequence+2, maxResetDistance) {
-		return nil
-	}
-	record.isAcknowledged = true
-	return table.updateRecord(key, record)
-}
-
-// GetCookieRange reports whether a gateway's segment must not begin between low and high. That applies to a
-// first segment that the guest has acknowledged: its socket may have ended with a RST that no agent has read.
-// A socket answers the changed segment with an ACK, and a listener with a RST.
-func (table *Table) GetCookieRange(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) (low, high seqnum.Value, isRepeated bool) {
-	record := table.aborted[key]
-	first := record.initialSequence + 1
-	isFirst := ack == record.gatewayAck && sequence.Size(first) < cookieSequenceRange
-	if record.state != stateOpen || !record.isAcknowledged || !isFirst || !isFromSocket(flags) {
-		return 0, 0, false
-	}
-	// The numbers recur after 4 GiB, with bytes that the guest has not acknowledged.
-	guestAck := table.entries[key].guestAck
-	return first - cookieSequenceRange, first + cookieSequenceRange, guestAck == 0 || first.LessThan(guestAck)
 }
 
 func (table *Table) updateRecord(key Key, record abortRecord) (encoded []byte) {

@@ -1,0 +1,50 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// A guest drops the last ACK of a handshake if its accept queue is full. With a SYN cookie it then has no
+// state, and would reset the first payload, which must not match the cookie (cookie_match.go). So no payload is
+// sent until the guest has answered a probe (journal/syn-cookies.md).
+
+// maxHandshakeCount bounds the handshakes with a guest that resets each probe. Their delays add up to at least 15 s.
+const maxHandshakeCount = 64
+
+// sendConfirmationProbe follows each copy of the handshake's ACK. Its byte from before the stream exempts the
+// answer from tcp_invalid_ratelimit. A socket answers with an ACK, and so does a request socket, as
+// with TCP_DEFER_ACCEPT. A listener without either answers with a RST.
+func (c *Conn) sendConfirmationProbe(now time.Duration) {
+	if c.send.awaitsProbeAnswer {
+		c.emitProbe(1, 1, now)
+	}
+}
+
+// handleProbeAnswer lets the stream begin. Its segments replace the short repeats of the handshake's ACK.
+func (c *Conn) handleProbeAnswer() {
+	if s := &c.send; s.awaitsProbeAnswer {
+		s.awaitsProbeAnswer, s.isProbeDue = false, false
+		s.timerAt, s.backoff = 0, 0
+		c.receive.repeatsLeft, c.receive.timerAt, c.otherSynAcks = 0, 0, nil
+	}
+}
+
+// isProbeRefusal reports whether in, a RST in sequence, comes from a listener. A socket's abort has the ACK flag.
+func (c *Conn) isProbeRefusal(in *incoming) bool {
+	return c.send.awaitsProbeAnswer && !in.flags.Contains(header.TCPFlagAck) && c.handshakeCount < maxHandshakeCount
+}
+
+// repeatHandshake follows a refused probe. The guest has no byte of the stream, and the owner none of the guest's.
+// The delay separates the connections that have overflowed an accept queue together.
+func (c *Conn) repeatHandshake(now time.Duration) {
+	previous := c.send
+	c.send = newSender(previous.next-1-handshakeDistance, c.getMTU())
+	c.send.queue, c.send.isFinQueued, c.send.retransmissionCount = previous.queue, previous.isFinQueued, previous.retransmissionCount
+	delay := min(minProbeTimeout<<min(c.handshakeCount-1, 7), MaxRetransmissionTimeout)
+	c.send.timer, c.send.timerAt = timerHandshake, now+c.spreadInterval(delay)
+	c.timestamps = timestamps{offset: c.timestamps.offset}
+	c.state, c.isGuestEstablished, c.receive.timerAt = stateSynSent, false, 0
+	c.restart, c.otherSynAcks = nil, nil
+}
