@@ -31,6 +31,7 @@ linters:
             - "**/internal/util/timerwheel/*.go"
             - "**/internal/control/directory/*.go"
             - "**/internal/gateway/locator/*.go"
+            - "**/internal/gateway/overflow/*.go"
             - "**/internal/gateway/path/*.go"
             - "**/internal/host/datapath/conntrack/*.go"
             - "**/internal/host/placement/*.go"

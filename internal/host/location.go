@@ -93,6 +93,10 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 		case *ovgatev1.MeshMessage_AddressReply:
 			agent.handleAddressReply(body.AddressReply)
 			return
+		case *ovgatev1.MeshMessage_RateLimit:
+			if agent.plane.ApplyRateLimit(sender, body.RateLimit) == nil {
+				return
+			}
 		case *ovgatev1.MeshMessage_LocationProbe:
 			if id, err := model.DecodeVMID(body.LocationProbe.VmId); err == nil {
 				agent.answerProbe(sender, id)

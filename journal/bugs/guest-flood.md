@@ -21,3 +21,5 @@
 Only the gateway knows that its socket overflows, and whose datagrams fill it. A fix needs a message with which it limits one VM's datagrams at the agent.
 
 **Tests.** `TestOnlyOpenConnectionsMaySendWithoutLimit`, `TestResetsOfUnknownConnectionsAllPass` and `TestAnsweredSegmentsOfUnknownConnectionsAllPass`.
+
+**Since then,** gateways [send that message](../guest-rate-limits.md).

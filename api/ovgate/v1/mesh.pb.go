@@ -163,6 +163,7 @@ type MeshMessage struct {
 	//	*MeshMessage_HeardGateway
 	//	*MeshMessage_InventoryQuery
 	//	*MeshMessage_InventoryReply
+	//	*MeshMessage_RateLimit
 	//	*MeshMessage_IncomingDomain
 	//	*MeshMessage_DomainConnections
 	//	*MeshMessage_GrantRequest
@@ -416,6 +417,15 @@ func (x *MeshMessage) GetInventoryReply() *InventoryReply {
 	return nil
 }
 
+func (x *MeshMessage) GetRateLimit() *RateLimit {
+	if x != nil {
+		if x, ok := x.Body.(*MeshMessage_RateLimit); ok {
+			return x.RateLimit
+		}
+	}
+	return nil
+}
+
 func (x *MeshMessage) GetIncomingDomain() *IncomingDomain {
 	if x != nil {
 		if x, ok := x.Body.(*MeshMessage_IncomingDomain); ok {
@@ -627,6 +637,10 @@ type MeshMessage_InventoryReply struct {
 	InventoryReply *InventoryReply `protobuf:"bytes,41,opt,name=inventory_reply,json=inventoryReply,proto3,oneof"`
 }
 
+type MeshMessage_RateLimit struct {
+	RateLimit *RateLimit `protobuf:"bytes,45,opt,name=rate_limit,json=rateLimit,proto3,oneof"`
+}
+
 type MeshMessage_IncomingDomain struct {
 	IncomingDomain *IncomingDomain `protobuf:"bytes,60,opt,name=incoming_domain,json=incomingDomain,proto3,oneof"`
 }
@@ -725,6 +739,8 @@ func (*MeshMessage_HeardGateway) isMeshMessage_Body() {}
 func (*MeshMessage_InventoryQuery) isMeshMessage_Body() {}
 
 func (*MeshMessage_InventoryReply) isMeshMessage_Body() {}
+
+func (*MeshMessage_RateLimit) isMeshMessage_Body() {}
 
 func (*MeshMessage_IncomingDomain) isMeshMessage_Body() {}
 
@@ -1319,6 +1335,69 @@ func (x *UnknownVM) GetVmId() []byte {
 	return nil
 }
 
+// RateLimit goes from a gateway whose socket has overflowed to the host of one of its heaviest VMs. The host
+// applies it for one second. The gateway repeats it several times a second for as long as the limit lasts.
+type RateLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  []byte                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The limit applies to the datagrams for this entry of the sender's Registration.data_ports.
+	DataPortIndex      uint32 `protobuf:"varint,2,opt,name=data_port_index,json=dataPortIndex,proto3" json:"data_port_index,omitempty"`
+	DatagramsPerSecond uint32 `protobuf:"varint,3,opt,name=datagrams_per_second,json=datagramsPerSecond,proto3" json:"datagrams_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RateLimit) Reset() {
+	*x = RateLimit{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateLimit) ProtoMessage() {}
+
+func (x *RateLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
+func (*RateLimit) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RateLimit) GetVmId() []byte {
+	if x != nil {
+		return x.VmId
+	}
+	return nil
+}
+
+func (x *RateLimit) GetDataPortIndex() uint32 {
+	if x != nil {
+		return x.DataPortIndex
+	}
+	return 0
+}
+
+func (x *RateLimit) GetDatagramsPerSecond() uint32 {
+	if x != nil {
+		return x.DatagramsPerSecond
+	}
+	return 0
+}
+
 // InventoryQuery goes from a control node to a host, with some of the locations that the directory has there.
 type InventoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,7 +1412,7 @@ type InventoryQuery struct {
 
 func (x *InventoryQuery) Reset() {
 	*x = InventoryQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1424,7 @@ func (x *InventoryQuery) String() string {
 func (*InventoryQuery) ProtoMessage() {}
 
 func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1437,7 @@ func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
 func (*InventoryQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InventoryQuery) GetRound() uint64 {
@@ -1398,7 +1477,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1489,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1502,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InventoryReply) GetRound() uint64 {
@@ -1465,7 +1544,7 @@ type IncomingDomain struct {
 
 func (x *IncomingDomain) Reset() {
 	*x = IncomingDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1556,7 @@ func (x *IncomingDomain) String() string {
 func (*IncomingDomain) ProtoMessage() {}
 
 func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1569,7 @@ func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
 func (*IncomingDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IncomingDomain) GetGrant() *Signed {
@@ -1512,7 +1591,7 @@ type AbandonedDomain struct {
 
 func (x *AbandonedDomain) Reset() {
 	*x = AbandonedDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1603,7 @@ func (x *AbandonedDomain) String() string {
 func (*AbandonedDomain) ProtoMessage() {}
 
 func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1616,7 @@ func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
 func (*AbandonedDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbandonedDomain) GetUuid() string {
@@ -1569,7 +1648,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1660,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1673,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -1638,7 +1717,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1729,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1742,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -1691,7 +1770,7 @@ type FallbackAck struct {
 
 func (x *FallbackAck) Reset() {
 	*x = FallbackAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1782,7 @@ func (x *FallbackAck) String() string {
 func (*FallbackAck) ProtoMessage() {}
 
 func (x *FallbackAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1795,7 @@ func (x *FallbackAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
 func (*FallbackAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FallbackAck) GetVmId() []byte {
@@ -1747,7 +1826,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1838,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1851,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -1808,7 +1887,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1899,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1912,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -1866,7 +1945,7 @@ type SessionClaim struct {
 
 func (x *SessionClaim) Reset() {
 	*x = SessionClaim{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1957,7 @@ func (x *SessionClaim) String() string {
 func (*SessionClaim) ProtoMessage() {}
 
 func (x *SessionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1970,7 @@ func (x *SessionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
 func (*SessionClaim) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SessionClaim) GetConnection() uint64 {
@@ -1936,7 +2015,7 @@ type SessionClaims struct {
 
 func (x *SessionClaims) Reset() {
 	*x = SessionClaims{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2027,7 @@ func (x *SessionClaims) String() string {
 func (*SessionClaims) ProtoMessage() {}
 
 func (x *SessionClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2040,7 @@ func (x *SessionClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
 func (*SessionClaims) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SessionClaims) GetVmId() []byte {
@@ -1998,7 +2077,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2089,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2102,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2066,7 +2145,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2157,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2170,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2130,7 +2209,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2221,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2234,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2199,7 +2278,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2290,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2303,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2253,7 +2332,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2344,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2357,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2308,7 +2387,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2399,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2412,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -2370,7 +2449,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2461,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2474,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -2429,7 +2508,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2520,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2533,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -2474,7 +2553,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2565,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2578,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -2526,7 +2605,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2617,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2630,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -2586,7 +2665,7 @@ var File_ovgate_v1_mesh_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xef\x11\n" +
+	"\x14ovgate/v1/mesh.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\"\xa6\x12\n" +
 	"\vMeshMessage\x124\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x14.ovgate.v1.HeartbeatH\x00R\theartbeat\x12D\n" +
 	"\x0flocation_update\x18\x02 \x01(\v2\x19.ovgate.v1.LocationUpdateH\x00R\x0elocationUpdate\x12;\n" +
@@ -2611,7 +2690,9 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rgateway_query\x18\x1e \x01(\v2\x17.ovgate.v1.GatewayQueryH\x00R\fgatewayQuery\x128\n" +
 	"\rheard_gateway\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\fheardGateway\x12D\n" +
 	"\x0finventory_query\x18( \x01(\v2\x19.ovgate.v1.InventoryQueryH\x00R\x0einventoryQuery\x12D\n" +
-	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReply\x12D\n" +
+	"\x0finventory_reply\x18) \x01(\v2\x19.ovgate.v1.InventoryReplyH\x00R\x0einventoryReply\x125\n" +
+	"\n" +
+	"rate_limit\x18- \x01(\v2\x14.ovgate.v1.RateLimitH\x00R\trateLimit\x12D\n" +
 	"\x0fincoming_domain\x18< \x01(\v2\x19.ovgate.v1.IncomingDomainH\x00R\x0eincomingDomain\x12M\n" +
 	"\x12domain_connections\x18= \x01(\v2\x1c.ovgate.v1.DomainConnectionsH\x00R\x11domainConnections\x12>\n" +
 	"\rgrant_request\x18> \x01(\v2\x17.ovgate.v1.GrantRequestH\x00R\fgrantRequest\x12<\n" +
@@ -2658,7 +2739,11 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"o\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\"z\n" +
+	"\tRateLimit\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12&\n" +
+	"\x0fdata_port_index\x18\x02 \x01(\rR\rdataPortIndex\x120\n" +
+	"\x14datagrams_per_second\x18\x03 \x01(\rR\x12datagramsPerSecond\"o\n" +
 	"\x0eInventoryQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x121\n" +
 	"\tlocations\x18\x02 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\x12\x14\n" +
@@ -2769,7 +2854,7 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
@@ -2785,31 +2870,32 @@ var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(*LocationAck)(nil),         // 11: ovgate.v1.LocationAck
 	(*LocationProbe)(nil),       // 12: ovgate.v1.LocationProbe
 	(*UnknownVM)(nil),           // 13: ovgate.v1.UnknownVM
-	(*InventoryQuery)(nil),      // 14: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 15: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 16: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 17: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 18: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 19: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 20: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 21: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 22: ovgate.v1.GuestReply
-	(*SessionClaim)(nil),        // 23: ovgate.v1.SessionClaim
-	(*SessionClaims)(nil),       // 24: ovgate.v1.SessionClaims
-	(*ClaimResult)(nil),         // 25: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 26: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 27: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 28: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 29: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 30: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 31: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 32: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 33: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 34: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 35: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 36: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 37: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 38: ovgate.v1.Location
+	(*RateLimit)(nil),           // 14: ovgate.v1.RateLimit
+	(*InventoryQuery)(nil),      // 15: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 16: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 17: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 18: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 19: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 20: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 21: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 22: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 23: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 24: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 25: ovgate.v1.SessionClaims
+	(*ClaimResult)(nil),         // 26: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 27: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 28: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 29: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 30: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 31: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 32: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 33: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 34: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 35: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 36: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 37: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 38: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 39: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
@@ -2817,53 +2903,54 @@ var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	11, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
 	12, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
 	13, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	29, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	30, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	32, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	35, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	33, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	34, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	30, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	31, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	33, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	36, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	34, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	35, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
 	5,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
 	6,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	36, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	37, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	31, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	37, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	38, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	32, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
 	7,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
 	8,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
 	9,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	35, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	14, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	15, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	16, // 22: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	18, // 23: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	19, // 24: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	35, // 25: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	17, // 26: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	21, // 27: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	22, // 28: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	35, // 29: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	20, // 30: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	24, // 31: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	26, // 32: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	27, // 33: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	28, // 34: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	35, // 35: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	35, // 36: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	38, // 37: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 38: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	38, // 39: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	38, // 40: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	35, // 41: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	23, // 42: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	23, // 43: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 44: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	25, // 45: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	27, // 46: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	15, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	16, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	14, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	17, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	19, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	20, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	36, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	18, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	22, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	23, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	36, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	21, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	25, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	27, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	28, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	29, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	36, // 36: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	36, // 37: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	39, // 38: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 39: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	39, // 40: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	39, // 41: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	36, // 42: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	24, // 43: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	24, // 44: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 45: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	26, // 46: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	28, // 47: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -2896,6 +2983,7 @@ func file_ovgate_v1_mesh_proto_init() {
 		(*MeshMessage_HeardGateway)(nil),
 		(*MeshMessage_InventoryQuery)(nil),
 		(*MeshMessage_InventoryReply)(nil),
+		(*MeshMessage_RateLimit)(nil),
 		(*MeshMessage_IncomingDomain)(nil),
 		(*MeshMessage_DomainConnections)(nil),
 		(*MeshMessage_GrantRequest)(nil),
@@ -2916,7 +3004,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

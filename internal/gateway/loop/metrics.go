@@ -10,6 +10,7 @@ type Metrics struct {
 	bytesToGuests, bytesToClients      prometheus.Counter
 	packetsToGuests, packetsFromGuests prometheus.Counter
 	retransmissionTimeouts, pathProbes prometheus.Counter
+	rateLimits                         prometheus.Counter
 	drops                              *prometheus.CounterVec
 	stall                              prometheus.Histogram
 }
@@ -29,6 +30,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Help: "Expiries of the retransmission timer toward guests.",
 		}),
 		pathProbes: factory.NewCounter(prometheus.CounterOpts{Name: "ovgate_gateway_path_probes_total", Help: "Requests for a host agent's receipt."}),
+		rateLimits: factory.NewCounter(prometheus.CounterOpts{Name: "ovgate_gateway_rate_limits_total", Help: "Messages that limit a VM after an overflow of a tunnel socket."}),
 		drops:      factory.NewCounterVec(prometheus.CounterOpts{Name: "ovgate_gateway_dropped_packets_total", Help: "Dropped tunnel datagrams."}, []string{"reason"}),
 		stall: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "ovgate_gateway_stall_seconds",

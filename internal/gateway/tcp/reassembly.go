@@ -31,10 +31,10 @@ func (r *reassembly) findFragment(sequence seqnum.Value) int {
 	return index
 }
 
-// storeFragment merges data, which lies beyond next and inside the window, into the fragments.
-func (r *receiver) storeFragment(start seqnum.Value, data []byte) {
+// storeFragment merges data, which lies beyond next and inside the window, into the fragments. It reports whether they have grown.
+func (r *receiver) storeFragment(start seqnum.Value, data []byte) bool {
 	if len(data) == 0 {
-		return
+		return false
 	}
 	if r.reassembly == nil {
 		r.reassembly = &reassembly{base: r.next}
@@ -52,11 +52,13 @@ func (r *receiver) storeFragment(start seqnum.Value, data []byte) {
 		}
 	}
 	if endIndex == index && len(stored.fragments) == maxFragmentCount {
-		return
+		return false
 	}
+	hasGrown := endIndex == index || merged != stored.fragments[index]
 	stored.fragments = slices.Replace(stored.fragments, index, endIndex, merged)
 	stored.latest = start
 	stored.buffer.CopyFrom(data, int(stored.base.Size(start)))
+	return hasGrown
 }
 
 // deliverFragments delivers the stored data before which no gap remains.

@@ -67,3 +67,12 @@ func TestShrunkWindowRefusesData(t *testing.T) {
 		t.Errorf("%d bytes were delivered, expected %d", len(s.received), InitialWindow)
 	}
 }
+
+func TestRepeatedSegmentsBeyondAGapShareOneAck(t *testing.T) {
+	s := connect(t, sackOption...)
+	for range 100 {
+		s.inject(ack, 10, 0, []byte("ab"), nil)
+		s.inject(ack, 12, 0, []byte("cd"), nil)
+	}
+	s.expect("A 0+0 ack 0 [10 12], A 0+0 ack 0 [10 14], A 0+0 ack 0 [10 14]")
+}

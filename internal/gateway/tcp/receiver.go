@@ -201,10 +201,11 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 	r.lastData = now
 	if start != r.next {
-		r.storeFragment(start, data)
 		r.isSACKDue = true
-		if !c.isPaused {
-			c.flushAck(now) // Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2).
+		// Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2). Repeated segments share
+		// the ACK of the next Flush, because no window bounds their number, and their ACKs would flood the host.
+		if r.storeFragment(start, data) && !c.isPaused {
+			c.flushAck(now)
 		}
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -112,6 +113,17 @@ func (socket *Socket) Endpoint() netip.AddrPort { return socket.endpoint }
 
 // Descriptor returns the file descriptor, for registration with epoll.
 func (socket *Socket) Descriptor() int { return socket.descriptor }
+
+// GetDropCount returns the kernel's count of the messages that the socket has dropped. It wraps around.
+// The caller must not close the socket concurrently.
+func (socket *Socket) GetDropCount() uint32 {
+	var memory [unix.SK_MEMINFO_DROPS + 1]uint32
+	length := uint32(unsafe.Sizeof(memory))
+	// The call cannot fail on an open socket.
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(socket.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&length)), 0)
+	return memory[unix.SK_MEMINFO_DROPS]
+}
 
 // Close closes the socket and ends Receiver.Run.
 func (socket *Socket) Close() error {
