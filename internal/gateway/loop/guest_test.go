@@ -38,13 +38,15 @@ func (loop fuzzLoop) answerPackets() {
 
 // receiveSegment returns the datagram that answers segment, or nil.
 func (peer *fuzzPeer) receiveSegment(segment header.TCP) []byte {
+	// A segment may begin with old bytes, and a probe has no others.
+	oldSize := int(int32(peer.firstSequence + uint32(len(peer.written)) - segment.SequenceNumber()))
 	switch {
 	case segment.Flags() == header.TCPFlagSyn:
 		peer.written = nil
 		peer.firstSequence = segment.SequenceNumber() + 1
 		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagSyn|header.TCPFlagAck, 0, peer.firstSequence)
-	case len(segment.Payload()) > 0 && segment.SequenceNumber() == peer.firstSequence+uint32(len(peer.written)):
-		peer.written = append(peer.written, segment.Payload()...)
+	case len(segment.Payload()) > 0 && oldSize >= 0:
+		peer.written = append(peer.written, segment.Payload()[min(oldSize, len(segment.Payload())):]...)
 		return encodeGuestDatagram(segment.SourcePort(), header.TCPFlagAck, 1, peer.firstSequence+uint32(len(peer.written)))
 	}
 	return nil

@@ -149,3 +149,16 @@ func TestLastMessagePrecedesAnAbortWithoutTheAnswer(t *testing.T) {
 	s.Abort(s.now)
 	s.expect("A -8+11 ack 0, RA 3+0 ack 0")
 }
+
+// The owner asks where the VM is at a timeout, and counts a backlog on a silent path toward the host timeout.
+func TestUnansweredProbeTimesOutLikeData(t *testing.T) {
+	s := runHandshake(t)
+	s.Write([]byte("x"))
+	s.expect("")
+	s.now += minRetransmissionTimeout
+	s.RunTimers(s.now)
+	if !s.FlushWithin(Allowance{}, s.now).HasBacklog {
+		t.Error("the probe is no backlog")
+	}
+	s.expect("timeout, " + ackAndProbe)
+}

@@ -120,7 +120,7 @@ func (s *sender) handleTimer(now time.Duration) (isTimeout bool) {
 	case timerTailProbe:
 		s.isProbeDue, s.probeCount = true, s.probeCount+1
 	case timerPersist:
-		isTimeout = s.probeCount > 0
+		isTimeout = s.probeCount > 0 || s.awaitsProbeAnswer
 		s.isProbeDue, s.probeCount, s.backoff = true, 1, min(s.backoff+1, maxBackoff)
 	case timerRetransmission:
 		// RFC 5681, section 3.1. Only the first timeout of a series lowers the threshold.
