@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"cmp"
+	"errors"
 	"log/slog"
 	"os"
 	"sync"
@@ -21,14 +23,24 @@ func (config *Config) ConfigureLogging() error {
 }
 
 // StartLogSpool makes the queued log records outlast the process, and logs those of the node's earlier processes.
+// The spool is in the runtime directory that systemd names, which is on tmpfs, or else beside the credentials.
 func (config *Config) StartLogSpool() {
-	if config.Credentials != "" {
-		getLogQueue().StartSpool(config.Credentials)
+	if config.Credentials == "" {
+		return // The daemon reports that.
+	}
+	queue, directory := getLogQueue(), cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), config.Credentials)
+	if err := queue.StartSpool(directory); err != nil {
+		slog.Warn("queued audit records will not outlast the process", "error", err)
+	} else if err := errors.Join(queue.RecoverSpools(config.Credentials), queue.RecoverSpools(directory)); err != nil {
+		slog.Warn("log records of an earlier process not recovered", "error", err)
 	}
 }
 
-// FlushLog writes the queued log records, unless stderr is blocked.
-func FlushLog() { getLogQueue().Flush() }
+// FlushLog writes the queued log records, unless stderr is blocked. It precedes the exit of the process.
+func FlushLog() {
+	getLogQueue().Flush()
+	getLogQueue().RemoveEmptySpool()
+}
 
 // GetLogQueue returns the queue of stderr.
 func GetLogQueue() *logqueue.Writer { return getLogQueue() }

@@ -14,27 +14,30 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// waitForRecord waits until the files that match pattern have the record of an accepted session.
-func waitForRecord(t *testing.T, pattern string) {
+// waitForRecord waits until the file at path has the record of an accepted session.
+func waitForRecord(t *testing.T, path string) {
 	t.Helper()
 	harness.WaitUntil(t, ioTimeout, func() error {
-		paths, err := filepath.Glob(pattern)
-		for _, path := range paths {
-			if content, _ := os.ReadFile(path); strings.Contains(string(content), "result=accepted") {
-				return nil
-			}
+		if content, err := os.ReadFile(path); !strings.Contains(string(content), "result=accepted") {
+			return errors.Join(err, fmt.Errorf("%s has no record of an accepted session", path))
 		}
-		return errors.Join(err, fmt.Errorf("%s has no record of an accepted session", pattern))
+		return nil
 	})
 }
 
 func TestAuditRecordsBehindABlockedLogOutlastAKill(t *testing.T) {
+	t.Parallel()
+	t.Run("with a runtime directory", func(t *testing.T) { testKillBehindBlockedLog(t, t.TempDir()) })
+	t.Run("without one", func(t *testing.T) { testKillBehindBlockedLog(t, "") })
+}
+
+func testKillBehindBlockedLog(t *testing.T, runtimeDirectory string) {
 	cluster := startCluster(t)
 	cluster.RunSim("node", "kill", "gateways")
 	flags := cluster.ListNodeFlags("gateway-0")
 	startGateway := func(log *os.File) *exec.Cmd {
 		command := cluster.NewCommand(harness.GetBinary(t, "ovgated"), append([]string{"gateway"}, flags...)...)
-		command.Stderr = log
+		command.Stderr, command.Env = log, append(command.Env, "RUNTIME_DIRECTORY="+runtimeDirectory)
 		check(t, errors.Join(command.Start(), log.Close()))
 		t.Cleanup(func() { _ = command.Wait() })
 		return command
@@ -47,8 +50,6 @@ func TestAuditRecordsBehindABlockedLogOutlastAKill(t *testing.T) {
 	check(t, errors.Join(sizeErr, err))
 	killed := startGateway(writer)
 	harness.RequireEcho(t, dialLocal(t, cluster.StartForward("web", 7)))
-	_, credentials, _ := strings.Cut(strings.Join(flags, " "), "--credentials")
-	waitForRecord(t, filepath.Join(strings.Fields(credentials[1:])[0], "pending-log-*"))
 	check(t, killed.Process.Kill())
 	_ = killed.Wait() // It reports the signal.
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))

@@ -92,6 +92,9 @@ func startUnit(unit string) error {
 	commandLine := os.Expand(settings["ExecStart"], func(name string) string { return parseUnit(string(environment))[name] })
 	command := exec.Command("setpriv", slices.Concat(options, strings.Fields(commandLine))...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = "/", []string{"NOTIFY_SOCKET=@notify"}, log, log
+	if name := settings["RuntimeDirectory"]; name != "" {
+		command.Env = append(command.Env, "RUNTIME_DIRECTORY=/run/"+name)
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -2,11 +2,11 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,13 +31,8 @@ type Mutation func(*directory.Transaction) ([]Record, error)
 // Log is a control node's log of writes.
 type Log struct {
 	Logger *slog.Logger
-	// Directory holds the records that may be committed and have not reached the output.
-	Directory string
 	// Queue is the one to which Logger writes.
 	Queue *logqueue.Writer
-
-	// hasSaveFailed limits a read-only Directory to one warning.
-	hasSaveFailed atomic.Bool
 }
 
 // Write is writer.Write, and logs the records of mutate, each after prefix, unless it has certainly written nothing.
@@ -50,23 +45,22 @@ func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record,
 	// After outcomeTimeout, a run of mutate can outlast writer.Write.
 	var mutex sync.Mutex
 	var records []Record
-	path, isSaved, isDropped, hasReturned := log.newPendingPath(), false, false, false
+	release, hasReturned := func() {}, false
 	defer func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if hasReturned = true; isSaved && !isDropped {
-			log.removePending(path)
-		}
+		hasReturned = true
+		release()
 	}()
-	savePending := func() {
+	prepareCommit := func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if len(records) > 0 && !hasReturned {
-			isSaved = true
-			log.savePending(path, records)
+		if !hasReturned {
+			release()
+			release = log.holdRecords(ctx, records)
 		}
 	}
-	err := writer.WriteWithPreparation(writeCtx, savePending, func(transaction *directory.Transaction) error {
+	err := writer.WriteWithPreparation(writeCtx, prepareCommit, func(transaction *directory.Transaction) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		records = nil // An earlier run ended in a conflict.
@@ -91,14 +85,20 @@ func (log *Log) Write(ctx context.Context, writer *mirror.Writer, prefix Record,
 		if err != nil {
 			record = append(record, UnknownOutcome)
 		}
-		isDropped = log.queueRecord(ctx, record) || isDropped
+		log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
 	}
 	return err
 }
 
-// queueRecord logs record. isDropped is also set if Queue has dropped a concurrent record, which at worst repeats this one.
-func (log *Log) queueRecord(ctx context.Context, record Record) (isDropped bool) {
-	previousCount := log.Queue.GetDroppedCount()
-	log.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", record...)
-	return log.Queue.GetDroppedCount() != previousCount
+// holdRecords precedes a commit. If the process is killed before release, the next one logs records with UnknownOutcome.
+func (log *Log) holdRecords(ctx context.Context, records []Record) (release func()) {
+	if len(records) == 0 || !log.Logger.Enabled(ctx, slog.LevelInfo) {
+		return func() {}
+	}
+	var lines bytes.Buffer
+	logger := slog.New(slog.NewTextHandler(&lines, nil))
+	for _, record := range records {
+		logger.LogAttrs(ctx, slog.LevelInfo, "audit", slices.Concat(record, Record{UnknownOutcome, slog.Time("attempted_at", time.Now())})...)
+	}
+	return log.Queue.HoldRecord(lines.Bytes())
 }

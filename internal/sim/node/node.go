@@ -144,6 +144,7 @@ func (p *process) runControl(ctx context.Context) error {
 	if err := p.configureDaemon(&config.Config, config.AddFlags); err != nil {
 		return err
 	}
+	config.StartLogSpool()
 	return control.Run(ctx, config, control.Options{TunnelInterceptor: p.getInterceptor(), DialContext: p.dialFromNode})
 }
 

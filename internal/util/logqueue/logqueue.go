@@ -7,11 +7,8 @@ import (
 	"os"
 	"os/signal"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 const (
@@ -25,27 +22,23 @@ const (
 // queue's size, or that the output refuses, is counted as lost. It is safe for concurrent use.
 type Writer struct {
 	output io.Writer
-	// started reports a record in an empty queue.
-	started wait.Signal
-	// spoolRequests carries a channel that the spool closes after its next update.
-	spoolRequests chan chan struct{}
-	hasSpool      atomic.Bool
 
 	mutex      sync.Mutex
-	records    [][]byte
+	records    []queuedRecord
 	queuedSize int
 	// drained is nil unless a goroutine writes the records, which closes it when none is left.
 	drained chan struct{}
 	// droppedCount is the part of lostCount that exceeded the queue's size. No record has stated unreportedCount of those yet.
 	handledCount, lostCount, droppedCount, unreportedCount uint64
-	// callbacks are due when the queue has handled the first addedCount records.
-	addedCount uint64
-	callbacks  []callback
+	// spool has a copy of each queued or held record that fits. It is nil before StartSpool.
+	spool *spool
+	// spoolLock is the spool's file, which stays locked until the process ends.
+	spoolLock *os.File
 }
 
-type callback struct {
-	dueCount uint64
-	run      func()
+type queuedRecord struct {
+	text        []byte
+	spoolOffset int
 }
 
 // New returns a Writer for output. From then on, a write to a closed stdout or stderr fails
@@ -53,10 +46,10 @@ type callback struct {
 func New(output io.Writer) *Writer {
 	// Child processes would inherit an ignored signal.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	return &Writer{output: output, started: wait.NewSignal(), spoolRequests: make(chan chan struct{}, 1)}
+	return &Writer{output: output}
 }
 
-// Write queues a copy of one record. It does not fail.
+// Write queues a copy of one record, which is in the spool when Write returns. It does not fail.
 func (writer *Writer) Write(record []byte) (int, error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
@@ -72,15 +65,36 @@ func (writer *Writer) Write(record []byte) (int, error) {
 		writer.unreportedCount = 0
 	}
 	queued = append(queued, record...)
-	writer.records = append(writer.records, queued)
-	writer.queuedSize += len(queued)
-	writer.addedCount++
+	writer.queueRecord(queued, writer.spool.addRecord(queued))
+	return len(record), nil
+}
+
+// HoldRecord retains record, and puts it in the spool alone, so that the next process logs it if this one ends before
+// release. The caller writes the record's replacement, if any, and then calls release once. If the
+// queue has dropped a record in between, which may be the replacement, release queues the held one.
+func (writer *Writer) HoldRecord(record []byte) (release func()) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	offset, droppedCount := writer.spool.addRecord(record), writer.droppedCount
+	return func() {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		if offset != notSpooled && writer.droppedCount != droppedCount {
+			writer.queueRecord(record, offset)
+		} else {
+			writer.spool.removeRecord(offset)
+		}
+	}
+}
+
+// queueRecord retains text. The caller holds the mutex.
+func (writer *Writer) queueRecord(text []byte, spoolOffset int) {
+	writer.records = append(writer.records, queuedRecord{text, spoolOffset})
+	writer.queuedSize += len(text)
 	if writer.drained == nil {
 		writer.drained = make(chan struct{})
 		go writer.writeRecords()
-		writer.started.Notify()
 	}
-	return len(record), nil
 }
 
 // writeRecords makes one write for each record, so that processes that share a pipe do not mix their lines.
@@ -90,48 +104,23 @@ func (writer *Writer) writeRecords() {
 	for len(writer.records) > 0 {
 		record := writer.records[0]
 		writer.mutex.Unlock()
-		_, err := writer.output.Write(record)
+		_, err := writer.output.Write(record.text)
 		writer.mutex.Lock()
-		writer.records[0] = nil
+		writer.spool.removeRecord(record.spoolOffset)
+		writer.records[0] = queuedRecord{}
 		writer.records = writer.records[1:]
-		writer.queuedSize -= len(record)
+		writer.queuedSize -= len(record.text)
 		writer.handledCount++
 		if err != nil {
 			writer.lostCount++
 		}
-		writer.runCallbacks(writer.handledCount)
 	}
 	close(writer.drained)
 	writer.drained = nil
 }
 
-// runCallbacks runs those that wait for at most the first recordCount records. The caller holds the mutex, which is released during each call.
-func (writer *Writer) runCallbacks(recordCount uint64) {
-	for len(writer.callbacks) > 0 && writer.callbacks[0].dueCount <= recordCount {
-		run := writer.callbacks[0].run
-		writer.callbacks = writer.callbacks[1:]
-		writer.mutex.Unlock()
-		run()
-		writer.mutex.Lock()
-	}
-}
-
-// RunAfterOutput calls run when the records so far have left the queue or are in the spool. Flush waits for that too.
-func (writer *Writer) RunAfterOutput(run func()) {
-	writer.mutex.Lock()
-	isQueued := writer.handledCount < writer.addedCount
-	if isQueued {
-		writer.callbacks = append(writer.callbacks, callback{writer.addedCount, run})
-	}
-	writer.mutex.Unlock()
-	if !isQueued {
-		run()
-	}
-}
-
 // Flush waits until the queue is empty, or the output has accepted nothing for flushTimeout.
 func (writer *Writer) Flush() {
-	defer writer.flushSpool()
 	for drained, count := writer.getProgress(); drained != nil; {
 		select {
 		case <-drained:
@@ -145,19 +134,12 @@ func (writer *Writer) Flush() {
 	}
 }
 
-// flushSpool waits up to flushTimeout until the spool has exactly the queued records.
-func (writer *Writer) flushSpool() {
-	if !writer.hasSpool.Load() {
-		return
-	}
-	updated := make(chan struct{})
-	select {
-	case writer.spoolRequests <- updated:
-	default:
-	}
-	select {
-	case <-updated:
-	case <-time.After(flushTimeout):
+// RemoveEmptySpool removes the spool's file unless it has a record for the next process. Later records are not kept.
+func (writer *Writer) RemoveEmptySpool() {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.spool != nil && writer.spool.header.Load() == 0 {
+		_ = os.Remove(writer.spoolLock.Name()) // The next process removes it otherwise.
 	}
 }
 
@@ -172,11 +154,4 @@ func (writer *Writer) GetLostCount() uint64 {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	return writer.lostCount
-}
-
-// GetDroppedCount returns the number of records that exceeded the queue's size. RunAfterOutput does not wait for those.
-func (writer *Writer) GetDroppedCount() uint64 {
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	return writer.droppedCount
 }

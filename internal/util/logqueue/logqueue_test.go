@@ -9,9 +9,9 @@ import (
 )
 
 func waitForOutput(writer *Writer) {
-	written := make(chan struct{})
-	writer.RunAfterOutput(func() { close(written) })
-	<-written
+	if drained, _ := writer.getProgress(); drained != nil {
+		<-drained
+	}
 }
 
 func TestBlockedOutputLosesOnlyTheExcess(t *testing.T) {

@@ -3,153 +3,89 @@ package logqueue
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	spoolPrefix = "pending-log-"
-	// spoolInterval is the time for which a record waits before the queue is saved, and the time between two updates.
-	spoolInterval = 100 * time.Millisecond
-	// A spool file starts with the offset of its first record that is still queued. The records follow.
-	spoolHeaderSize = 8
-	// spoolBatchSize records share one write.
-	spoolBatchSize = 256
+	spoolPrefix = "log-spool-"
+	// A file of 19bcf43 has the offset of its first pending line in 8 bytes, and then the lines.
+	lineFilePrefix = "pending-log-"
 )
 
-// spool is the copy of a Writer's queue on a disk. Its process locks the file.
-type spool struct {
-	writer    *Writer
-	directory string
-	// file is nil while the output keeps up.
-	file        *os.File
-	start, size int
-	// addedCount is that of the Writer at the last update.
-	addedCount uint64
+// StartSpool keeps each later record in a memory-mapped file in directory until the output has it.
+// Write can wait for a disk unless directory is on tmpfs. StartSpool is called at most once.
+func (writer *Writer) StartSpool(directory string) error {
+	file, err := os.CreateTemp(directory, spoolPrefix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The lock has its own open file description, because the kernel may release a mapping only after the process has ended.
+	lock, err := os.Open(file.Name())
+	if err == nil {
+		// Without the allocation, a full file system would cause SIGBUS.
+		err = errors.Join(unix.Flock(int(lock.Fd()), unix.LOCK_EX), unix.Fallocate(int(file.Fd()), 0, 0, spoolSize))
+	}
+	var memory []byte
+	if err == nil {
+		memory, err = unix.Mmap(int(file.Fd()), 0, spoolSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("map %d bytes of %s: %w", spoolSize, file.Name(), err), os.Remove(file.Name()), lock.Close())
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.spool, writer.spoolLock = newSpool(memory), lock
+	return nil
 }
 
-// StartSpool keeps the records that wait for a slow output in a file in directory, and queues those that earlier
-// processes have left there. It is called at most once, and only Flush waits for the disk.
-func (writer *Writer) StartSpool(directory string) {
-	writer.hasSpool.Store(true)
-	go func() {
-		saved := &spool{writer: writer, directory: directory}
-		entries, _ := os.ReadDir(directory) // The daemon reports a missing directory.
-		for _, entry := range entries {
-			if strings.HasPrefix(entry.Name(), spoolPrefix) {
-				saved.recoverFile(filepath.Join(directory, entry.Name()))
-			}
+// RecoverSpools queues the records that ended processes have left in directory, and removes their files.
+func (writer *Writer) RecoverSpools(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		switch path := filepath.Join(directory, entry.Name()); {
+		case strings.HasPrefix(entry.Name(), spoolPrefix):
+			err = errors.Join(err, writer.recoverFile(path, func(content []byte) [][]byte { return newSpool(content).listRecords() }))
+		case strings.HasPrefix(entry.Name(), lineFilePrefix):
+			err = errors.Join(err, writer.recoverFile(path, decodeLineFile))
 		}
-		saved.followQueue()
-	}()
+	}
+	return err
 }
 
-// recoverFile takes over the records of a file, unless its process still runs.
-func (saved *spool) recoverFile(path string) {
+func decodeLineFile(content []byte) [][]byte {
+	content = content[min(binary.BigEndian.Uint64(content), uint64(len(content))):]
+	return slices.Collect(bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]))
+}
+
+// recoverFile leaves a file that another process has locked or recovered.
+func (writer *Writer) recoverFile(path string, decode func(content []byte) [][]byte) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return
+		return err
 	}
 	defer file.Close()
 	var status unix.Stat_t
-	if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Fstat(int(file.Fd()), &status) != nil || status.Nlink == 0 {
-		return
-	}
-	content, err := io.ReadAll(file)
 	// The process of an empty file may have yet to lock it.
-	if err != nil || len(content) < spoolHeaderSize {
-		return
+	if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Fstat(int(file.Fd()), &status) != nil || status.Nlink == 0 || status.Size <= spoolHeaderSize {
+		return nil
 	}
-	for record := range bytes.Lines(content[min(binary.BigEndian.Uint64(content), uint64(len(content))):]) {
-		if bytes.HasSuffix(record, []byte("\n")) {
-			_, _ = saved.writer.Write(record)
-		}
+	content := make([]byte, status.Size)
+	if _, err := io.ReadFull(file, content); err != nil {
+		return err
 	}
-	saved.updateFile()
-	_ = os.Remove(path) // The next process then repeats the records.
-}
-
-// followQueue does not return. It leaves the disk alone for as long as no record waits for spoolInterval.
-func (saved *spool) followQueue() {
-	for writer := saved.writer; ; {
-		addedCount, handledCount := writer.getCounts()
-		started, timeout := writer.started, (<-chan time.Time)(nil)
-		if addedCount > handledCount || saved.file != nil {
-			started, timeout = nil, time.After(spoolInterval)
-		}
-		select {
-		case <-started:
-		case <-timeout:
-			if _, handledCount = writer.getCounts(); handledCount < addedCount || saved.file != nil {
-				saved.updateFile()
-			}
-		case updated := <-writer.spoolRequests:
-			saved.updateFile()
-			close(updated)
-		}
-	}
-}
-
-func (writer *Writer) getCounts() (addedCount, handledCount uint64) {
 	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	return writer.addedCount, writer.handledCount
-}
-
-// listRecords returns the queued records after the first skippedCount that were ever added.
-func (writer *Writer) listRecords(skippedCount uint64) (records [][]byte, addedCount uint64, queuedSize int) {
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	return slices.Clone(writer.records[max(skippedCount, writer.handledCount)-writer.handledCount:]), writer.addedCount, writer.queuedSize
-}
-
-// updateFile makes the file equal to the queue. After an error, the next call tries again.
-func (saved *spool) updateFile() {
-	addedCount, handledCount := saved.writer.getCounts()
-	if previous := saved.file; previous != nil && (handledCount == addedCount || saved.start > maxQueuedSize) {
-		saved.file = nil
-		defer previous.Close()
-		defer os.Remove(previous.Name())
+	for _, record := range decode(content) {
+		writer.queueRecord(record, writer.spool.addRecord(record))
 	}
-	if handledCount == addedCount || (saved.file == nil && !saved.createFile()) {
-		return
-	}
-	records, addedCount, queuedSize := saved.writer.listRecords(saved.addedCount)
-	size := saved.size
-	for batch := range slices.Chunk(records, spoolBatchSize) {
-		count, err := saved.file.WriteAt(bytes.Join(batch, nil), int64(size))
-		if err != nil {
-			return
-		}
-		size += count
-	}
-	saved.size, saved.addedCount = size, addedCount
-	saved.writeHeader(size - queuedSize)
-	saved.writer.mutex.Lock()
-	defer saved.writer.mutex.Unlock()
-	saved.writer.runCallbacks(addedCount)
-}
-
-func (saved *spool) createFile() bool {
-	file, err := os.CreateTemp(saved.directory, spoolPrefix)
-	if err != nil {
-		return false
-	}
-	_ = unix.Flock(int(file.Fd()), unix.LOCK_EX) // Without locks, no process recovers the file.
-	saved.file, saved.start, saved.size, saved.addedCount = file, 0, spoolHeaderSize, 0
-	saved.writeHeader(spoolHeaderSize)
-	return true
-}
-
-func (saved *spool) writeHeader(start int) {
-	if start != saved.start {
-		_, _ = saved.file.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(start)), 0) // An old header only repeats records.
-		saved.start = start
-	}
+	writer.mutex.Unlock()
+	return os.Remove(path)
 }

@@ -3,10 +3,28 @@ package logqueue
 import (
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
-	"time"
 )
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// recoverRecords returns what the next process logs from the files in directory.
+func recoverRecords(t *testing.T, directory string) string {
+	var output strings.Builder
+	successor := New(&output)
+	requireNoError(t, successor.RecoverSpools(directory))
+	waitForOutput(successor)
+	return output.String()
+}
 
 // blockingOutput takes one record for each receive from the channel.
 type blockingOutput chan string
@@ -16,59 +34,58 @@ func (output blockingOutput) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-// recoverRecords returns what the next process logs from the files in directory.
-func recoverRecords(t *testing.T, directory string) string {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		t.Fatal(err)
+func TestRecordsOutlastAnImmediateKill(t *testing.T) {
+	if directory := os.Getenv("SPOOL_TEST_DIRECTORY"); directory != "" {
+		output := make(blockingOutput)
+		writer := New(output)
+		requireNoError(t, writer.StartSpool(directory))
+		writer.HoldRecord([]byte("held\n"))
+		_, _ = io.WriteString(writer, "written\n")
+		<-output
+		waitForOutput(writer)
+		writer.HoldRecord([]byte("released\n"))()
+		_, _ = io.WriteString(writer, "queued\n")
+		requireNoError(t, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	}
-	var output strings.Builder
-	successor := &spool{writer: New(&output), directory: directory}
-	for _, entry := range entries {
-		successor.recoverFile(directory + "/" + entry.Name())
+	directory := t.TempDir()
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "SPOOL_TEST_DIRECTORY="+directory)
+	if output, err := child.CombinedOutput(); err == nil || err.Error() != "signal: killed" {
+		t.Fatalf("the process ended with %v and output %q, expected SIGKILL", err, output)
 	}
-	waitForOutput(successor.writer)
-	successor.updateFile()
-	return output.String()
-}
-
-func TestSpoolHasExactlyTheQueuedRecords(t *testing.T) {
-	output, directory := make(blockingOutput), t.TempDir()
-	saved := &spool{writer: New(output), directory: directory}
-	// The output stays two records behind, and takes so many bytes that the file is replaced.
-	var records []string
-	for index, letter := range "abcdefghijkl" {
-		records = append(records, strings.Repeat(string(letter), maxQueuedSize/5)+"\n")
-		_, _ = io.WriteString(saved.writer, records[index])
-		if index >= 2 {
-			<-output
-			for handledCount := uint64(0); handledCount < uint64(index-1); _, handledCount = saved.writer.getCounts() {
-				time.Sleep(time.Millisecond)
-			}
-		}
-		if saved.updateFile(); saved.size > 2*maxQueuedSize {
-			t.Fatalf("the file has %d bytes, expected at most %d", saved.size, 2*maxQueuedSize)
-		}
-	}
-	if recovered := recoverRecords(t, directory); recovered != "" {
-		t.Errorf("recovered %d bytes of a running process, expected none", len(recovered))
-	}
-	saved.file.Close()
-	for _, expected := range []string{records[10] + records[11], ""} {
+	for _, expected := range []string{"held\nqueued\n", ""} {
 		if recovered := recoverRecords(t, directory); recovered != expected {
-			t.Errorf("recovered %d bytes from %.1q on, expected %d from %.1q on", len(recovered), recovered, len(expected), expected)
+			t.Errorf("recovered %q, expected %q", recovered, expected)
 		}
 	}
 }
 
-func TestSpooledRecordNeedsNoOtherCopy(t *testing.T) {
-	for directory, isWritable := range map[string]bool{t.TempDir(): true, t.TempDir() + "/missing": false} {
-		saved := &spool{writer: New(make(blockingOutput)), directory: directory}
-		_, _ = io.WriteString(saved.writer, "record\n")
-		hasRun := false
-		saved.writer.RunAfterOutput(func() { hasRun = true })
-		if saved.updateFile(); hasRun != isWritable {
-			t.Errorf("with the spool in %s, the callback has run: %t, expected %t", directory, hasRun, isWritable)
+func TestSpoolStaysWithItsProcessUntilItIsEmpty(t *testing.T) {
+	output, directory := make(blockingOutput), t.TempDir()
+	writer := New(output)
+	requireNoError(t, writer.StartSpool(directory))
+	_, _ = io.WriteString(writer, "queued\n")
+	if recovered := recoverRecords(t, directory); recovered != "" {
+		t.Errorf("recovered %q of a running process, expected nothing", recovered)
+	}
+	requireFileCount := func(expected int) {
+		t.Helper()
+		writer.RemoveEmptySpool()
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != expected {
+			t.Fatalf("the directory has %v with error %v, expected %d files", entries, err, expected)
 		}
+	}
+	requireFileCount(1)
+	<-output
+	waitForOutput(writer)
+	requireFileCount(0)
+}
+
+func TestLineFileOfTheLastReleaseIsRecovered(t *testing.T) {
+	directory := t.TempDir()
+	const content = "\x00\x00\x00\x00\x00\x00\x00\x10written\nfirst\nsecond\nincomplete"
+	requireNoError(t, os.WriteFile(filepath.Join(directory, lineFilePrefix+"1"), []byte(content), 0o600))
+	if recovered := recoverRecords(t, directory); recovered != "first\nsecond\n" {
+		t.Errorf("recovered %q, expected the two complete pending lines", recovered)
 	}
 }
