@@ -169,7 +169,9 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	service.creationGuard.hasGatewayReport.Store(true)
 	service.retirement.recordGatewayCertificate(request.Incarnation, getPeerCertificate(ctx))
 	version := service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())
-	return &ovgatev1.ReportGatewayResponse{HeardHostsVersion: version, ClockNs: service.fleet.ReadClock(time.Now())}, nil
+	return &ovgatev1.ReportGatewayResponse{
+		HeardHostsVersion: version, ClockNs: service.fleet.ReadClock(time.Now()), Publications: service.hub.GetPublicationStatus(service.mirror),
+	}, nil
 }
 
 func (service nodeService) LookupLocations(ctx context.Context, request *ovgatev1.LookupLocationsRequest) (*ovgatev1.LookupLocationsResponse, error) {

@@ -50,7 +50,12 @@ func (inc *incarnation) CheckAvailability() error {
 	if inc.gate.getStatus().isDraining() {
 		return errDraining
 	}
-	return inc.checkReady()
+	return inc.checkPublicAuthority()
+}
+
+// checkPublicAuthority fails unless a control node has recently confirmed the settings of the published services.
+func (inc *incarnation) checkPublicAuthority() error {
+	return cmp.Or(inc.checkReady(), inc.subscription.CheckPublications())
 }
 
 // LocateVM implements public.Gateway.
@@ -65,7 +70,7 @@ func (inc *incarnation) LocateVM(vm model.VMID) (model.Location, bool) {
 // AdmitPublicSession implements public.Gateway.
 func (inc *incarnation) AdmitPublicSession(request *loop.Request) bool {
 	description := &ovgatev1.Ticket{Id: request.ID, Tenant: request.Tenant, Service: request.Service, Port: uint32(request.Port)}
-	err := inc.checkReady()
+	err := inc.checkPublicAuthority()
 	if err == nil && len(request.Targets) == 0 {
 		err = errNoCoveredBackend
 	}

@@ -698,7 +698,9 @@ type ReportGatewayResponse struct {
 	// The version of the heard hosts that this control node holds.
 	HeardHostsVersion uint64 `protobuf:"varint,1,opt,name=heard_hosts_version,json=heardHostsVersion,proto3" json:"heard_hosts_version,omitempty"`
 	// The control node's monotonic clock.
-	ClockNs       int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// Absent if the control node has no quorum.
+	Publications  *PublicationStatus `protobuf:"bytes,55,opt,name=publications,proto3" json:"publications,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,68 @@ func (x *ReportGatewayResponse) GetClockNs() int64 {
 	return 0
 }
 
+func (x *ReportGatewayResponse) GetPublications() *PublicationStatus {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+// PublicationStatus lets a gateway whose feed is silent find out whether its publications are still current.
+type PublicationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The control node has every change that was committed this long before the response.
+	StalenessNs int64 `protobuf:"varint,1,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	// The time since the control node last applied a change to a publication, or listed the store.
+	UnchangedNs   int64 `protobuf:"varint,2,opt,name=unchanged_ns,json=unchangedNs,proto3" json:"unchanged_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublicationStatus) Reset() {
+	*x = PublicationStatus{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicationStatus) ProtoMessage() {}
+
+func (x *PublicationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicationStatus.ProtoReflect.Descriptor instead.
+func (*PublicationStatus) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PublicationStatus) GetStalenessNs() int64 {
+	if x != nil {
+		return x.StalenessNs
+	}
+	return 0
+}
+
+func (x *PublicationStatus) GetUnchangedNs() int64 {
+	if x != nil {
+		return x.UnchangedNs
+	}
+	return 0
+}
+
 type ReportLocationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Locations     []*Location            `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
@@ -756,7 +820,7 @@ type ReportLocationsRequest struct {
 
 func (x *ReportLocationsRequest) Reset() {
 	*x = ReportLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +832,7 @@ func (x *ReportLocationsRequest) String() string {
 func (*ReportLocationsRequest) ProtoMessage() {}
 
 func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +845,7 @@ func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportLocationsRequest) GetLocations() []*Location {
@@ -805,7 +869,7 @@ type ReportLocationsResponse struct {
 
 func (x *ReportLocationsResponse) Reset() {
 	*x = ReportLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +881,7 @@ func (x *ReportLocationsResponse) String() string {
 func (*ReportLocationsResponse) ProtoMessage() {}
 
 func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +894,7 @@ func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportLocationsResponse) GetNewer() []*Location {
@@ -880,7 +944,7 @@ type ReportDomainRequest struct {
 
 func (x *ReportDomainRequest) Reset() {
 	*x = ReportDomainRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +956,7 @@ func (x *ReportDomainRequest) String() string {
 func (*ReportDomainRequest) ProtoMessage() {}
 
 func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +969,7 @@ func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainRequest.ProtoReflect.Descriptor instead.
 func (*ReportDomainRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportDomainRequest) GetProviderId() string {
@@ -977,7 +1041,7 @@ type DomainDeparture struct {
 
 func (x *DomainDeparture) Reset() {
 	*x = DomainDeparture{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1053,7 @@ func (x *DomainDeparture) String() string {
 func (*DomainDeparture) ProtoMessage() {}
 
 func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1066,7 @@ func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainDeparture.ProtoReflect.Descriptor instead.
 func (*DomainDeparture) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DomainDeparture) GetVmId() []byte {
@@ -1036,7 +1100,7 @@ type ReportDomainResponse struct {
 
 func (x *ReportDomainResponse) Reset() {
 	*x = ReportDomainResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1112,7 @@ func (x *ReportDomainResponse) String() string {
 func (*ReportDomainResponse) ProtoMessage() {}
 
 func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1125,7 @@ func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
 func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportDomainResponse) GetVm() *VMIdentity {
@@ -1080,7 +1144,7 @@ type ReportStopRequest struct {
 
 func (x *ReportStopRequest) Reset() {
 	*x = ReportStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1156,7 @@ func (x *ReportStopRequest) String() string {
 func (*ReportStopRequest) ProtoMessage() {}
 
 func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1169,7 @@ func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
 func (*ReportStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportStopRequest) GetDeletion() *Location {
@@ -1124,7 +1188,7 @@ type ReportStopResponse struct {
 
 func (x *ReportStopResponse) Reset() {
 	*x = ReportStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1200,7 @@ func (x *ReportStopResponse) String() string {
 func (*ReportStopResponse) ProtoMessage() {}
 
 func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1213,7 @@ func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
 func (*ReportStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
@@ -1168,7 +1232,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1244,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1257,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1213,7 +1277,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1289,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1302,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1257,7 +1321,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1333,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1346,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1300,7 +1364,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1376,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1389,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 type ReportRevocationsRequest struct {
@@ -1337,7 +1401,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1413,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1426,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1380,7 +1444,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1456,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1469,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 type CountHostRoutesRequest struct {
@@ -1417,7 +1481,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1493,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1506,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1461,7 +1525,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1537,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1550,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1554,10 +1618,14 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x04uses\x18\x01 \x03(\v2\x17.ovgate.v1.ReleasedPortR\x04uses\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"b\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xa4\x01\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
-	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\"K\n" +
+	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12@\n" +
+	"\fpublications\x187 \x01(\v2\x1c.ovgate.v1.PublicationStatusR\fpublications\"Y\n" +
+	"\x11PublicationStatus\x12!\n" +
+	"\fstaleness_ns\x18\x01 \x01(\x03R\vstalenessNs\x12!\n" +
+	"\funchanged_ns\x18\x02 \x01(\x03R\vunchangedNs\"K\n" +
 	"\x16ReportLocationsRequest\x121\n" +
 	"\tlocations\x18\x01 \x03(\v2\x13.ovgate.v1.LocationR\tlocations\"\x95\x01\n" +
 	"\x17ReportLocationsResponse\x12)\n" +
@@ -1627,7 +1695,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1639,78 +1707,80 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*PortUses)(nil),                  // 7: ovgate.v1.PortUses
 	(*HeardHosts)(nil),                // 8: ovgate.v1.HeardHosts
 	(*ReportGatewayResponse)(nil),     // 9: ovgate.v1.ReportGatewayResponse
-	(*ReportLocationsRequest)(nil),    // 10: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil),   // 11: ovgate.v1.ReportLocationsResponse
-	(*ReportDomainRequest)(nil),       // 12: ovgate.v1.ReportDomainRequest
-	(*DomainDeparture)(nil),           // 13: ovgate.v1.DomainDeparture
-	(*ReportDomainResponse)(nil),      // 14: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),         // 15: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),        // 16: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),    // 17: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 18: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 19: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 20: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 21: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 22: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 23: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 24: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 25: ovgate.v1.Registration
-	(*Signed)(nil),                    // 26: ovgate.v1.Signed
-	(*Location)(nil),                  // 27: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 28: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 29: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 30: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 31: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 32: ovgate.v1.DeleteSessionResponse
+	(*PublicationStatus)(nil),         // 10: ovgate.v1.PublicationStatus
+	(*ReportLocationsRequest)(nil),    // 11: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil),   // 12: ovgate.v1.ReportLocationsResponse
+	(*ReportDomainRequest)(nil),       // 13: ovgate.v1.ReportDomainRequest
+	(*DomainDeparture)(nil),           // 14: ovgate.v1.DomainDeparture
+	(*ReportDomainResponse)(nil),      // 15: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 16: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 17: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),    // 18: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 19: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 20: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 21: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 22: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 23: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 24: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 25: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 26: ovgate.v1.Registration
+	(*Signed)(nil),                    // 27: ovgate.v1.Signed
+	(*Location)(nil),                  // 28: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 29: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 30: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 31: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 32: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 33: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	25, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	26, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	26, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	26, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	27, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	27, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
 	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	27, // 7: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	27, // 8: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	26, // 9: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	27, // 10: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	13, // 11: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	28, // 12: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	27, // 13: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	11, // 14: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	27, // 15: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	26, // 16: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	26, // 17: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 18: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 19: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 20: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	10, // 21: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	12, // 22: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	15, // 23: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	17, // 24: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	19, // 25: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	21, // 26: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	29, // 27: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	30, // 28: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	23, // 29: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 30: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 31: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 32: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	11, // 33: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	14, // 34: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	16, // 35: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	18, // 36: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	20, // 37: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	22, // 38: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	31, // 39: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	32, // 40: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	24, // 41: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 7: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
+	28, // 8: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	28, // 9: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	27, // 10: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	28, // 11: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	14, // 12: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
+	29, // 13: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	28, // 14: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	12, // 15: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	28, // 16: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	27, // 17: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	27, // 18: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 19: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 20: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 21: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	11, // 22: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	13, // 23: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	16, // 24: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	18, // 25: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	20, // 26: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	22, // 27: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	30, // 28: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	31, // 29: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	24, // 30: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 31: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 32: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 33: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	12, // 34: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	15, // 35: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	17, // 36: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	19, // 37: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	21, // 38: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	23, // 39: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	32, // 40: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	33, // 41: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	25, // 42: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1727,7 +1797,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

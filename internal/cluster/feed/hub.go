@@ -48,6 +48,8 @@ type Hub struct {
 	mutex sync.Mutex // guards both audiences and their subscribers
 	// The audiences are separate so that a host's snapshot does not scan the VMs.
 	gateways, hosts audience
+	// publicationsChangedAt is the time of the last listing, or of the last change to a publication since.
+	publicationsChangedAt time.Time
 }
 
 type audience struct {
@@ -69,7 +71,7 @@ func NewHub() *Hub {
 	newAudience := func() audience {
 		return audience{records: map[string]*ovgatev1.FeedRecord{}, subscribers: map[*subscriber]struct{}{}}
 	}
-	return &Hub{gateways: newAudience(), hosts: newAudience()}
+	return &Hub{gateways: newAudience(), hosts: newAudience(), publicationsChangedAt: time.Now()}
 }
 
 // Publish applies changes in order.
@@ -90,12 +92,16 @@ func (hub *Hub) PublishListing(changes ...Change) {
 		}
 		clear(group.subscribers)
 	}
+	hub.publicationsChangedAt = time.Now()
 	hub.applyChangesLocked(changes)
 }
 
 func (hub *Hub) applyChangesLocked(changes []Change) {
 	for _, change := range changes {
 		hub.gateways.applyChange(change)
+		if change.Record.GetPublication() != nil {
+			hub.publicationsChangedAt = time.Now()
+		}
 		node := change.Record.GetNode()
 		if change.Record == nil || change.Record.GetVerdict() != nil || change.Record.GetRevocation() != nil || change.Record.GetRevocationList() != nil ||
 			(node != nil && node.Role != ovgatev1.Role_ROLE_HOST) {

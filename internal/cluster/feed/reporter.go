@@ -21,6 +21,9 @@ const (
 
 // Reporter sends a gateway's report to every control node, since each broker decides from memory.
 type Reporter struct {
+	// Subscription, if set before Run, gets each control node's confirmation of its publications.
+	Subscription *Subscription
+
 	client      *Client
 	build       func() *ovgatev1.ReportGatewayRequest
 	connections []*connection
@@ -65,7 +68,11 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			report.HeardHosts = nil
 		}
 		err := conn.callWithTimeout(ctx, reportTimeout, func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
+			sentAt := time.Now()
 			response, err := node.ReportGateway(ctx, report)
+			if reporter.Subscription != nil {
+				reporter.Subscription.ConfirmPublications(response.GetPublications(), sentAt)
+			}
 			confirmedVersion = response.GetHeardHostsVersion()
 			clock.addSample(response.GetClockNs(), time.Now())
 			return err

@@ -97,6 +97,10 @@ type Subscription struct {
 	access           accessSet
 	latestRevocation atomic.Int64
 
+	publicationsMutex sync.Mutex
+	// publicationsConfirmedAt is confirmedAt for the publications alone, as far as ConfirmPublications has raised it.
+	publicationsConfirmedAt time.Duration
+
 	// mutex serializes the handler and guards each stream's gapTracker.
 	mutex   sync.Mutex
 	handler Handler // zero after Run

@@ -34,7 +34,7 @@ const (
 
 // Gateway is what a Server needs from its incarnation.
 type Gateway interface {
-	// CheckAvailability fails unless the gateway is ready, not draining and current with its feed.
+	// CheckAvailability fails unless the gateway is ready, not draining, and its publications are confirmed.
 	CheckAvailability() error
 	// GetAdmissionRate returns the limit on a tenant's new connections, which is 0 during an overload that it causes.
 	GetAdmissionRate(tenant string) rate.Limit
