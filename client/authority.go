@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,10 +17,13 @@ import (
 
 // FetchCA returns the CA certificates of the cluster that issued token, for Config.CA.
 //
-// It does not send the token. The broker must prove that it knows the token's hash, so a server
-// that merely answers at the address can neither supply its own CA nor learn the token. If the token
-// names a CA, only that one and its successors are accepted, even from a server that has a backup.
+// It does not send the token. It accepts only the CA that the token names and its successors, from a
+// broker that also knows the token's hash. A token of version 0.1.0 names no CA, and gives an error.
 func FetchCA(ctx context.Context, brokers []string, token string, options Options) (string, error) {
+	pin := admission.ParseAuthorityPin(token)
+	if pin == "" {
+		return "", errors.New("the token names no CA, so the CA must come from a file")
+	}
 	pool, err := newUnverifiedPool(brokers, options.withDefaults())
 	if err != nil {
 		return "", err
@@ -33,10 +37,8 @@ func FetchCA(ctx context.Context, brokers []string, token string, options Option
 	if !hmac.Equal(response.Proof, admission.ComputeAuthorityProof(hash[:], response.CaPem)) {
 		return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: fmt.Sprintf("the server at %s did not prove that it issued the token", broker.address)}
 	}
-	if pin := admission.ParseAuthorityPin(token); pin != "" {
-		if err := pki.VerifyAuthorities(response.CaPem, pin, response.Rotations); err != nil {
-			return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: fmt.Sprintf("the server at %s did not prove its CA: %v", broker.address, err)}
-		}
+	if err := pki.VerifyAuthorities(response.CaPem, pin, response.Rotations); err != nil {
+		return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: fmt.Sprintf("the server at %s did not prove its CA: %v", broker.address, err)}
 	}
 	return string(response.CaPem), nil
 }

@@ -364,12 +364,23 @@ func TestAdminDoesNotRepeatAMutationThatWasSent(t *testing.T) {
 }
 
 func TestFetchCARequiresProofOfTheToken(t *testing.T) {
-	broker := newFakeCluster(t).broker
-	ca, err := FetchCA(t.Context(), []string{broker.address}, testToken, Options{})
+	cluster := newFakeCluster(t)
+	broker, pin := cluster.broker, cluster.control.GetIssuerPin()
+	token := admission.AppendAuthorityPin("ovg_SECRET", pin)
+	broker.token = token
+	ca, err := FetchCA(t.Context(), []string{broker.address}, token, Options{})
 	check(t, err)
 	if header := *broker.lastToken.Load(); ca != string(broker.caPEM) || header != "" {
 		t.Fatalf("got CA %q after sending Authorization %q, expected the cluster's CA and no token", ca, header)
 	}
-	_, err = FetchCA(t.Context(), []string{broker.address}, "token of another cluster", Options{})
+	_, err = FetchCA(t.Context(), []string{broker.address}, admission.AppendAuthorityPin("ovg_OTHER", pin), Options{})
 	expectCode(t, err, CodeUnauthenticated)
+}
+
+// The broker has the token's hash, as has everyone with a backup.
+func TestFetchCARefusesATokenThatNamesNoCA(t *testing.T) {
+	broker := newFakeCluster(t).broker
+	if ca, err := FetchCA(t.Context(), []string{broker.address}, testToken, Options{}); err == nil || !strings.Contains(err.Error(), "names no CA") {
+		t.Fatalf("got CA %q with error %v, expected a refusal of the token", ca, err)
+	}
 }

@@ -109,6 +109,7 @@ type fakeBroker struct {
 	ovgatev1connect.UnimplementedAdminServiceHandler
 	address         string
 	caPEM           []byte
+	token           string
 	tickets         *ovgatev1.IssueTicketsResponse
 	refusal         atomic.Pointer[connect.Error]
 	verdict         atomic.Pointer[ovgatev1.Signed]
@@ -121,7 +122,7 @@ type fakeBroker struct {
 }
 
 func (cluster *fakeCluster) startBroker(refusal *connect.Error) *fakeBroker {
-	broker := &fakeBroker{caPEM: cluster.control.CAPEM(), tickets: &ovgatev1.IssueTicketsResponse{Offers: []*ovgatev1.Offer{cluster.offer}}}
+	broker := &fakeBroker{token: testToken, caPEM: cluster.control.CAPEM(), tickets: &ovgatev1.IssueTicketsResponse{Offers: []*ovgatev1.Offer{cluster.offer}}}
 	broker.refusal.Store(refusal)
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewBrokerServiceHandler(broker))
@@ -158,7 +159,7 @@ func (broker *fakeBroker) GetVerdict(context.Context, *ovgatev1.GetVerdictReques
 }
 
 func (broker *fakeBroker) GetAuthority(context.Context, *ovgatev1.GetAuthorityRequest) (*ovgatev1.GetAuthorityResponse, error) {
-	hash := sha256.Sum256([]byte(testToken))
+	hash := sha256.Sum256([]byte(broker.token))
 	broker.authorityCount.Add(1)
 	return &ovgatev1.GetAuthorityResponse{CaPem: broker.caPEM, Rotations: broker.rotations, Proof: admission.ComputeAuthorityProof(hash[:], broker.caPEM)}, nil
 }

@@ -15,6 +15,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cli/sshconfig"
+	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
@@ -33,8 +34,8 @@ func (app *application) newLoginCommand() *cobra.Command {
 		Long: `Read a token from stdin, check it with a broker, and write the configuration file with the
 cluster's CA and all its brokers. Without --broker, the brokers of the existing file are used.
 
-The CA needs no other channel: the broker proves that it issued the token before the token is
-sent. A file that is replaced is kept as FILE.bak.`,
+The token names the cluster's CA, which the broker proves before the token is sent. Only a token
+of version 0.1.0 needs --ca-file. A file that is replaced is kept as FILE.bak.`,
 		Example: `  ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
   pbpaste | ovgate login --token-stdin`,
 		Args: cobra.NoArgs,
@@ -106,6 +107,9 @@ func (app *application) obtainCA(ctx context.Context, config client.Config, caFi
 	if caFile != "" {
 		ca, err := sizelimit.ReadFile(caFile)
 		return string(ca), err
+	}
+	if admission.ParseAuthorityPin(config.Token) == "" {
+		return "", newUsageError("the token names no CA: check that it is complete, or pass the cluster's ca.pem as --ca-file if version 0.1.0 issued it")
 	}
 	ca, err := client.FetchCA(ctx, config.Brokers, config.Token, app.getClientOptions())
 	if err != nil && client.GetCode(err) == "" {
