@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -49,11 +48,6 @@ func describeMisplacement(vm *ovgatev1.VM) (problem, nextStep string) {
 	}
 	return fmt.Sprintf("VM %s of tenant %s is recorded on host %s, and attached on host %s", vm.Name, vm.Tenant, vm.Host, vm.UnplacedHost),
 		fmt.Sprintf("if the hypervisor's records confirm the move, run 'ovgate vm place %s --tenant %s --host %s' as an operator", vm.Name, vm.Tenant, vm.UnplacedHost)
-}
-
-// selectMisplacedVMs repeats the filter of the request, which an older control node ignores.
-func selectMisplacedVMs(vms []*ovgatev1.VM) []*ovgatev1.VM {
-	return slices.DeleteFunc(vms, func(vm *ovgatev1.VM) bool { return !vm.Disowned && vm.UnplacedHost == "" })
 }
 
 // checkRecordedHost returns the failure of a target that its host does not have, or else nil.

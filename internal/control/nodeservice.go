@@ -105,6 +105,10 @@ func validateRegistration(ctx context.Context, registration *ovgatev1.Registrati
 	if peer := getPeer(ctx); registration.GetRole() != role || registration.Name != peer.Name {
 		return directory.NewError(connect.CodePermissionDenied, "node %q may not register %s %.80q", peer.Name, wire.FormatRole(registration.GetRole()), registration.GetName())
 	}
+	// This is the latest capability of 19bcf43.
+	if !registration.SupportsFallbackGrants {
+		return directory.NewError(connect.CodeFailedPrecondition, "node %q has version %.80q, expected 19bcf43 or later", registration.Name, registration.Version)
+	}
 	if err := checkRegistrationSize(registration); err != nil {
 		return err
 	}

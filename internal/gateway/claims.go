@@ -84,9 +84,8 @@ func (inc *incarnation) keepFallbackGrant(host *mesh.Peer, signed *ovgatev1.Sign
 	}
 	var isKept bool
 	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { isKept = table.SetFallbackGrant(grant) })
-	// The acknowledgment lets the owner revoke the previous offer, which an older destination still needs.
-	isOlder := func(other *mesh.Peer) bool { return !other.Registration.SupportsFallbackGrants }
-	if isKept && !slices.ContainsFunc(inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST), isOlder) {
+	// The acknowledgment lets the owner revoke the previous offer.
+	if isKept {
 		inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_FallbackAck{FallbackAck: &ovgatev1.FallbackAck{VmId: grant.VM[:], Signature: signed.Signature}}})
 	}
 }
@@ -108,5 +107,5 @@ func (inc *incarnation) sendLocationAck(host *mesh.Peer, ack *ovgatev1.LocationA
 // IsChainEndpoint implements loop.Gateway.
 func (inc *incarnation) IsChainEndpoint(vm model.VMID, endpoint netip.AddrPort) bool {
 	host := inc.mesh.GetPeerByEndpoint(endpoint)
-	return host != nil && host.Role == ovgatev1.Role_ROLE_HOST && inc.locations.getOwnership(vm).AcceptsPackets(host.Name, inc.getHostRegistration)
+	return host != nil && host.Role == ovgatev1.Role_ROLE_HOST && inc.locations.getOwnership(vm).AcceptsPackets(host.Name)
 }

@@ -84,6 +84,6 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		MayHaveVerdict:      inc.mesh.MayBeSuspected(),
 		CongestionRate:      inc.congestionRate.Load(),
 
-		AcceptsConditionalTickets: true,
+		AcceptsConditionalTickets: true, // Brokers of 19bcf43 read it.
 	}
 }

@@ -153,7 +153,7 @@ func (agent *Agent) askGateways(ctx context.Context, id model.VMID) (newest mode
 	var nextProbe time.Time
 	for isRunning := true; isRunning; isRunning = waiter.signal.WaitUntil(ctx, nextProbe) {
 		awaited := slices.DeleteFunc(agent.mesh.ListPeers(ovgatev1.Role_ROLE_GATEWAY), func(gateway *mesh.Peer) bool {
-			return !gateway.Registration.SupportsGrants || agent.answers.hasAck(waiter, gateway.Incarnation)
+			return agent.answers.hasAck(waiter, gateway.Incarnation)
 		})
 		if len(awaited) == 0 {
 			break
@@ -182,7 +182,7 @@ func (agent *Agent) handleLocationAck(gateway *mesh.Peer, ack *ovgatev1.Location
 		if err != nil {
 			return err
 		}
-		answer := placement.Answer{Location: received.Location, IsUnknown: ack.Unknown, LacksGeneration: !gateway.Registration.SupportsGrants, Grants: received.Grants}
+		answer := placement.Answer{Location: received.Location, IsUnknown: ack.Unknown, Grants: received.Grants}
 		agent.applyAck(gateway.Incarnation, answer)
 		if !ack.Unknown {
 			known = received.Location

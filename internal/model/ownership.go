@@ -34,8 +34,6 @@ type Claim struct {
 // HostRegistration is what the ownership rule needs to know of a host.
 type HostRegistration struct {
 	Endpoint netip.AddrPort
-	// PredatesGrants is set for an agent that knows neither grants nor generations.
-	PredatesGrants bool
 }
 
 // HostRegistry returns the current registration of the named host, which is zero for an unknown host.
@@ -62,9 +60,6 @@ func (ownership Ownership) ApplyClaim(claim Claim, registry HostRegistry) (Owner
 	}
 	known := ownership.getProvenLocation()
 	claimed := &claim.Location
-	if registry(claim.Sender).PredatesGrants {
-		claimed.Generation = known.Generation
-	}
 	switch {
 	case known.State == 0:
 		return ownership, ErrUnknownVM
@@ -73,7 +68,7 @@ func (ownership Ownership) ApplyClaim(claim Claim, registry HostRegistry) (Owner
 	case known.Supersedes(*claimed):
 		return ownership, ErrOutdated
 	}
-	source, isOwner := ownership.findSource(claim, registry)
+	source, isOwner := ownership.findSource(claim)
 	switch {
 	case !isOwner, !claimed.Supersedes(ownership.Location):
 		return ownership, ErrNotOwner
@@ -106,9 +101,8 @@ func (ownership Ownership) NeedsGrant(grant Grant) bool {
 
 // AcceptsPackets reports whether the guest's packets may come from the named host: it has just run
 // the VM, runs it, or may be about to.
-func (ownership Ownership) AcceptsPackets(host string, registry HostRegistry) bool {
-	_, needsNoGrant := ownership.findHostWithoutGrants(registry)
-	return ownership.hasHost(host) || needsNoGrant
+func (ownership Ownership) AcceptsPackets(host string) bool {
+	return ownership.hasHost(host) || ownership.hasUnknownOwner()
 }
 
 func (ownership Ownership) hasHost(name string) bool {
@@ -173,13 +167,14 @@ func (ownership Ownership) listTransitions() []transition {
 
 // findSource reports whether the sender of claim is the owner or has become it. If the claim is itself
 // the transition, source names the host from which the VM came.
-func (ownership Ownership) findSource(claim Claim, registry HostRegistry) (source string, isOwner bool) {
+func (ownership Ownership) findSource(claim Claim) (source string, isOwner bool) {
 	// runEpoch is the last epoch at which the sender claims to have run the VM.
 	runEpoch := claim.Location.Epoch
 	if claim.Location.State == StatePaused {
 		runEpoch--
 	}
-	owner := ownership.getProvenLocation().GetOwner()
+	known := ownership.getProvenLocation()
+	owner := known.GetOwner()
 	isOwner = claim.Sender == owner
 	for _, allowed := range ownership.listTransitions() {
 		switch {
@@ -190,23 +185,14 @@ func (ownership Ownership) findSource(claim Claim, registry HostRegistry) (sourc
 			isOwner = true
 		}
 	}
-	if exempt, found := ownership.findHostWithoutGrants(registry); found && exempt.to != claim.Sender && runEpoch > exempt.epoch && claim.Sender != owner {
-		return exempt.to, true
+	if ownership.hasUnknownOwner() && runEpoch > known.Epoch && claim.Sender != owner {
+		return owner, true
 	}
 	return "", isOwner
 }
 
-// findHostWithoutGrants returns the first transition, past or allowed, to a host that may pass the VM on without a grant.
-func (ownership Ownership) findHostWithoutGrants(registry HostRegistry) (transition, bool) {
+// hasUnknownOwner reports whether the location is a pause without a source, which only a store of fc94469 has.
+func (ownership Ownership) hasUnknownOwner() bool {
 	known := ownership.getProvenLocation()
-	hasUnknownOwner := known.State == StatePaused && known.Source == ""
-	if hasUnknownOwner || registry(known.GetOwner()).PredatesGrants {
-		return transition{to: known.GetOwner(), epoch: known.Epoch}, true
-	}
-	for _, allowed := range ownership.listTransitions() {
-		if allowed.from != "" && registry(allowed.to).PredatesGrants {
-			return allowed, true
-		}
-	}
-	return transition{}, false
+	return known.State == StatePaused && known.Source == ""
 }

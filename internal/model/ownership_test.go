@@ -12,12 +12,12 @@ import (
 	"pgregory.net/rapid"
 )
 
-// getTestRegistration knows every host but "removed". The agent of "old" predates grants.
+// getTestRegistration knows every host but "removed".
 func getTestRegistration(name string) HostRegistration {
 	if name == "" || name == "removed" {
 		return HostRegistration{}
 	}
-	return HostRegistration{Endpoint: newTestHost(name).Endpoint, PredatesGrants: name == "old"}
+	return HostRegistration{Endpoint: newTestHost(name).Endpoint}
 }
 
 func newTestHost(name string) Host {
@@ -93,11 +93,6 @@ func TestWhoMayStateALocation(t *testing.T) {
 		"placement": {
 			{setGeneration(newRun("c", 2, newGrant("", "b", 1), newGrant("b", "c", 2)), 1), nil}, {newRun("a", math.MaxUint64), ErrOutdated}, {newDeletion("a", 5), ErrNotOwner},
 		},
-		"through an old agent":    {{newPause("a", "old", 6), nil}, {newRun("old", 6), nil}, {newDeletion("c", 0), ErrNotOwner}, {newRun("c", 7), nil}, {newRun("x", 8), ErrNotOwner}},
-		"return to an old agent":  {{newPause("a", "old", 6), nil}, {newPause("old", "c", 7), nil}, {newRun("c", 1006), nil}, {newRun("old", 1007), nil}},
-		"missed an old agent":     {{newPause("a", "old", 6), nil}, {newRun("c", 7), nil}},
-		"old agent without grant": {{newRun("old", 6), ErrNotOwner}},
-		"placed on an old agent":  {{setGeneration(newPause("b", "old", 2, newGrant("", "b", 1)), 1), nil}, {newRun("old", 2), nil}},
 	} {
 		ownership := Ownership{Location: newRun("a", 5).Location}
 		for index, step := range script {
@@ -134,7 +129,7 @@ func TestPacketsComeOnlyFromTheChain(t *testing.T) {
 		{setGeneration(newRun("a", 1, newGrant("", "a", 1)), 1), "a"},
 	} {
 		ownership, _ = ownership.ApplyClaim(step.claim, getTestRegistration)
-		hosts := slices.DeleteFunc([]string{"a", "b", "c", "x"}, func(host string) bool { return !ownership.AcceptsPackets(host, getTestRegistration) })
+		hosts := slices.DeleteFunc([]string{"a", "b", "c", "x"}, func(host string) bool { return !ownership.AcceptsPackets(host) })
 		if actual := strings.Join(hosts, " "); actual != step.expected {
 			t.Errorf("after %+v, packets may come from %q, expected %q", step.claim.Location, actual, step.expected)
 		}

@@ -46,9 +46,9 @@ type pathSimulation struct {
 type pathHost struct {
 	queue []queuedPacket
 	// queuedWork is the sum over queue, and emptiedAt the last time at which it was empty.
-	queuedWork        int
-	emptiedAt         time.Duration
-	isCut, isOldAgent bool
+	queuedWork int
+	emptiedAt  time.Duration
+	isCut      bool
 }
 
 type queuedPacket struct {
@@ -109,19 +109,15 @@ func (link *pathLink) sendToHost(size int, deliver func()) {
 	})
 }
 
-func (link *pathLink) SendProbe(position uint64) bool {
-	if link.host.isOldAgent {
-		return false
-	}
+func (link *pathLink) SendProbe(position uint64) {
 	receipt := path.Receipt{Position: position, SentAt: link.now}
 	link.sendToHost(tunnel.ProbeSize, func() {
 		receipt.BusyTime = link.now - link.host.emptiedAt
 		link.sendToLoop(func() { link.HandleReceipt(receipt) })
 	})
-	return true
 }
 
-func (*pathLink) SendMTUProbe(int) bool { return false }
+func (*pathLink) SendMTUProbe(int) {}
 
 func (link *pathLink) OnSilence(time.Duration) {
 	link.require(link.now-link.lastLossAt <= maxLossAge, "a path without loss is silent")
@@ -146,7 +142,7 @@ func (route *pathRoute) resumeTransfers() {
 func newPathSimulation(t *testing.T, seed uint64) *pathSimulation {
 	s := &pathSimulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, events: map[time.Duration][]func(){}}
 	s.oneWayDelay = time.Duration(1+s.random.IntN(5)) * pathStep
-	s.hosts = []*pathHost{{isOldAgent: s.random.IntN(3) == 0}, {}}
+	s.hosts = []*pathHost{{}, {}}
 	getTime := func() time.Duration { return s.now }
 	loopCount := []int{1, 4, 16, 64}[seed%4]
 	for range loopCount {

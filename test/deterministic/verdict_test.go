@@ -43,7 +43,7 @@ func (s *simulation) addSilence(p *process, elapsed time.Duration) {
 }
 
 func (s *simulation) describeNode(p *process) liveness.Node {
-	return liveness.Node{ID: p.id, Role: p.role, Name: p.name, MemberCount: len(s.controls), DataPortCount: 2, AnswersDataPorts: true}
+	return liveness.Node{ID: p.id, Role: p.role, Name: p.name, MemberCount: len(s.controls), DataPortCount: 2}
 }
 
 func (s *simulation) tickMonitor(p *process) {

@@ -613,13 +613,13 @@ type Registration struct {
 	PublicListenerLimit uint32 `protobuf:"varint,60,opt,name=public_listener_limit,json=publicListenerLimit,proto3" json:"public_listener_limit,omitempty"`
 	// Control nodes: the number of members of the embedded store, which may not all have registered.
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	// Hosts: the agent answers the probes from a gateway's data ports with receipts.
+	// Hosts: the agent answers the probes from a gateway's data ports with receipts. Only nodes of 19bcf43 read it.
 	SendsReceipts bool `protobuf:"varint,20,opt,name=sends_receipts,json=sendsReceipts,proto3" json:"sends_receipts,omitempty"`
-	// The node knows generations and grants. A host signs a Grant for each VM that leaves it.
+	// The node knows generations and grants. A host signs a Grant for each VM that leaves it. Only nodes of 19bcf43 read it.
 	SupportsGrants bool `protobuf:"varint,21,opt,name=supports_grants,json=supportsGrants,proto3" json:"supports_grants,omitempty"`
 	// Gateways: the issue time of the certificate with which the incarnation registered. The control node sets it.
 	CertificateIssuedUnix int64 `protobuf:"varint,30,opt,name=certificate_issued_unix,json=certificateIssuedUnix,proto3" json:"certificate_issued_unix,omitempty"`
-	// A host asks the gateways for a fallback_grant.
+	// A host asks the gateways for a fallback_grant. Every node since 19bcf43 sets it, and no other may register.
 	SupportsFallbackGrants bool `protobuf:"varint,35,opt,name=supports_fallback_grants,json=supportsFallbackGrants,proto3" json:"supports_fallback_grants,omitempty"`
 	// Hosts: the agent answers SessionClaims, and delivers only the packets of a session's holder.
 	FencesSessions bool `protobuf:"varint,70,opt,name=fences_sessions,json=fencesSessions,proto3" json:"fences_sessions,omitempty"`

@@ -46,19 +46,10 @@ type check struct {
 // later ones one data port a second, so that the cost does not grow with their number.
 type coverage struct {
 	check
-	dataPortCount int
 	// dataCheckCount is the number of complete checks of data ports.
 	dataCheckCount int
 	// These are running times. validUntil is HeardThreshold after the last complete check.
 	lastAnswer, validUntil time.Duration
-}
-
-func (monitor *Monitor) newCoverage(host Node, running time.Duration) coverage {
-	state := coverage{lastAnswer: running}
-	if host.AnswersDataPorts {
-		state.dataPortCount = monitor.self.DataPortCount
-	}
-	return state
 }
 
 // startCheck returns the request of the host's next check.
@@ -66,8 +57,8 @@ func (monitor *Monitor) startCheck(host *peer, running time.Duration) Action {
 	state := &host.coverage
 	port := ControlPort
 	isControlPortDue := state.dataCheckCount%controlCheckPeriod == 0 || monitor.isControlPortSuspect(running)
-	if state.dataPortCount > 0 && (state.port == ControlPort || !isControlPortDue) {
-		port = PortIndex(1 + state.dataCheckCount%state.dataPortCount)
+	if monitor.self.DataPortCount > 0 && (state.port == ControlPort || !isControlPortDue) {
+		port = PortIndex(1 + state.dataCheckCount%monitor.self.DataPortCount)
 	}
 	state.check = check{index: state.index + 1, port: port, isPending: true, lastRequest: running}
 	host.lastSent = running
@@ -134,7 +125,7 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 	state := &host.coverage
 	running := monitor.clock.Read(now)
 	state.lastAnswer = running
-	if checkIndex != state.index && host.AnswersDataPorts {
+	if checkIndex != state.index {
 		return nil
 	}
 	if port == ControlPort {
@@ -147,7 +138,7 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 	if port != ControlPort {
 		state.dataCheckCount++
 	}
-	if state.dataCheckCount < state.dataPortCount || (port == ControlPort && state.dataPortCount > 0) {
+	if state.dataCheckCount < monitor.self.DataPortCount || (port == ControlPort && monitor.self.DataPortCount > 0) {
 		return []Action{monitor.startCheck(host, running)}
 	}
 	if running >= state.validUntil {

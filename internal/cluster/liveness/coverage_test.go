@@ -21,9 +21,9 @@ type coverageFixture struct {
 	isHostSending bool
 }
 
-func newCoverageFixture(dataPortCount int, answersDataPorts bool) *coverageFixture {
+func newCoverageFixture(dataPortCount int) *coverageFixture {
 	monitor := NewMonitor(Node{Role: ovgatev1.Role_ROLE_GATEWAY, DataPortCount: dataPortCount}, rand.New(rand.NewPCG(1, 1)), 0)
-	monitor.Add(Node{ID: coveredHostID, Role: ovgatev1.Role_ROLE_HOST, AnswersDataPorts: answersDataPorts}, 0)
+	monitor.Add(Node{ID: coveredHostID, Role: ovgatev1.Role_ROLE_HOST}, 0)
 	return &coverageFixture{Monitor: monitor}
 }
 
@@ -54,7 +54,7 @@ func (f *coverageFixture) runTicks(duration time.Duration, blocked ...PortIndex)
 }
 
 func TestHostMustAnswerOnEveryDataPort(t *testing.T) {
-	f := newCoverageFixture(4, true)
+	f := newCoverageFixture(4)
 	for _, step := range []struct {
 		name        string
 		duration    time.Duration
@@ -80,24 +80,22 @@ func TestHostMustAnswerOnEveryDataPort(t *testing.T) {
 }
 
 func TestHeardHostMustAnswerOnTheControlPort(t *testing.T) {
-	for answersDataPorts, timeout := range map[bool]time.Duration{true: HeardThreshold + 7*HostInterval, false: HeardThreshold} {
-		for start := time.Second; start < 10*time.Second; start += 250 * time.Millisecond {
-			f := newCoverageFixture(4, answersDataPorts)
-			f.isHostSending = true
-			f.runTicks(start)
-			wasAnswering := f.IsAnswering(coveredHostID, f.now)
-			f.runTicks(timeout, ControlPort)
-			if isAnswering := f.IsAnswering(coveredHostID, f.now); !wasAnswering || isAnswering {
-				t.Errorf("AnswersDataPorts %t: IsAnswering is %t at %v and %t after a block of %v, expected true and false",
-					answersDataPorts, wasAnswering, start, isAnswering, timeout)
-			}
+	const timeout = HeardThreshold + 7*HostInterval
+	for start := time.Second; start < 10*time.Second; start += 250 * time.Millisecond {
+		f := newCoverageFixture(4)
+		f.isHostSending = true
+		f.runTicks(start)
+		wasAnswering := f.IsAnswering(coveredHostID, f.now)
+		f.runTicks(timeout, ControlPort)
+		if isAnswering := f.IsAnswering(coveredHostID, f.now); !wasAnswering || isAnswering {
+			t.Errorf("IsAnswering is %t at %v and %t after a block of %v, expected true and false", wasAnswering, start, isAnswering, timeout)
 		}
 	}
 }
 
 func TestSilentObserversAdvanceTheCheckOfTheControlPort(t *testing.T) {
 	for start := time.Second; start < 10*time.Second; start += 250 * time.Millisecond {
-		f := newCoverageFixture(4, true)
+		f := newCoverageFixture(4)
 		f.Add(Node{ID: 1, Role: ovgatev1.Role_ROLE_CONTROL}, 0)
 		f.runTicks(start)
 		wasAnswering := f.IsAnswering(coveredHostID, f.now)
@@ -109,7 +107,7 @@ func TestSilentObserversAdvanceTheCheckOfTheControlPort(t *testing.T) {
 }
 
 func TestContactVersionChangesExactlyWithTheState(t *testing.T) {
-	f := newCoverageFixture(1, true)
+	f := newCoverageFixture(1)
 	for index, step := range []struct {
 		blocked       []PortIndex
 		expectsChange bool
@@ -124,7 +122,7 @@ func TestContactVersionChangesExactlyWithTheState(t *testing.T) {
 
 func TestAnsweringHostCostsNineExchangesInEightSeconds(t *testing.T) {
 	for _, dataPortCount := range []int{1, 64} {
-		f := newCoverageFixture(dataPortCount, true)
+		f := newCoverageFixture(dataPortCount)
 		f.runTicks(2 * time.Second)
 		requestCount := f.runTicks(80 * time.Second)
 		if isAnswering := f.IsAnswering(coveredHostID, f.now); requestCount != 90 || !isAnswering {
@@ -134,7 +132,7 @@ func TestAnsweringHostCostsNineExchangesInEightSeconds(t *testing.T) {
 }
 
 func TestFreezeOfTheGatewayEndsNoCoverage(t *testing.T) {
-	f := newCoverageFixture(1, true)
+	f := newCoverageFixture(1)
 	f.runTicks(2 * time.Second)
 	for f.runTicks(observerTick, 1) == 0 {
 		continue

@@ -87,7 +87,7 @@ func newFleet(t *testing.T, testCase fleetCase, seed uint64) *fleet {
 		slices.Repeat([]ovgatev1.Role{ovgatev1.Role_ROLE_HOST}, fleetHostCount),
 	) {
 		node := &fleetNode{id: model.IncarnationID(f.random.Uint64()), role: role}
-		node.monitor = NewMonitor(Node{ID: node.id, Role: role, Name: node.id.String(), DataPortCount: 2, AnswersDataPorts: true}, f.random, 0)
+		node.monitor = NewMonitor(Node{ID: node.id, Role: role, Name: node.id.String(), DataPortCount: 2}, f.random, 0)
 		node.monitor.SetKnowsAllHosts()
 		f.nodes, f.nodesByID[node.id] = append(f.nodes, node), node
 	}

@@ -18,7 +18,7 @@ func measureLateVerdict(hostCount int, delay time.Duration) time.Duration {
 	monitor := NewMonitor(Node{ID: suspect + 1, Role: ovgatev1.Role_ROLE_CONTROL}, random, 0)
 	monitor.Add(Node{ID: suspect, Role: ovgatev1.Role_ROLE_GATEWAY}, 0)
 	for index := range hostCount {
-		monitor.Add(Node{ID: model.IncarnationID(index), Role: ovgatev1.Role_ROLE_HOST, Name: fmt.Sprint(index), AnswersDataPorts: true}, 0)
+		monitor.Add(Node{ID: model.IncarnationID(index), Role: ovgatev1.Role_ROLE_HOST, Name: fmt.Sprint(index)}, 0)
 	}
 	monitor.SetKnowsAllHosts()
 	type pendingAnswer struct {

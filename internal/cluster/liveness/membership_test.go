@@ -19,11 +19,10 @@ type partitionSide struct {
 	hasVerdict bool
 }
 
-// registerNode takes a name that starts with its role's initial. The suffix "'" marks a second incarnation,
-// and "old" a host whose agent sends no objections.
+// registerNode takes a name that starts with its role's initial. The suffix "'" marks a second incarnation.
 func (side *partitionSide) registerNode(label string) Node {
 	roles := map[byte]ovgatev1.Role{'c': ovgatev1.Role_ROLE_CONTROL, 'g': ovgatev1.Role_ROLE_GATEWAY, 'h': ovgatev1.Role_ROLE_HOST}
-	node := Node{ID: model.IncarnationID(len(side.nodes) + 1), Role: roles[label[0]], Name: strings.TrimSuffix(label, "'"), AnswersDataPorts: !strings.HasSuffix(label, "old")}
+	node := Node{ID: model.IncarnationID(len(side.nodes) + 1), Role: roles[label[0]], Name: strings.TrimSuffix(label, "'")}
 	side.nodes[label] = node
 	for _, monitor := range side.monitors {
 		monitor.Add(node, side.now)
@@ -57,7 +56,7 @@ func (side *partitionSide) runFor(duration time.Duration, hearers ...string) {
 				action := actions[0]
 				side.hasVerdict = side.hasVerdict || (action.Kind == IssueVerdict && action.Subject == side.nodes["g0"].ID)
 				if witness := side.monitors[action.To]; witness != nil && action.Kind == SendSilenceQuery {
-					if answer, isDue := witness.AnswerQuery(action.Subject, side.now, side.now); isDue && (witness.self.AnswersDataPorts || answer.IsConfirmation) {
+					if answer, isDue := witness.AnswerQuery(action.Subject, side.now, side.now); isDue {
 						actions = append(actions, monitor.RecordAnswer(action.To, answer, side.now)...)
 					}
 				}
@@ -84,18 +83,17 @@ func TestJoiningNodesMakeNoQuorum(t *testing.T) {
 		running, unreachable, started string
 		expectsVerdict                bool
 	}{
-		"a gateway joins":                         {"c0 g1 h2", "g0 h0 h1", "g2", false},
-		"two gateways join":                       {"c0 g1 h2", "g0 h0 h1", "g2 g3", false},
-		"a gateway joins and starts a second":     {"c0 g1 h2", "g0 h0 h1", "g2 g2'", false},
-		"a gateway and control nodes join":        {"c0 g1 h2", "g0 h0 h1", "g2 c1 c2", false},
-		"hosts join":                              {"c0 g1 h2", "g0 h0 h1", "h3 h4", false},
-		"a gateway joins half of the hosts":       {"c0 g1 h1", "g0 h0", "g2", true},
-		"a gateway and a host join":               {"c0 g1 h2", "g0 h0 h1", "g2 h3", false},
-		"the quorum does not need the new nodes":  {"c0 g1 g2 h2", "g0 h0 h1", "g3 h3", true},
-		"a dead gateway node starts again":        {"c0 g1 h2", "g0 g2 h0 h1", "g2'", true},
-		"the suspect's node starts again":         {"c0 h2", "g0 h0 h1", "g0'", true},
-		"the first host joins after the suspect":  {"c0", "g0", "h0", true},
-		"a host that sends no objection confirms": {"c0 g1 g2 h2old", "g0 h0 h1old", "", true},
+		"a gateway joins":                        {"c0 g1 h2", "g0 h0 h1", "g2", false},
+		"two gateways join":                      {"c0 g1 h2", "g0 h0 h1", "g2 g3", false},
+		"a gateway joins and starts a second":    {"c0 g1 h2", "g0 h0 h1", "g2 g2'", false},
+		"a gateway and control nodes join":       {"c0 g1 h2", "g0 h0 h1", "g2 c1 c2", false},
+		"hosts join":                             {"c0 g1 h2", "g0 h0 h1", "h3 h4", false},
+		"a gateway joins half of the hosts":      {"c0 g1 h1", "g0 h0", "g2", true},
+		"a gateway and a host join":              {"c0 g1 h2", "g0 h0 h1", "g2 h3", false},
+		"the quorum does not need the new nodes": {"c0 g1 g2 h2", "g0 h0 h1", "g3 h3", true},
+		"a dead gateway node starts again":       {"c0 g1 h2", "g0 g2 h0 h1", "g2'", true},
+		"the suspect's node starts again":        {"c0 h2", "g0 h0 h1", "g0'", true},
+		"the first host joins after the suspect": {"c0", "g0", "h0", true},
 	} {
 		side := newPartitionSide(test.running, test.unreachable)
 		for _, label := range strings.Fields(test.started) {
@@ -115,13 +113,6 @@ func TestJoiningNodesEndNoSuspicion(t *testing.T) {
 		if side.runFor(3 * time.Second); !side.monitors[side.nodes["g1"].ID].MayBeSuspected() {
 			t.Errorf("after the start of %s, MayBeSuspected of g1 is false, expected true", started)
 		}
-	}
-}
-
-func TestHostWithoutObjectionsPreventsAVerdict(t *testing.T) {
-	side := newPartitionSide("c0 g1 g2 h0old", "g0")
-	if side.runFor(10*time.Second, "h0old"); side.hasVerdict {
-		t.Error("g0 has a verdict although its host hears it")
 	}
 }
 

@@ -80,9 +80,6 @@ type Node struct {
 	MemberCount int
 	// DataPortCount is the number of a gateway's event loops.
 	DataPortCount int
-	// AnswersDataPorts is false for a host whose agent accepts heartbeats only from a control port, and
-	// returns no check index. Such an agent does not object to a verdict either.
-	AnswersDataPorts bool
 }
 
 type peer struct {
@@ -152,7 +149,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 	}
 	monitor.updateMembership(&node, true)
 	running := monitor.clock.Read(now)
-	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: monitor.newCoverage(node, running)}
+	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: coverage{lastAnswer: running}}
 	monitor.peers[node.ID] = added
 	monitor.contactVersion++
 	list := monitor.getList(node.Role)

@@ -15,7 +15,7 @@ import (
 func recordHeartbeats(hostCount int, start, end time.Duration, getWallTime func(now time.Duration) time.Duration) map[model.IncarnationID][]time.Duration {
 	monitor := NewMonitor(Node{Role: ovgatev1.Role_ROLE_GATEWAY, DataPortCount: 2}, rand.New(rand.NewPCG(1, 1)), start)
 	for index := range hostCount {
-		monitor.Add(Node{ID: model.IncarnationID(index + 1), Role: ovgatev1.Role_ROLE_HOST, AnswersDataPorts: index%2 == 0}, start)
+		monitor.Add(Node{ID: model.IncarnationID(index + 1), Role: ovgatev1.Role_ROLE_HOST}, start)
 	}
 	times := map[model.IncarnationID][]time.Duration{}
 	for now := start; now < end; now += monitor.GetTickDelay(0, getWallTime(now)) {

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -206,7 +205,7 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 		return abstains
 	}
 	votes := monitor.countVotes(agrees, getVote)
-	isUnopposed := state.unopposedSince != 0 && running-state.unopposedSince >= ObjectionTimeout && !monitor.mayMissObjection(getVote)
+	isUnopposed := state.unopposedSince != 0 && running-state.unopposedSince >= ObjectionTimeout
 	hasHostQuorum, hasObserverMajorities := monitor.findQuorums(suspect, votes, agrees, getVote)
 	if hasHostQuorum || (hasObserverMajorities && isUnopposed) {
 		return appendVerdict(actions, suspect, running)
@@ -223,18 +222,6 @@ func (monitor *Monitor) appendDecision(actions []Action, suspect *peer, now time
 		return actions
 	}
 	return monitor.appendPoll(actions, suspect, dueTime, now)
-}
-
-// mayMissObjection reports whether a host whose agent sends no objections runs, and has not confirmed.
-// A control node does not know which hosts run, and leaves such a verdict to the gateways.
-func (monitor *Monitor) mayMissObjection(getVote func(*peer) vote) bool {
-	return slices.ContainsFunc(monitor.hosts, func(host *peer) bool {
-		if host.AnswersDataPorts {
-			return false
-		}
-		cast := getVote(host)
-		return cast == disagrees || (cast == abstains && monitor.self.Role == ovgatev1.Role_ROLE_CONTROL)
-	})
 }
 
 // appendVerdict appends the last requests to a suspect that has a quorum against it, and then the verdict.

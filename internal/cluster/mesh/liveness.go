@@ -118,6 +118,6 @@ func (mesh *Mesh) MayBecomeSuspected() bool { return mesh.mayBecomeSuspected.Loa
 func describeNode(registration *ovgatev1.Registration) liveness.Node {
 	return liveness.Node{
 		ID: model.IncarnationID(registration.Incarnation), Role: registration.Role, Name: registration.Name,
-		MemberCount: int(registration.MemberCount), DataPortCount: len(registration.DataPorts), AnswersDataPorts: registration.SendsReceipts,
+		MemberCount: int(registration.MemberCount), DataPortCount: len(registration.DataPorts),
 	}
 }

@@ -34,12 +34,13 @@ func NewIdentity() (*Identity, error) {
 // role's fields, and then signs it or, for a gateway, has a control node sign it.
 func (identity *Identity) NewRegistration(node pki.Identity, endpoint netip.AddrPort) *ovgatev1.Registration {
 	return &ovgatev1.Registration{
-		Role:                   node.Role,
-		Name:                   node.Name,
-		Incarnation:            uint64(identity.Incarnation),
-		Endpoint:               endpoint.String(),
-		PublicKey:              identity.key.PublicKey().Bytes(),
-		Version:                version.Get(),
+		Role:        node.Role,
+		Name:        node.Name,
+		Incarnation: uint64(identity.Incarnation),
+		Endpoint:    endpoint.String(),
+		PublicKey:   identity.key.PublicKey().Bytes(),
+		Version:     version.Get(),
+		// Nodes of 19bcf43 read these fields. Without the first, they let any host claim this host's VMs.
 		SupportsGrants:         true,
 		SupportsFallbackGrants: true,
 		SendsReceipts:          node.Role == ovgatev1.Role_ROLE_HOST,

@@ -130,7 +130,7 @@ func (inventory *Inventory) startRound() map[string][]*ovgatev1.Location {
 // askHost sends at least one query, since a host without a recorded VM may have an unplaced one.
 func (inventory *Inventory) askHost(name string, locations []*ovgatev1.Location, nonce uint64) {
 	host := inventory.mesh.GetHost(name)
-	if host == nil || !host.Registration.SupportsGrants {
+	if host == nil {
 		return
 	}
 	inventory.mutex.Lock()

@@ -13,11 +13,8 @@ import (
 const conditionalTicketLifetime = 7 * 24 * time.Hour
 
 // planConditionalOffer returns offer with a new ticket that is valid while the caller's token and the
-// records of its target are. It returns nil if the gateway would not check those conditions.
+// records of its target are.
 func planConditionalOffer(offer plannedOffer, state *directory.State, caller directory.Caller, now time.Time, random *rand.Rand) *plannedOffer {
-	if !offer.acceptsConditions {
-		return nil
-	}
 	lifetime := conditionalTicketLifetime
 	if caller.ExpiresAt != nil {
 		lifetime = min(lifetime, caller.ExpiresAt.AsTime().Sub(now))

@@ -63,11 +63,10 @@ type destination struct {
 
 // plannedOffer is an offer whose ticket is not yet signed.
 type plannedOffer struct {
-	registration      *ovgatev1.Registration
-	ticket            *ovgatev1.Ticket
-	acceptedIssuers   []uint64
-	acceptsConditions bool
-	witnesses         []string
+	registration    *ovgatev1.Registration
+	ticket          *ovgatev1.Ticket
+	acceptedIssuers []uint64
+	witnesses       []string
 }
 
 func resolveDestination(state *directory.State, caller directory.Caller, request *ovgatev1.IssueTicketsRequest, random *rand.Rand) (destination, *refusal) {
@@ -139,8 +138,8 @@ func planOffers(target destination, caller directory.Caller, gateways []Gateway,
 		}
 		offers = append(offers, plannedOffer{
 			registration: gateway.Record.Registration, ticket: ticket,
-			acceptedIssuers: gateway.Report.TicketIssuers, acceptsConditions: gateway.Report.AcceptsConditionalTickets,
-			witnesses: selectOfferWitnesses(gateway, gateways, now, random),
+			acceptedIssuers: gateway.Report.TicketIssuers,
+			witnesses:       selectOfferWitnesses(gateway, gateways, now, random),
 		})
 	}
 	return offers, nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -79,9 +78,6 @@ func (transaction *Transaction) PlaceVM(vm *ovgatev1.StoredVM, hostName string, 
 		return nil, newNotFoundError("host", hostName)
 	}
 	host := transaction.getHostRegistration(hostName)
-	if host.PredatesGrants {
-		return nil, NewError(connect.CodeFailedPrecondition, "the agent of host %q is too old to learn of a placement: upgrade it first", hostName)
-	}
 	epoch := model.Epoch(vm.Location.Epoch)
 	if epoch.IsNearOverflow() {
 		epoch = 0

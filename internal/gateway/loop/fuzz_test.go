@@ -50,7 +50,6 @@ func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.
 func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)         {}
 func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)         {}
 func (*fuzzPeer) HandleControlMessage(int, netip.AddrPort, []byte) {}
-func (*fuzzPeer) ExpectsReceipts(netip.AddrPort) bool              { return true }
 func (*fuzzPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool  { return false }
 func (*fuzzPeer) IsHostEndpoint(netip.AddrPort) bool               { return true }
 func (*fuzzPeer) IsUnknownToHost(model.VMID) bool                  { return false }

@@ -47,26 +47,22 @@ func (loop *Loop) getPath(endpoint netip.AddrPort) *hostPath {
 	return p
 }
 
-func (p *hostPath) SendProbe(position uint64) bool {
-	return p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeWindow, Position: position, Size: tunnel.ProbeSize})
+func (p *hostPath) SendProbe(position uint64) {
+	p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeWindow, Position: position, Size: tunnel.ProbeSize})
 }
 
-func (p *hostPath) SendMTUProbe(size int) bool {
-	return p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeMTU, Size: uint16(size - tunnel.OuterHeaderSize)})
+func (p *hostPath) SendMTUProbe(size int) {
+	p.sendProbe(tunnel.Probe{Purpose: tunnel.PurposeMTU, Size: uint16(size - tunnel.OuterHeaderSize)})
 }
 
-func (p *hostPath) sendProbe(probe tunnel.Probe) bool {
+func (p *hostPath) sendProbe(probe tunnel.Probe) {
 	loop := p.loop
-	if !loop.config.Gateway.ExpectsReceipts(p.endpoint) {
-		return false
-	}
 	probe.Incarnation = loop.config.Incarnation
 	probe.SentAt = loop.now
 	probe.PathMTU = uint16(p.GetMTU())
 	probe.IsCongested = p.IsCongested()
 	loop.sender.QueueProbe(p.endpoint, &probe)
 	loop.counters.pathProbes++
-	return true
 }
 
 func (p *hostPath) OnSilence(duration time.Duration) {

@@ -86,10 +86,7 @@ func (search *mtuSearch) setSuspect(size int) { search.suspect, search.failureCo
 func (path *Path) sendMTURound() {
 	search := &path.mtu
 	for _, size := range search.probed {
-		if !path.effects.SendMTUProbe(size) {
-			search.setSuspect(0)
-			return
-		}
+		path.effects.SendMTUProbe(size)
 		path.window.sentPosition += uint64(size + PacketCost)
 	}
 	search.sentAt = path.scheduler.getTime()

@@ -28,21 +28,20 @@ func newMTULink(maxMTU int) *mtuLink {
 	return link
 }
 
-func (link *mtuLink) sendPacket(size int, handleReceipt func(sentAt time.Duration)) bool {
+func (link *mtuLink) sendPacket(size int, handleReceipt func(sentAt time.Duration)) {
 	if sentAt := link.now; size <= link.mtu && link.random.Float64() >= link.lossFraction {
 		link.statedMTU = link.path.GetMTU()
 		link.receipts = append(link.receipts, func() { handleReceipt(sentAt) })
 	}
-	return true
 }
 
-func (link *mtuLink) SendProbe(position uint64) bool {
-	return link.sendPacket(0, func(sentAt time.Duration) { link.path.HandleReceipt(Receipt{Position: position, SentAt: sentAt}) })
+func (link *mtuLink) SendProbe(position uint64) {
+	link.sendPacket(0, func(sentAt time.Duration) { link.path.HandleReceipt(Receipt{Position: position, SentAt: sentAt}) })
 }
 
-func (link *mtuLink) SendMTUProbe(size int) bool {
+func (link *mtuLink) SendMTUProbe(size int) {
 	link.paddedCount++
-	return link.sendPacket(size, func(sentAt time.Duration) { link.path.HandleMTUReceipt(size, sentAt) })
+	link.sendPacket(size, func(sentAt time.Duration) { link.path.HandleMTUReceipt(size, sentAt) })
 }
 
 func (*mtuLink) OnSilence(time.Duration) {}

@@ -5,10 +5,10 @@ import "time"
 // Effects receives the decisions of a Path.
 type Effects interface {
 	// SendProbe queues a probe behind the path's packets. The agent returns position and the current
-	// time in a Receipt. It reports false, and sends nothing, if the agent has no receipts.
-	SendProbe(position uint64) bool
+	// time in a Receipt.
+	SendProbe(position uint64)
 	// SendMTUProbe is SendProbe for an outer IP packet of size bytes, whose answer goes to HandleMTUReceipt.
-	SendMTUProbe(size int) bool
+	SendMTUProbe(size int)
 	// OnSilence is called when the path becomes silent, and then in each silenceReportInterval.
 	// duration is the age of the first unanswered probe.
 	OnSilence(duration time.Duration)

@@ -62,10 +62,10 @@ func TestLightTrafficNeedsNoProbe(t *testing.T) {
 
 func TestLoopsOfAFleetShareTheInitialWindow(t *testing.T) {
 	s := newScript(t)
-	vm := s.addVM("a")
 	s.scheduler.SetFleetLoopCount(16)
+	s.Path = s.scheduler.NewPath(s, MTURange{Min: 1500, Max: 1500})
+	vm := s.addVM("a")
 	s.advanceTime(time.Second)
-	vm.MoveTo(s.Path)
 	s.addConns(vm, 400, testConn{name: "data", unsentSize: messageSize})
 	s.expect("90*data") // A quarter of 238, and half as many that count as light traffic.
 }
@@ -84,26 +84,6 @@ func TestOldAndInventedReceiptsAreIgnored(t *testing.T) {
 			t.Fatalf("the receipt %+v ended the silence", receipt)
 		}
 	}
-}
-
-func TestAgentWithoutReceiptsIsPacedAndNeverSilent(t *testing.T) {
-	s := newScript(t)
-	s.isOldAgent = true
-	s.addConns(s.addVM("a"), 5000, testConn{name: "ack", isRepeatDue: true})
-	s.expect("241*ack")
-	s.advanceTime(20 * time.Millisecond)
-	s.expect("4759*ack")
-	s.advanceTime(time.Second)
-	s.expect("")
-}
-
-func TestSilenceEndsWhenTheAgentIsDowngraded(t *testing.T) {
-	s := newScript(t)
-	s.addConns(s.addVM("a"), 300, testConn{name: "data", unsentSize: messageSize})
-	s.advanceTime(time.Second / 2)
-	s.isOldAgent = true
-	s.advanceTime(2 * maxProbeInterval)
-	s.expect("238*data, silence, recovery, 62*data")
 }
 
 func TestSilentPathCarriesOnlyProbes(t *testing.T) {

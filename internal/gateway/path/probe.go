@@ -15,8 +15,6 @@ const (
 	// minimum retransmission timeout.
 	silenceTimeout        = 200 * time.Millisecond
 	silenceReportInterval = 500 * time.Millisecond
-	// assumedDeliveryTime frees the window toward an agent without receipts. The windows of its VMs remain.
-	assumedDeliveryTime = time.Millisecond
 )
 
 // Receipt is the agent's answer to a probe.
@@ -45,8 +43,6 @@ type prober struct {
 	minRoundTrip, smoothedRoundTrip time.Duration
 	// nextVisit is the time of the earliest scheduled HandleTimer, or zero.
 	nextVisit time.Duration
-	// hasReceipts is the latest result of Effects.SendProbe.
-	hasReceipts bool
 }
 
 // IsSilent reports whether the host does not answer. A silent path carries nothing but its probes.
@@ -99,7 +95,7 @@ func (path *Path) sendProbe() {
 		path.unansweredSince, path.repeatInterval = now, minProbeInterval
 	}
 	path.probedPosition, path.probedAt = path.window.sentPosition, now
-	path.hasReceipts = path.effects.SendProbe(path.probedPosition)
+	path.effects.SendProbe(path.probedPosition)
 	path.startProbeTimer(now)
 }
 
@@ -109,9 +105,6 @@ func (path *Path) startProbeTimer(now time.Duration) {
 		interval = max(interval, min(time.Duration(path.scheduler.silentPathCount)*silentProbeSpacing, maxSilentProbeInterval))
 	}
 	path.repeatAt = now + max(interval, path.getQueueTimeout())
-	if !path.hasReceipts {
-		path.repeatAt = path.unansweredSince + assumedDeliveryTime
-	}
 	path.scheduleVisit()
 }
 
@@ -132,8 +125,6 @@ func (path *Path) HandleTimer() {
 	case path.unansweredSince == 0:
 	case now < path.repeatAt:
 		path.scheduleVisit()
-	case !path.hasReceipts:
-		path.applyReceipt(Receipt{Position: path.probedPosition, SentAt: path.probedAt}, 0)
 	case len(path.tenants) == 0:
 		// The next VM on this path finds out again whether the host answers.
 		path.endWait()

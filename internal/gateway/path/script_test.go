@@ -18,9 +18,8 @@ type script struct {
 	t   *testing.T
 	now time.Duration
 	// probes holds the unanswered probes, and events what has happened since the last takeEvents.
-	probes     []Receipt
-	events     []string
-	isOldAgent bool
+	probes []Receipt
+	events []string
 }
 
 func newScript(t *testing.T) *script {
@@ -31,14 +30,11 @@ func newScript(t *testing.T) *script {
 	return s
 }
 
-func (s *script) SendProbe(position uint64) bool {
-	if !s.isOldAgent {
-		s.probes = append(s.probes, Receipt{Position: position, SentAt: s.now})
-	}
-	return !s.isOldAgent
+func (s *script) SendProbe(position uint64) {
+	s.probes = append(s.probes, Receipt{Position: position, SentAt: s.now})
 }
 
-func (*script) SendMTUProbe(int) bool     { return false }
+func (*script) SendMTUProbe(int)          {}
 func (s *script) OnSilence(time.Duration) { s.events = append(s.events, "silence") }
 func (s *script) OnRecovery()             { s.events = append(s.events, "recovery") }
 

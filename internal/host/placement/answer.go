@@ -16,9 +16,7 @@ type Answer struct {
 	Location model.Location
 	// IsUnknown is set if the node has no record of the VM.
 	IsUnknown bool
-	// LacksGeneration is set if the node predates generations.
-	LacksGeneration bool
-	Grants          []model.Grant
+	Grants    []model.Grant
 }
 
 // HandleAck processes a gateway's LocationAck.
@@ -26,9 +24,6 @@ func (table *Table) HandleAck(now time.Time, gateway model.IncarnationID, answer
 	record := table.records[answer.Location.VM]
 	if record == nil {
 		return
-	}
-	if answer.LacksGeneration {
-		answer.Location.Generation = record.generation
 	}
 	table.learnAnswer(now, record, answer)
 	switch {

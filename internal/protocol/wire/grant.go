@@ -106,5 +106,5 @@ func DecodeHostRegistration(registration *ovgatev1.Registration) model.HostRegis
 		return model.HostRegistration{}
 	}
 	endpoint, _ := netip.ParseAddrPort(registration.Endpoint) // Every receiver of a registration validates it.
-	return model.HostRegistration{Endpoint: endpoint, PredatesGrants: !registration.SupportsGrants}
+	return model.HostRegistration{Endpoint: endpoint}
 }
