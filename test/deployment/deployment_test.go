@@ -13,8 +13,8 @@ import (
 
 func TestUpgradeAndRollBack(t *testing.T) {
 	t.Parallel()
-	oldPackage, newPackage := "PACKAGE="+getPackage(t, oldVersion), "PACKAGE="+getPackage(t, newVersion)
-	s := startSite(t, startEmbeddedControls)
+	oldPackage, newPackage := "PACKAGE="+getPackage(t, releasedVersion), "PACKAGE="+getPackage(t, newVersion)
+	s := startSiteWithVersion(t, releasedVersion, startEmbeddedControls)
 	first := s.openSessionsOnAllGateways("alice")
 	s.checkMainJob(first)
 	sessions := first
@@ -51,21 +51,21 @@ func TestUpgradeAndRollBack(t *testing.T) {
 	s.runBlock("Give a gateway process a public address", gateways[:1], "PUBLIC_ADDRESS=192.0.2.121", "NEW=100")
 	s.runBlock("Upgrade a gateway", gateways, newPackage, "OLD=0", "NEW=100")
 	s.run("gateway-0", "until ip address show dev eth0 | grep -F 192.0.2.121; do sleep 0.1; done")
-	waitForProcesses("draining "+oldVersion, "ready "+newVersion)
+	waitForProcesses("draining "+releasedVersion, "ready "+newVersion)
 	second := s.openSessionsOnAllGateways("alice")
 	sessions = slices.Concat(first, second)
 	s.checkMainJob(sessions)
 	replaceHosts(newPackage, newVersion)
 
-	replaceHosts(oldPackage, oldVersion)
+	replaceHosts(oldPackage, releasedVersion)
 	s.runBlock("Upgrade a gateway", gateways, oldPackage, "OLD=100", "NEW=200")
-	waitForProcesses("draining "+oldVersion, "draining "+newVersion, "ready "+oldVersion)
+	waitForProcesses("draining "+releasedVersion, "draining "+newVersion, "ready "+releasedVersion)
 	replaceControls(oldPackage)
 
 	closeSessions(first)
-	waitForProcesses("draining "+newVersion, "ready "+oldVersion)
+	waitForProcesses("draining "+newVersion, "ready "+releasedVersion)
 	closeSessions(second)
-	waitForProcesses("ready " + oldVersion)
+	waitForProcesses("ready " + releasedVersion)
 	for _, name := range gateways {
 		s.run(name, `while systemctl is-active ovgate-gateway@0 || systemctl is-active ovgate-gateway@100; do sleep 0.1; done`)
 	}

@@ -2,6 +2,7 @@
 package deployment
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	// The two versions have the same source, unless OVGATE_TEST_OLD_REVISION names a commit for the first.
+	// releasedVersion is built from the last release, or from the commit that OVGATE_TEST_OLD_REVISION names.
+	releasedVersion = "v0.0.1"
+	// These two are built from the working tree.
 	oldVersion, newVersion = "v0.1.0", "v0.2.0"
 	// waitTimeout bounds every wait for a state, on a loaded machine.
 	waitTimeout = 90 * time.Second
@@ -24,7 +27,7 @@ const (
 // distributionDirectory holds one output directory of `make dist` for each version.
 var distributionDirectory string
 
-var distributionBuilds = map[string]*sync.Once{oldVersion: {}, newVersion: {}}
+var distributionBuilds = map[string]*sync.Once{releasedVersion: {}, oldVersion: {}, newVersion: {}}
 
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "systemctl" {
@@ -50,7 +53,8 @@ func runMakeDist(t *testing.T, version, output string, variables ...string) {
 	harness.GetBinary(t, "ovgate")
 	root := harness.GetRepositoryRoot(t)
 	source := root
-	if revision := os.Getenv("OVGATE_TEST_OLD_REVISION"); revision != "" && version == oldVersion {
+	if version == releasedVersion {
+		revision := cmp.Or(os.Getenv("OVGATE_TEST_OLD_REVISION"), harness.GetReleasedCommit(t))
 		source = t.TempDir()
 		requireSuccess(t, exec.Command("bash", "-eo", "pipefail", "-c", `git -C "$0" archive "$1" | tar -x -C "$2"`, root, revision, source))
 	}

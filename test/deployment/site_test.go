@@ -56,6 +56,8 @@ exec nsenter --target "$(cat "$LOG_DIRECTORY/${1#root@}.pid")" --net --mount --p
 // site is a set of machines on one bridge. Each has its own network, mount and PID namespace, and
 // ends with the test.
 type site struct {
+	// version is that of the package that new machines get.
+	version   string
 	t         *testing.T
 	directory string
 	// blocks holds the manual's shell blocks, by their first comment up to a comma.
@@ -67,12 +69,12 @@ type site struct {
 	clientVariables []string
 }
 
-func createSite(t *testing.T) *site {
+func createSite(t *testing.T, version string) *site {
 	testenv.RequireRoot(t)
 	for _, program := range []string{"curl", "dpkg", "ip", "nsenter", "setpriv", "unshare"} {
 		testenv.RequireProgram(t, program)
 	}
-	s := &site{t: t, directory: t.TempDir(), blocks: map[string]string{}, pids: map[string]string{}, clientMachine: "admin"}
+	s := &site{t: t, directory: t.TempDir(), blocks: map[string]string{}, pids: map[string]string{}, clientMachine: "admin", version: version}
 	t.Cleanup(s.checkLogs)
 	for _, page := range []string{"deploy.md", "operations.md", "control-store.md"} {
 		for _, match := range blockPattern.FindAllStringSubmatch(readFile(t, harness.GetRepositoryRoot(t), "docs", page), -1) {
@@ -89,7 +91,7 @@ func createSite(t *testing.T) *site {
 	// The admin machine keeps the test's PID namespace, in which it can enter the other machines.
 	s.startMachine("admin")
 	s.run("admin", `ip link add eth0 up type bridge; ip address add $ADDRESS/24 dev eth0`)
-	s.runBlock("Install the package", []string{"admin"}, "PACKAGE="+getPackage(t, oldVersion))
+	s.runBlock("Install the package", []string{"admin"}, "PACKAGE="+getPackage(t, version))
 	return s
 }
 
@@ -112,7 +114,7 @@ func (s *site) addNodes(names ...string) {
 	for _, name := range names {
 		s.addMachine(name)
 	}
-	s.runBlock("Install the package", names, "PACKAGE="+getPackage(s.t, oldVersion))
+	s.runBlock("Install the package", names, "PACKAGE="+getPackage(s.t, s.version))
 	s.runAdminBlock("Copy the credentials", "NODES="+strings.Join(names, " "))
 }
 
@@ -177,7 +179,11 @@ func (s *site) runAdminBlock(title string, variables ...string) {
 
 // startSite follows the page up to a VM that can be connected to.
 func startSite(t *testing.T, startControls func(*site)) *site {
-	s := createSite(t)
+	return startSiteWithVersion(t, oldVersion, startControls)
+}
+
+func startSiteWithVersion(t *testing.T, version string, startControls func(*site)) *site {
+	s := createSite(t, version)
 	s.runAdminBlock("Create the CA")
 	s.addNodes(firstNodes...)
 	startControls(s)

@@ -90,7 +90,7 @@ func dropFirstVerdicts(bed *testbed) {
 	bed.dropPackets("client", "iifname eth0 udp length > 300 numgen inc mod 1000 < 2")
 }
 
-func TestReleasedClientGetsHeartbeatFramesAndTheVerdict(t *testing.T) {
+func TestReleasedClientGetsHeartbeatDatagramsAndTheVerdict(t *testing.T) {
 	t.Parallel()
 	release := harness.BuildRelease(t)
 	bed := startTestbed(t)
@@ -98,11 +98,8 @@ func TestReleasedClientGetsHeartbeatFramesAndTheVerdict(t *testing.T) {
 	command := bed.newConnectCommand()
 	command.Args[slices.Index(command.Args, harness.GetBinary(t, "ovgate"))] = filepath.Join(release, "ovgate")
 	process := bed.startIdleProcess(command)
-	segmentCount := bed.readCounter("segments")
-	time.Sleep(3*heartbeatInterval + time.Second)
-	if count := bed.readCounter("segments") - segmentCount; count < 3 {
-		t.Errorf("the client received %d segments, expected 3 heartbeats", count)
-	}
+	time.Sleep(heartbeatInterval)
+	bed.waitForHeartbeats(3)
 	bed.requireVerdictAfterFreeze(process, "")
 }
 
@@ -189,7 +186,6 @@ func (writer lineWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// The release has no subscriptions, and answers over TCP only with TLS.
 func TestReleasedFleetDeliversTheVerdict(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)

@@ -7,18 +7,23 @@ import (
 )
 
 // releasedCommit is the last release, from which a fleet must be able to upgrade.
-const releasedCommit = "fc94469"
+const releasedCommit = "19bcf43"
 
-// BuildRelease builds the programs of the last release from the repository's history, and returns
-// their directory. It skips the test in a checkout without that history.
+// GetReleasedCommit returns the commit of the last release. It skips the test in a checkout without that history.
+func GetReleasedCommit(t testing.TB) string {
+	t.Helper()
+	if _, err := Run(exec.Command("git", "-C", GetRepositoryRoot(t), "cat-file", "-e", releasedCommit+"^{commit}")); err != nil {
+		t.Skipf("needs commit %s in the Git history: %v", releasedCommit, err)
+	}
+	return releasedCommit
+}
+
+// BuildRelease builds the programs of the last release from the repository's history, and returns their directory.
 func BuildRelease(t testing.TB) string {
 	t.Helper()
 	root := GetRepositoryRoot(t)
-	if _, err := Run(exec.Command("git", "-C", root, "cat-file", "-e", releasedCommit+"^{commit}")); err != nil {
-		t.Skipf("needs commit %s in the Git history: %v", releasedCommit, err)
-	}
 	// The directory is constant, so that the build cache serves every later run.
-	directory := filepath.Join(root, ".tools", "release-"+releasedCommit)
+	directory := filepath.Join(root, ".tools", "release-"+GetReleasedCommit(t))
 	const script = `mkdir -p "$1" && cd "$1" && exec 9< . && flock 9
 		git -C "$2" archive "$3" go.mod go.sum api client cmd internal | tar -x
 		GOFLAGS= go build -buildvcs=false -o bin/ ./cmd/...`

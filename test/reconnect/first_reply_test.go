@@ -144,7 +144,7 @@ func TestRefusedConnectLeavesStdinUnread(t *testing.T) {
 	}
 }
 
-// Released nodes ignore early data, and issue no conditional tickets.
+// Early data and conditional tickets work before, during and after an upgrade of the nodes.
 func TestShortcutsWithReleasedNodes(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartWithSimulator(t, filepath.Join(harness.BuildRelease(t), "ovgate-sim"), "--controls", "1", "--gateways", "2", "--hosts", "1")
