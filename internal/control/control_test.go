@@ -113,6 +113,12 @@ func TestLargeImportIsValidatedAsAWholeAndIdempotent(t *testing.T) {
 	}
 }
 
+func TestNodeOlderThanTheLastReleaseIsRefused(t *testing.T) {
+	gateway := startCluster(t, 1, nil).newNode(ovgatev1.Role_ROLE_GATEWAY, "gateway-0", "127.0.0.1:1")
+	gateway.registration.SupportsFallbackGrants = false
+	requireCode(t, "registration", getError(gateway.RegisterGateway(t.Context(), gateway.registration)), connect.CodeFailedPrecondition)
+}
+
 func TestRolesAndTenantIsolation(t *testing.T) {
 	cluster := startCluster(t, 1, nil)
 	host := cluster.registerHost("host-0")

@@ -107,6 +107,17 @@ func TestWhoMayStateALocation(t *testing.T) {
 	}
 }
 
+// A store of fc94469 has no source for a paused VM, so the directory cannot know who may abort the migration.
+func TestAnyHostEndsAPauseWithoutASource(t *testing.T) {
+	for source, expected := range map[string]error{"": nil, "a": ErrNotOwner} {
+		paused := newPause("a", "b", 6).Location
+		paused.Source = source
+		if _, err := (Ownership{Location: paused}).ApplyClaim(newRun("c", 7), getTestRegistration); !errors.Is(err, expected) {
+			t.Errorf("with source %q, the claim ended with %v, expected %v", source, err, expected)
+		}
+	}
+}
+
 func TestClaimCreatesNoVM(t *testing.T) {
 	for _, claim := range []Claim{newRun("a", 1), newDeletion("a", 1), newRun("b", 2, newGrant("a", "b", 2))} {
 		if result, err := (Ownership{}).ApplyClaim(claim, getTestRegistration); !errors.Is(err, ErrUnknownVM) || result.Location.State != 0 || len(result.Chain) > 0 {

@@ -1,4 +1,4 @@
-# A gateway without the control plane kept admitting published clients (open)
+# A gateway without the control plane kept admitting published clients
 
 **Found by** the independent test of the clients.
 
@@ -8,4 +8,6 @@
 
 **Failed attempt.** They closed after 3 s without contact. But a gateway needs longer than that to replace a frozen control node. In five of six freezes of one of three nodes, it refused its clients for over 1 s, and before the change in none. That is the more common fault, so the change was not kept. A fix needs a faster failover first.
 
-**Test.** `stream/cut_off_gateway_keeps_publication.py`, an expected failure.
+**Fix.** Every control node confirms the publications in its reply to a report, which needs no failover: [publication-authority.md](../publication-authority.md).
+
+**Tests.** `TestCutOffGatewayStopsAdmitting`, `TestPortsStayOpenWhileOneControlNodeIsUnreachable`.

@@ -13,3 +13,5 @@
 **Cost.** One file for each such write, until the next start. The drop of a concurrent record can repeat one.
 
 **Test.** `TestDroppedRecordIsLoggedAtALaterStart` in `internal/control/audit`.
+
+**Later.** One mapped spool replaced both files: [audit-spool.md](../audit-spool.md).

@@ -21,3 +21,5 @@ The independent test of the control plane found that a write's record was then r
 **Left.** The records of the last 200 ms. Saving them first would let a slow disk stop new sessions, which the log promises not to do. A file on tmpfs would not block, but no daemon has a directory there that outlasts it.
 
 **Tests.** `TestAuditRecordsBehindABlockedLogOutlastAKill`, `TestSpoolHasExactlyTheQueuedRecords`, `TestWriteOfADisconnectedClientIsAudited`, `TestWriteOfAKilledControlNodeIsAudited`, `TestWriteOfAKilledNodeWithAnExternalStoreIsAudited`.
+
+**Later.** One mapped spool replaced both files: [audit-spool.md](../audit-spool.md).

@@ -8,7 +8,7 @@ set -euo pipefail
 commit=$1 output_directory=$(realpath "$(dirname "$0")") work_directory=$(mktemp -d)
 fixture=$work_directory/fixture
 export PATH=$work_directory/bin:$PATH OVGATE_SIM_DIR=$work_directory/cluster OVGATE_CONFIG=$work_directory/cluster/admin.yaml
-trap 'jobs -p | xargs -r kill; ovgate-sim down; rm -r "$work_directory"' EXIT
+trap 'jobs -p | xargs -r kill; ovgate-sim down; rm -rf "$work_directory"' EXIT
 git -C "$output_directory/../../.." archive "$commit" | tar -x -C "$work_directory"
 cd "$work_directory"
 go build -buildvcs=false -o bin/ ./cmd/...
