@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,7 +21,7 @@ import (
 func FetchCA(ctx context.Context, brokers []string, token string, options Options) (string, error) {
 	pin := admission.ParseAuthorityPin(token)
 	if pin == "" {
-		return "", errors.New("the token names no CA, so the CA must come from a file")
+		return "", &Error{Code: CodeUnauthenticated, Step: StepBroker, Message: "the token names no CA: it is incomplete, or version 0.1.0 issued it and login needs --ca-file"}
 	}
 	pool, err := newUnverifiedPool(brokers, options.withDefaults())
 	if err != nil {

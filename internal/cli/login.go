@@ -15,7 +15,6 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cli/sshconfig"
-	"github.com/ovgate/ovgate/internal/net/admission"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
@@ -107,9 +106,6 @@ func (app *application) obtainCA(ctx context.Context, config client.Config, caFi
 	if caFile != "" {
 		ca, err := sizelimit.ReadFile(caFile)
 		return string(ca), err
-	}
-	if admission.ParseAuthorityPin(config.Token) == "" {
-		return "", newUsageError("the token names no CA: check that it is complete, or pass the cluster's ca.pem as --ca-file if version 0.1.0 issued it")
 	}
 	ca, err := client.FetchCA(ctx, config.Brokers, config.Token, app.getClientOptions())
 	if err != nil && client.GetCode(err) == "" {
