@@ -195,12 +195,20 @@ func (c *checker) checkPublishedSession(s sessionRecord) {
 			c.expect(rulePublicDrain, s.Gateway != drain.Node || !isServed, "%s; it connected during the drain %s", s, drain.Inner)
 		}
 	}
+	// A gateway admits only within reportLimit of a control node's confirmation, which may be up to 1 s old when a fault begins.
+	lacksConfirmation, recovery := false, attempt.shift(-reportLimit, 0)
+	for _, fault := range slices.Concat(c.findFaults(s.Gateway, recovery, gatewayControlCut), c.findFaults("", recovery, append(slices.Clip(controlOutages), controlPlaneFreeze)...)) {
+		lacksConfirmation = lacksConfirmation || s.EndTime.Sub(fault.Outer.Start) >= reportLimit-time.Second-deliveryAllowance
+		if (fault.Kind == gatewayControlCut || fault.Kind == controlOutage) && fault.Inner.shift(reportLimit+deliveryAllowance, 0).contains(span{s.ConnectTime, s.Dial.End.Add(deliveryAllowance)}) {
+			c.expect(ruleOutage, !isServed, "%s; %s", s, fault)
+		}
+	}
 	if !isServed && (s.Result == resultReset || s.Result == resultUnanswered) {
 		// A gateway needs one report interval to recover from a fault.
 		period := attempt.shift(-reportLimit, 0)
 		isExplained := len(c.findFaults(s.Gateway, period, append(slices.Clip(gatewayLosses), gatewayPeerCut)...)) > 0
 		if s.Result == resultReset {
-			isExplained = isExplained || c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults(s.Gateway, period, gatewayDrains...)) > 0 ||
+			isExplained = isExplained || lacksConfirmation || c.isRemovedBy(s.VM, s.EndTime) || len(c.findFaults(s.Gateway, period, gatewayDrains...)) > 0 ||
 				len(c.findHostFaults(s.VM, period, hostFreeze, hostCut)) > 0
 		}
 		c.expect(rulePublicRefusal, isExplained, "%s; it connected at %s", s, attempt)

@@ -42,7 +42,7 @@ const (
 
 	rulePublicSurvival = "P1: a published session is reset only with its gateway or VM"
 	rulePublicReset    = "P3: a published service's client is reset within 5 s"
-	rulePublicRefusal  = "P3: a published service refuses only after a fault of the gateway, host or VM"
+	rulePublicRefusal  = "P3: a published service refuses only after a fault of the gateway, control plane, host or VM"
 	rulePublicDrain    = "P5: a drained gateway serves no published session"
 
 	stallLimit     = 2 * time.Second
