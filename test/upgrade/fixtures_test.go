@@ -139,6 +139,10 @@ func (f *fixture) checkStore(dataDirectory string) {
 			}
 		}
 	}
+}
+
+// checkMemberLogin replaces the operator's configuration.
+func (f *fixture) checkMemberLogin() {
 	err := f.logIn("member-token")
 	if f.release == firstRelease {
 		if err == nil || !strings.Contains(err.Error(), "--ca-file") {
@@ -164,13 +168,18 @@ func hasRecordedFields(listed, recorded json.RawMessage) bool {
 }
 
 func TestStoreOfEachReleaseOpens(t *testing.T) {
-	runWithEachFixture(t, func(f *fixture) { f.checkStore("data/control-0") })
+	runWithEachFixture(t, func(f *fixture) {
+		f.checkStore("data/control-0")
+		f.checkMemberLogin()
+	})
 }
 
 func TestBackupOfEachReleaseIsRestored(t *testing.T) {
 	runWithEachFixture(t, func(f *fixture) {
 		f.runCommand(harness.GetBinary(f.t, "ovgated"), append([]string{"restore", "backup"}, f.listControlFlags("restored")...)...)
 		f.checkStore("restored")
+		f.runCommand(harness.GetBinary(f.t, "ovgate"), "confirm-restore", "--force")
+		f.checkMemberLogin()
 	})
 }
 
