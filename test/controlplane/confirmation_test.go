@@ -122,7 +122,7 @@ func TestConfirmationTakesTheStatesOfALargeInventoryOnce(t *testing.T) {
 	const vmCount = 1100 // Their stops exceed two transactions.
 	var rows strings.Builder
 	for index := range vmCount {
-		fmt.Fprintf(&rows, "p-%d,vm-%d,demo,large,host-0,stopped\n", index, index)
+		fmt.Fprintf(&rows, "%032x,vm-%d,demo,large,host-0,stopped\n", index, index)
 	}
 	path := test.writeInventory(rows.String())
 	test.RunOvgate("overlay", "create", "large", "--tenant=demo", "--cidr=10.8.0.0/16")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -52,7 +53,7 @@ func (state *State) compareInventoryRow(vm *ovgatev1.StoredVM, row *ovgatev1.VM,
 		return "has no tenant in the inventory"
 	case row.Tenant != vm.Tenant || row.Name != vm.Name || row.Overlay != overlay || !MatchesFilter(row.Address, vm.Address):
 		return fmt.Sprintf("is registered as VM %q of tenant %q, with overlay %q and address %s: delete it and import it again", vm.Name, vm.Tenant, overlay, vm.Address)
-	case row.State == ovgatev1.State_STATE_UNSPECIFIED && vm.RunId == nil && vm.StoppedOn == "":
+	case !mayBeDomain(vm), row.State == ovgatev1.State_STATE_UNSPECIFIED && vm.RunId == nil && vm.StoppedOn == "":
 		return ""
 	case row.Host == "" || (row.State != ovgatev1.State_STATE_RUNNING && row.State != ovgatev1.State_STATE_STOPPED):
 		return "needs a host and the state running or stopped in the inventory"
@@ -62,7 +63,16 @@ func (state *State) compareInventoryRow(vm *ovgatev1.StoredVM, row *ovgatev1.VM,
 	return ""
 }
 
+// mayBeDomain reports whether vm may be a libvirt domain. A stop ends a VM's ID, and only a domain gets another one.
+func mayBeDomain(vm *ovgatev1.StoredVM) bool {
+	_, err := uuid.Parse(vm.ProviderId)
+	return err == nil
+}
+
 func hasOtherRunState(vm *ovgatev1.StoredVM, row *ovgatev1.VM) bool {
+	if !mayBeDomain(vm) {
+		return false
+	}
 	if row.State == ovgatev1.State_STATE_STOPPED {
 		return vm.StoppedOn != row.Host || vm.RunId == nil
 	}

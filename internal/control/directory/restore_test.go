@@ -229,3 +229,16 @@ func TestGatewaysHaveNoVMDigestUntilTheConfirmation(t *testing.T) {
 	applyMutation(func() { test.transaction.setVM(test.transaction.findProviderVM(testUUID)) })
 	applyMutation(func() { test.transaction.ConfirmRestore(time.Now()) })
 }
+
+func TestInventoryStopsNoVMThatCannotBeADomain(t *testing.T) {
+	transaction, _ := newVMTransaction(t)
+	vm, _, err := transaction.CreateVM(&ovgatev1.VM{Name: "db", Overlay: "net", ProviderId: "i-0a41", Host: "a"})
+	requireCode(t, "creation", err, success)
+	requireCode(t, "restore", transaction.RecordRestore(time.Now()), success)
+	for _, row := range []*ovgatev1.VM{newInventoryRow("a", stopped), newInventoryRow("", stopped), newInventoryRow("b", running)} {
+		row.ProviderId = vm.ProviderId
+		if pending, err := transaction.CheckInventory([]*ovgatev1.VM{row}); err != nil || len(pending) != 0 {
+			t.Errorf("the row %v returned %v, %v, expected no change", row, pending, err)
+		}
+	}
+}
