@@ -40,7 +40,7 @@ Migrations continue during the fence, so an inventory is outdated when it arrive
 | Fail the confirmation | It could never succeed during a migration storm. |
 | Place the VM there, as `vm place` does | The new generation overrules a VM that has migrated since the export, and its sessions stall. |
 | Accept any host with a placement of that domain | A former owner has one too. Only the deleted run times told them apart. |
-| Let the inventory's host report another run | Chosen. A current record is untouched, and the next change of ownership ends the permission. |
+| Let the inventory's host report another run | Chosen. A current record is untouched, and the next change of ownership ends the permission. So does the owner's next report of the recorded run, within 5 minutes: otherwise a leftover definition that started on the former host, at any later time, took over the running VM. |
 
 A stopped record has no location to overrule, so it simply starts on the inventory's host. No run gets an ID during the fence, so the state `stopped` cannot be outdated for the recorded run. After the fence it can, which is why a second confirmation ignores its inventory.
 

@@ -34,6 +34,7 @@ func (service nodeService) ReportDomain(ctx context.Context, request *ovgatev1.R
 	}
 	var vm *ovgatev1.StoredVM
 	if err := service.writeAudited(ctx, func(transaction *directory.Transaction) (_ []audit.Record, err error) {
+		transaction.ClearInventoryHost(host, request)
 		previousCount, _ := transaction.Size()
 		vm, err = transaction.ReportDomain(host, request)
 		if writeCount, _ := transaction.Size(); vm == nil || writeCount == previousCount {

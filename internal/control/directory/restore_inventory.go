@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -103,4 +104,15 @@ func (transaction *Transaction) ApplyInventoryRow(row *ovgatev1.VM) *ovgatev1.St
 		transaction.setVM(vm)
 	}
 	return previous
+}
+
+// ClearInventoryHost ends the permission of the inventory's host once report shows that the recorded run is
+// active on the recorded host. The inventory was outdated then, and a second run there would end the first. It makes at most one write.
+func (transaction *Transaction) ClearInventoryHost(host string, report *ovgatev1.ReportDomainRequest) {
+	vm := transaction.findProviderVM(report.ProviderId)
+	if vm.GetInventoryHost() != "" && vm.Location.Host == host && bytes.Equal(vm.RunId, report.RunId) && bytes.Equal(vm.Location.VmId, report.VmId) {
+		vm = proto.CloneOf(vm)
+		vm.InventoryHost = ""
+		transaction.setVM(vm)
+	}
 }

@@ -242,3 +242,21 @@ func TestInventoryStopsNoVMThatCannotBeADomain(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnersReportEndsThePermissionOfAnOutdatedInventory(t *testing.T) {
+	test := newDomainTest(t)
+	report := newRunReport(1)
+	report.VmId = test.reportDomain("a", report).Location.VmId
+	test.restoreStore()
+	test.confirmRestore("b", running) // The domain has migrated from there since the export.
+	idleArrival, lostRun := newRunReport(1), newMigratedReport(2, deriveVMID(newRunReport(2)), "a")
+	test.transaction.ClearInventoryHost("a", idleArrival)
+	test.transaction.ClearInventoryHost("a", lostRun)
+	test.transaction.ClearInventoryHost("c", report)
+	if host := test.transaction.findProviderVM(testUUID).InventoryHost; host != "b" {
+		t.Fatalf("inventory_host is %q before the owner's report of the recorded run, expected b", host)
+	}
+	test.transaction.ClearInventoryHost("a", report)
+	// A definition that has stayed on the former host starts.
+	test.requireRefusal("b", newRunReport(2), "vm place")
+}
