@@ -103,6 +103,10 @@ func TestRestoreRevivesNoAccessAndEndsNoSession(t *testing.T) {
 	test.waitForState("gateway-0", "ready")
 	requireNoAccess("kept", connect.CodeUnavailable)
 	requireNoAccess("revoked", connect.CodeUnavailable)
+	test.requireRefusal("until an operator runs 'ovgate confirm-restore'; its publication on port 20001 is stored", "service", "publish", "kept")
+	if listed := test.RunOvgate("service", "list"); strings.Count(listed, "ovgate confirm-restore") != len(ports) {
+		t.Errorf("the listing is %q, expected the restore as the reason of each unserved service", listed)
+	}
 	test.requireRefusal("ovgate confirm-restore", "connect", "web", "7", "--connect-timeout=2s")
 	test.RequireMigration("web", 0)
 	harness.RequireEcho(t, session)

@@ -39,13 +39,16 @@ func (server *Server) waitForListener(ctx context.Context, service *ovgatev1.Ser
 	defer cancel()
 	for port := service.Publication.PublicPort; ; {
 		var gateways []broker.Gateway
-		server.Mirror.Read(func(state *directory.State) { gateways = server.listPublicGateways(state) })
+		var fence error
+		server.Mirror.Read(func(state *directory.State) {
+			gateways, fence = server.listPublicGateways(state), state.CheckFence(connect.CodeUnavailable)
+		})
 		if slices.ContainsFunc(gateways, func(gateway broker.Gateway) bool { return gateway.IsListening(port) }) {
 			return nil
 		}
-		if !wait.Sleep(ctx, listenerPollInterval) {
+		if fence != nil || !wait.Sleep(ctx, listenerPollInterval) {
 			return directory.NewError(connect.CodeDeadlineExceeded, "service %q is not served: %s; its publication on port %d is stored, and takes effect later unless you unpublish it",
-				service.Name, explainUnservedPort(service.Publication, gateways), port)
+				service.Name, explainUnservedPort(service.Publication, gateways, fence), port)
 		}
 	}
 }
@@ -65,9 +68,13 @@ func (server *Server) listPublicGateways(state *directory.State) []broker.Gatewa
 }
 
 // explainUnservedPort returns "" if publication is nil, or if gateways is not empty and all of them listen on its port.
-func explainUnservedPort(publication *ovgatev1.Publication, gateways []broker.Gateway) string {
+// fence is the result of directory.State.CheckFence.
+func explainUnservedPort(publication *ovgatev1.Publication, gateways []broker.Gateway, fence error) string {
 	if publication == nil {
 		return ""
+	}
+	if fence != nil {
+		return directory.GetErrorMessage(fence)
 	}
 	if len(gateways) == 0 {
 		return "no gateway with a public address is ready"

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 
+	"connectrpc.com/connect"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/control/directory"
 )
@@ -20,12 +22,12 @@ func (server *Server) CreateService(ctx context.Context, request *ovgatev1.Creat
 func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListServicesRequest) (*ovgatev1.ListServicesResponse, error) {
 	response := &ovgatev1.ListServicesResponse{}
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
-		gateways := server.listPublicGateways(state)
+		gateways, fence := server.listPublicGateways(state), state.CheckFence(connect.CodeUnavailable)
 		for _, service := range state.Services {
 			if !directory.MatchesFilter(tenant, service.Tenant) {
 				continue
 			}
-			if reason := explainUnservedPort(service.Publication, gateways); reason != "" || !request.Unserved {
+			if reason := explainUnservedPort(service.Publication, gateways, fence); reason != "" || !request.Unserved {
 				described := getCaller(ctx).DescribeService(service)
 				described.UnservedReason = reason
 				response.Services = append(response.Services, described)
