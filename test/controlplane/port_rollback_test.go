@@ -63,6 +63,7 @@ func TestRollbackGivesNoPublicPortToAnotherService(t *testing.T) {
 			harness.WaitUntil(t, harness.IOTimeout, checkGreeting)
 
 			rollBack()
+			test.RunOvgate("confirm-restore", "--ports") // Only what the gateways remember may cause a quarantine.
 			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 				_ = checkGreeting() // A refusal is correct.
 			}
