@@ -183,7 +183,7 @@ func TestRepeatedImportAdoptsOnlyTheIDOfItsOwnDomain(t *testing.T) {
 		imported.Host = test.importedHost
 		_, _, err := transaction.CreateVM(imported)
 		requireCode(t, "creation", err, success)
-		// The placement of an older version has other low bits.
+		// The placement of another registration has other low bits.
 		id, domainHash := model.NewVMID(), hashDomain(&ovgatev1.StoredVM{ProviderId: test.providerID})^0xabcdef
 		report := newMigratedReport(1, id, "a")
 		report.Claim.Grants[0].Payload, _ = proto.Marshal(wire.NewGrantDocument(model.Grant{VM: id, Epoch: 1001, To: test.placedHost, DomainHash: domainHash}))
@@ -220,4 +220,12 @@ func TestOnlyALaterStartFollowsAnUnclaimedMigration(t *testing.T) {
 	reportDeparture("a", 2001)
 	requireStart("a later start", time.Second, success)
 	test.requireVM(ovgatev1.State_STATE_RUNNING, "b")
+}
+
+func TestPlacementHasTheDomainHashOfOlderVersions(t *testing.T) {
+	test := newDomainTest(t)
+	const expected uint64 = 0xb80d9ef2553391ac // 19bcf43 computes it for this record.
+	if hash := test.transaction.GetDomainHash(GetVMID(test.reportDomain("a", newRunReport(1)).Location)); hash != expected {
+		t.Errorf("the hash is %#x, expected %#x", hash, expected)
+	}
 }
