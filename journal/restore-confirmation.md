@@ -54,7 +54,14 @@ The earlier test was "subscribed here, or heard over the mesh". With the skip of
 
 ## Old disks
 
-The receipts and run times also served a single member's old disk and an external etcd's snapshot, which nothing fences. There, 19bcf43 deleted the record of a domain that had since run for another tenant. Now that domain returns to its former tenant, and a domain that has restarted on another host needs `vm place`. An external cluster's operator sets the fence's key by hand. The second option above would close this for both.
+The receipts and run times also served a single member's old disk and an external etcd's snapshot, which nothing fences. There, 19bcf43 deleted the record of a domain that had since run for another tenant. Now that domain returns to its former tenant, and a domain that has restarted on another host needs `vm place`. An external cluster's operator sets the fence's key by hand. The second option above would close this for both, but not with the store's revision as its evidence:
+
+- An old disk makes writes of its own from its start, so it passes the revision of a few lost writes before a node reports that revision.
+- An external snapshot is restored with `--bump-revision`, so its revision is higher than every lost one. The highest revision of a record is no substitute, since a deletion lowers it in a healthy store.
+- A host's report of a domain can precede every node's evidence. So each start would have to admit nothing for some seconds.
+- A node that was down during the confirmation would raise the fence again with its old evidence.
+
+It needs a record that identifies the history and that every catalog write advances, signed in the feed so that one faulty node cannot fence the fleet. That was reasoned, and not built. `TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant` shows the gap.
 
 ## Damage before the first checksums
 

@@ -1,0 +1,46 @@
+package controlplane
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
+	"github.com/ovgate/ovgate/client"
+)
+
+// Both gateways and both hosts outlive the rollback. A fix fences the old disk. Remove the known issue then.
+func TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant(t *testing.T) {
+	test := startWebTest(t)
+	const domainUUID, formerVNI, laterVNI = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11", 76, 77
+	importDomain := func(tenant string, vni int) {
+		test.RunOvgate("tenant", "create", tenant)
+		test.RunOvgate("overlay", "create", tenant, "--tenant", tenant, "--cidr=10.8.0.0/24", fmt.Sprint("--vni=", vni))
+		test.RunOvgate("vm", "import", writeFile(t, fmt.Appendf(nil, "provider_id,name,tenant,overlay,address,host\n%s,db,%s,%[2]s,10.8.0.5,host-1\n", domainUUID, tenant)))
+	}
+	reportRun := func() (vni uint32) {
+		node := ovgatev1connect.NewNodeServiceClient(newNodeClient(test.loadCredentials("host-1", ovgatev1.Role_ROLE_HOST)), "https://"+test.GetNodeFlag("control-0", "cluster-listen"))
+		response, err := node.ReportDomain(t.Context(), &ovgatev1.ReportDomainRequest{ProviderId: domainUUID, RunId: bytes.Repeat([]byte{1}, 16)})
+		requireSuccess(t, err)
+		return response.GetVm().GetVni()
+	}
+	importDomain("former", formerVNI)
+	deleted := test.createHolder(test.NewClient(client.Options{}), &ovgatev1.CreateTokenRequest{Tenant: "demo", User: "alice"})
+	rollBack := test.copyDisk()
+	test.RunOvgate("token", "delete", deleted.name)
+	test.RunOvgate("vm", "delete", "db", "--tenant=former")
+	importDomain("later", laterVNI)
+	if vni := reportRun(); vni != laterVNI {
+		t.Fatalf("the run has VNI %d before the rollback, expected %d", vni, laterVNI)
+	}
+
+	rollBack()
+	time.Sleep(4 * time.Second) // The nodes report what they know.
+	if vni := reportRun(); vni != formerVNI {
+		t.Errorf("the run has VNI %d, expected %d of its former tenant", vni, formerVNI)
+	}
+	_, err := deleted.Admin().GetIdentity(t.Context(), &ovgatev1.GetIdentityRequest{})
+	requireSuccess(t, err)
+}
