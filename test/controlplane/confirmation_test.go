@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/test/harness"
@@ -143,6 +145,31 @@ func TestConfirmationTakesTheStatesOfALargeInventoryOnce(t *testing.T) {
 	}
 	if count := strings.Count(test.RunOvgate("vm", "list"), "stopped"); count != vmCount {
 		t.Errorf("%d VMs are stopped, expected %d", count, vmCount)
+	}
+}
+
+const domainUUID = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11"
+
+// reportRun reports a run of the domain with domainUUID as the agent of host does. usedID may be nil.
+func (test webTest) reportRun(host string, runNumber byte, usedID []byte) (*ovgatev1.VMIdentity, error) {
+	node := ovgatev1connect.NewNodeServiceClient(newNodeClient(test.loadCredentials(host, ovgatev1.Role_ROLE_HOST)), "https://"+test.GetNodeFlag("control-0", "cluster-listen"))
+	response, err := node.ReportDomain(test.t.Context(), &ovgatev1.ReportDomainRequest{ProviderId: domainUUID, RunId: bytes.Repeat([]byte{runNumber}, 16), VmId: usedID})
+	return response.GetVm(), err
+}
+
+func TestOutdatedInventoryGivesTheFormerHostNoRunAfterTheOwnersReport(t *testing.T) {
+	test := startWebTest(t, "--gateways=1")
+	test.RunOvgate("vm", "import", test.writeInventory(domainUUID+",db,demo,default,host-1,running\n"), "--ignore-column=state")
+	vm, err := test.reportRun("host-1", 1, nil)
+	requireSuccess(t, err)
+	id, err := hex.DecodeString(vm.Id)
+	requireSuccess(t, err)
+	test.takeUnconfirmedBackup()()
+	test.RunOvgate("confirm-restore", test.writeInventory(domainUUID+",db,demo,default,host-0,running\n"))
+	_, err = test.reportRun("host-1", 1, id)
+	requireSuccess(t, err)
+	if vm, err := test.reportRun("host-0", 2, nil); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("a second run on the inventory's host returned %v, %v, expected failed_precondition", vm, err)
 	}
 }
 

@@ -1,30 +1,27 @@
 package controlplane
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/client"
 )
 
 // Both gateways and both hosts outlive the rollback. A fix fences the old disk. Remove the known issue then.
 func TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant(t *testing.T) {
 	test := startWebTest(t)
-	const domainUUID, formerVNI, laterVNI = "6f0b1f0e-5c1d-4a53-9d57-0d2f6a4b7c11", 76, 77
+	const formerVNI, laterVNI = 76, 77
 	importDomain := func(tenant string, vni int) {
 		test.RunOvgate("tenant", "create", tenant)
 		test.RunOvgate("overlay", "create", tenant, "--tenant", tenant, "--cidr=10.8.0.0/24", fmt.Sprint("--vni=", vni))
 		test.RunOvgate("vm", "import", writeFile(t, fmt.Appendf(nil, "provider_id,name,tenant,overlay,address,host\n%s,db,%s,%[2]s,10.8.0.5,host-1\n", domainUUID, tenant)))
 	}
 	reportRun := func() (vni uint32) {
-		node := ovgatev1connect.NewNodeServiceClient(newNodeClient(test.loadCredentials("host-1", ovgatev1.Role_ROLE_HOST)), "https://"+test.GetNodeFlag("control-0", "cluster-listen"))
-		response, err := node.ReportDomain(t.Context(), &ovgatev1.ReportDomainRequest{ProviderId: domainUUID, RunId: bytes.Repeat([]byte{1}, 16)})
+		vm, err := test.reportRun("host-1", 1, nil)
 		requireSuccess(t, err)
-		return response.GetVm().GetVni()
+		return vm.GetVni()
 	}
 	importDomain("former", formerVNI)
 	deleted := test.createHolder(test.NewClient(client.Options{}), &ovgatev1.CreateTokenRequest{Tenant: "demo", User: "alice"})
