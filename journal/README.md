@@ -5,6 +5,7 @@ Each entry has one design decision, with the options that were tried and their f
 | Entry | Subject |
 | --- | --- |
 | [admission.md](admission.md) | Admission control before the TLS handshake |
+| [audit-spool.md](audit-spool.md) | One spool for audit records |
 | [baseline.md](baseline.md) | The baseline, and the choice of engine |
 | [benchmark-method.md](benchmark-method.md) | Benchmark method |
 | [broker-reads.md](broker-reads.md) | What the broker reads, and when |
@@ -32,8 +33,10 @@ Each entry has one design decision, with the options that were tried and their f
 | [fleet-on-one-machine.md](fleet-on-one-machine.md) | `gentrix.yaml` on one machine |
 | [fleet-scale.md](fleet-scale.md) | The whole fleet on separate machines |
 | [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
+| [guest-rate-limits.md](guest-rate-limits.md) | A gateway gives the agents a rate for its heaviest VMs |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
 | [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
+| [host-deletion.md](host-deletion.md) | A host deletes only a VM whose record it holds |
 | [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
 | [hot-vm-resume.md](hot-vm-resume.md) | The resume of a VM with thousands of sessions |
 | [hypervisor-stand-in.md](hypervisor-stand-in.md) | The hypervisor stand-in |
@@ -56,36 +59,49 @@ Each entry has one design decision, with the options that were tried and their f
 | [multi-machine-runs.md](multi-machine-runs.md) | Runs on several machines |
 | [native-tcp.md](native-tcp.md) | Our own TCP for the guest leg |
 | [netstack-guest.md](netstack-guest.md) | The netstack VM: checkpoints and execution model |
+| [older-programs.md](older-programs.md) | Ending support for programs older than 19bcf43 |
 | [one-engine.md](one-engine.md) | One engine |
 | [operator-view.md](operator-view.md) | What an operator and a user are told |
+| [package-layout.md](package-layout.md) | The layout of `internal/` |
 | [packet-loss.md](packet-loss.md) | Stalls under packet loss |
 | [path-mtu.md](path-mtu.md) | Finding a path's MTU |
 | [path-window.md](path-window.md) | One window and one scheduler for each path |
 | [performance-runs.md](performance-runs.md) | Runs of the benchmark and of the storm |
 | [public-address-takeover.md](public-address-takeover.md) | Resetting clients that have no heartbeat |
+| [publication-authority.md](publication-authority.md) | Who confirms a gateway's published settings |
+| [publication-limit.md](publication-limit.md) | A publication that nobody serves |
 | [published-services.md](published-services.md) | Published services: ports and the plain client leg |
 | [qemu-handoff.md](qemu-handoff.md) | Following a QEMU migration |
+| [reattachment.md](reattachment.md) | A stream that outlives its connection |
 | [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
 | [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
 | [request-limits.md](request-limits.md) | What one caller can make a node hold |
+| [restore-confirmation.md](restore-confirmation.md) | A restored store waits for its confirmation |
 | [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
 | [resume-preload.md](resume-preload.md) | Taking the last round trip out of a resume |
 | [revocation.md](revocation.md) | Revocations and the login proof |
 | [saturated-link.md](saturated-link.md) | Goodput on a saturated gateway link |
 | [separate-users.md](separate-users.md) | Separate users, without pacing |
 | [session-end.md](session-end.md) | A session's end as a state machine |
+| [session-fencing.md](session-fencing.md) | Fencing a session's earlier holders |
 | [session-setup.md](session-setup.md) | The cost of opening a session |
 | [shared-loop-thread.md](shared-loop-thread.md) | One thread for lightly loaded loops |
 | [silent-guests.md](silent-guests.md) | Guests that lack a connection, and say nothing |
 | [simulator-cost.md](simulator-cost.md) | Hundreds of processes on one machine |
 | [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
 | [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
+| [static-ssh-blocks.md](static-ssh-blocks.md) | Static blocks in the ssh configuration |
 | [store-restart.md](store-restart.md) | Restarting a store member whose disk may be old |
 | [store-rollback.md](store-rollback.md) | Decisions across a rollback of the store |
 | [stream-deadlocks.md](stream-deadlocks.md) | Three ways in which a stream stopped |
 | [strict-runner.md](strict-runner.md) | A runner that fails a broken product |
+| [syn-cookies.md](syn-cookies.md) | No payload has the numbers of a SYN cookie |
 | [syn-gate.md](syn-gate.md) | Holding a SYN until a backup has its tuple |
+| [tap-devices.md](tap-devices.md) | A TAP device belongs to one VM, and is safe without the agent |
+| [tenant-session-share.md](tenant-session-share.md) | A tenant's share of the sessions |
 | [test-change-review.md](test-change-review.md) | Review of changed tests |
+| [timers-at-the-end-of-a-stream.md](timers-at-the-end-of-a-stream.md) | Timers at the end of a stream |
+| [token-revocation.md](token-revocation.md) | Ending a deleted token's sessions |
 | [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |

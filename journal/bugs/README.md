@@ -38,7 +38,7 @@
 | [cookie-request-before-unread-abort.md](cookie-request-before-unread-abort.md) | A request is read twice before the agent has read the guest's abort |
 | [cookie-request-repeats.md](cookie-request-repeats.md) | A guest with SYN cookies read one request several times |
 | [copied-hint-takes-handshakes.md](copied-hint-takes-handshakes.md) | A copied hint took all of a tenant's handshakes |
-| [cut-off-gateway-keeps-publication.md](cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients (open) |
+| [cut-off-gateway-keeps-publication.md](cut-off-gateway-keeps-publication.md) | A gateway without the control plane kept admitting published clients |
 | [damaged-record-ignored.md](damaged-record-ignored.md) | A record that did not decode was ignored |
 | [damaged-replica-spreads.md](damaged-replica-spreads.md) | One damaged disk destroyed or changed all three replicas |
 | [damaged-revision-changes-outcome.md](damaged-revision-changes-outcome.md) | A damaged revision made one member skip a confirmed write |
