@@ -82,9 +82,11 @@ func (x *transfer) GetMinTimeout() time.Duration { return x.flow.GetMinTimeout()
 
 func (x *transfer) IsInTransit(sentAt time.Duration) bool { return x.flow.IsInTransit(sentAt) }
 
-func (x *transfer) AllowProbe() bool { return x.flow.AllowProbe() }
-func (x *transfer) OnTimeout()       { x.flow.HandleTimeout() }
-func (x *transfer) OnFin()           { x.OnClosed(nil) }
+func (x *transfer) AllowProbe() bool          { return x.flow.AllowProbe() }
+func (*transfer) OnPacingDelay(time.Duration) {}
+
+func (x *transfer) OnTimeout() { x.flow.HandleTimeout() }
+func (x *transfer) OnFin()     { x.OnClosed(nil) }
 func (x *transfer) OnClosed(err error) {
 	x.route.loop.require(false, "a connection has ended: %v", err)
 }

@@ -12,7 +12,7 @@ type Metrics struct {
 	retransmissionTimeouts, pathProbes prometheus.Counter
 	rateLimits                         prometheus.Counter
 	drops                              *prometheus.CounterVec
-	stall                              prometheus.Histogram
+	stall, guestPacingDelay            prometheus.Histogram
 }
 
 // NewMetrics registers the metrics of the data path.
@@ -36,6 +36,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name:    "ovgate_gateway_stall_seconds",
 			Help:    "Time from learning of a resume until the guest acknowledges a session's held bytes.",
 			Buckets: []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5},
+		}),
+		guestPacingDelay: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "ovgate_gateway_guest_pacing_delay_seconds",
+			Help:    "Delays of at least 0.1 s by a Linux guest's pacing timer, as its TCP timestamps show them.",
+			Buckets: []float64{0.2, 0.5, 1, 2, 5, 10, 20, 50},
 		}),
 	}
 }

@@ -46,5 +46,5 @@ func (c *Conn) repeatHandshake(now time.Duration) {
 	c.send.timer, c.send.timerAt = timerHandshake, now+c.spreadInterval(delay)
 	c.timestamps = timestamps{offset: c.timestamps.offset}
 	c.state, c.isGuestEstablished, c.receive.timerAt = stateSynSent, false, 0
-	c.restart, c.otherSynAcks = nil, nil
+	c.repair, c.otherSynAcks = nil, nil
 }

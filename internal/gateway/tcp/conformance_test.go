@@ -39,17 +39,19 @@ type driver struct {
 	closeErr                      error
 	received                      []byte
 	acknowledged                  int
+	pacingDelay                   time.Duration
 }
 
-func (d *driver) OnConnected()                 { d.isConnected = true }
-func (d *driver) OnFin()                       { d.hasFin = true }
-func (d *driver) OnAcknowledged(count int)     { d.acknowledged += count }
-func (*driver) GetMinTimeout() time.Duration   { return 0 }
-func (*driver) IsInTransit(time.Duration) bool { return false }
-func (*driver) AllowProbe() bool               { return true }
-func (d *driver) OnTimeout()                   {}
-func (d *driver) OnClosed(err error)           { d.isClosed, d.closeErr = true, err }
-func (d *driver) OnData(data []byte)           { d.received = append(d.received, data...) }
+func (d *driver) OnConnected()                      { d.isConnected = true }
+func (d *driver) OnFin()                            { d.hasFin = true }
+func (d *driver) OnAcknowledged(count int)          { d.acknowledged += count }
+func (*driver) GetMinTimeout() time.Duration        { return 0 }
+func (*driver) IsInTransit(time.Duration) bool      { return false }
+func (*driver) AllowProbe() bool                    { return true }
+func (d *driver) OnPacingDelay(delay time.Duration) { d.pacingDelay = max(d.pacingDelay, delay) }
+func (d *driver) OnTimeout()                        {}
+func (d *driver) OnClosed(err error)                { d.isClosed, d.closeErr = true, err }
+func (d *driver) OnData(data []byte)                { d.received = append(d.received, data...) }
 
 func (d *driver) ReservePacket(size int) []byte {
 	if size > testMTU {

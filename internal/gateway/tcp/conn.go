@@ -10,7 +10,7 @@
 //   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout, unless Owner.GetMinTimeout is longer.
 //   - A tail loss probe is repeated twice before that timeout.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
-//   - After an outage, the acknowledgment number can be old, and the window can shrink (restart.go).
+//   - After an outage, the acknowledgment number can be old, and the window can shrink (repair.go).
 //   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
@@ -80,8 +80,10 @@ type Conn struct {
 	send       sender
 	receive    receiver
 	write      guestWrite
-	// restart is not nil from a sign of an outage until the guest has recovered from it.
-	restart *restart
+
+	guestPackets guestPackets
+	// repair is not nil from a sign of an outage until the guest has recovered from it.
+	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
 	otherSynAcks []incoming
 }
@@ -111,7 +113,7 @@ func (c *Conn) CloseWrite() {
 func (c *Conn) Pause(now time.Duration) {
 	if !c.isPaused {
 		c.isPaused, c.pausedAt = true, now
-		c.pauseRestart(now)
+		c.pauseRepair()
 	}
 }
 
@@ -127,7 +129,7 @@ func (c *Conn) Resume(now time.Duration) {
 		c.send.handleResume()
 	}
 	c.preloadEnd, c.socketCheck = 0, socketUnchecked
-	c.resumeRestart(now)
+	c.resumeRepair(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
 	if c.state == stateSynchronized || c.state == stateTimeWait {
@@ -165,7 +167,7 @@ func (c *Conn) enterFinalState(final state) {
 	c.state = final
 	c.send.queue.Clear()
 	c.send.flights, c.send.timerAt, c.receive.reassembly = nil, 0, nil
-	c.restart, c.otherSynAcks = nil, nil
+	c.repair, c.otherSynAcks = nil, nil
 }
 
 // finishConnection reports the end of the connection.
@@ -184,7 +186,7 @@ func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
 		return 0
 	}
-	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.getRestartDeadline())
+	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.getRepairDeadline())
 }
 
 // RunTimers handles the timers that have expired.
@@ -192,7 +194,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.isPaused || c.state == stateClosed {
 		return
 	}
-	c.runRestartTimer(now)
+	c.runRepairTimer(now)
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}

@@ -50,8 +50,11 @@ func (s *script) OnAcknowledged(count int)              { s.events = append(s.ev
 func (s *script) GetMinTimeout() time.Duration          { return s.minTimeout }
 func (s *script) IsInTransit(sentAt time.Duration) bool { return sentAt == s.queuedAt }
 func (s *script) AllowProbe() bool                      { return !s.isBusy }
-func (s *script) OnTimeout()                            { s.events = append(s.events, "timeout") }
-func (s *script) OnClosed(err error)                    { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
+func (s *script) OnPacingDelay(delay time.Duration) {
+	s.events = append(s.events, "paced "+delay.String())
+}
+func (s *script) OnTimeout()         { s.events = append(s.events, "timeout") }
+func (s *script) OnClosed(err error) { s.events = append(s.events, fmt.Sprint("closed: ", err)) }
 
 func (s *script) ReservePacket(size int) []byte {
 	s.packets = append(s.packets, make([]byte, size))

@@ -63,7 +63,7 @@ func (w *guestWrite) addSegment(in *incoming, receive *receiver, edge seqnum.Val
 	w.isLastSegmentFull = len(in.payload) == int(w.mss)
 	// The host may have cut the guest's segments to a smaller MTU, so the run's size counts as well.
 	isFull := len(in.payload) >= int(w.mss)-header.TCPOptionsMaximumSize || w.runStart.Size(end)%w.mss == 0
-	hasMore := isFull || int32(edge-end) < smallRestartWindow || !in.flags.Contains(header.TCPFlagPsh)
+	hasMore := isFull || int32(edge-end) < smallRepairWindow || !in.flags.Contains(header.TCPFlagPsh)
 	isBulk = hasMore || w.isRunOpen(next)
 	w.hasSentBulk = w.hasSentBulk || isBulk
 	if !hasMore {

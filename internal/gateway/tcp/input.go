@@ -87,7 +87,7 @@ func (c *Conn) handleReset(in *incoming, now time.Duration) {
 	case in.sequence == receive.next:
 		c.finishConnection(stateClosed, ErrReset)
 	case in.sequence.InRange(receive.next-1, receive.edge+1):
-		c.restart = nil
+		c.repair = nil
 		receive.isAckDue = true
 		receive.repeatAck(shortRepeatCount)
 	}

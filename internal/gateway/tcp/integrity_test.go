@@ -6,7 +6,7 @@ func TestRestartProbeRepeatsTheStreamsBytes(t *testing.T) {
 	const stream = "abcdefgh"
 	// The last sequence number is the FIN's.
 	for _, acknowledgments := range [][]int{{8}, {3}, {5, 6}, {1, 2, 3, 4}, {4, 6}, {9}, {8, 9}, {7, 9}} {
-		for _, phase := range []restartPhase{restartProbing, restartRequesting} {
+		for _, phase := range []repairPhase{repairProbing, repairRequesting} {
 			s := connect(t)
 			s.Write([]byte(stream))
 			s.CloseWrite()
@@ -14,13 +14,14 @@ func TestRestartProbeRepeatsTheStreamsBytes(t *testing.T) {
 			for _, acknowledged := range acknowledgments {
 				s.inject(ack, 0, acknowledged, nil, nil)
 			}
-			s.beginRestart().enterPhase(phase)
-			s.probeGuest(s.now)
+			s.beginRepair(false)
+			s.repair.enterPhase(phase)
+			s.emitRepairProbe(s.repair.getProbeSize(), s.now)
 			var probe incoming
 			if !s.parseSegment(s.packets[len(s.packets)-1], &probe) {
 				t.Fatalf("after the ACKs %v, the probe has a wrong checksum", acknowledgments)
 			}
-			if expected := stream[uint32(probe.sequence)-localInitial-1:][:s.restart.getProbeSize()]; string(probe.payload) != expected {
+			if expected := stream[uint32(probe.sequence)-localInitial-1:][:s.repair.getProbeSize()]; string(probe.payload) != expected {
 				t.Errorf("after the ACKs %v, the probe carries %q, expected %q", acknowledgments, probe.payload, expected)
 			}
 		}

@@ -3,7 +3,7 @@ package tcp
 import "time"
 
 // Allowance limits one FlushWithin. The zero value permits only urgent output: the packets that
-// answer the guest's segments, repair a loss or belong to a restart.
+// answer the guest's segments, repair a loss or belong to a guestTimerRepair.
 type Allowance struct {
 	// DataSize bounds the growth of the data in the network, and WindowIncrement that of the receive
 	// window. A positive value permits at least two segments.
@@ -29,7 +29,7 @@ type Status struct {
 
 	// WindowIncrement is the distance by which this call has moved the receive window's right edge.
 	WindowIncrement int
-	// IsGuestBacklogged means that the guest's last segment was full or has filled the window, and no restart holds it back.
+	// IsGuestBacklogged means that the guest's last segment was full or has filled the window, and no guestTimerRepair holds it back.
 	IsGuestBacklogged bool
 
 	// SendSegmentSize is the MSS, and ReceiveSegmentSize the mean payload of the guest's recent segments.
@@ -60,11 +60,11 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	send, receive := &c.send, &c.receive
 	if allowance.WindowIncrement > 0 {
 		status.WindowIncrement = c.openWindow(allowance.WindowIncrement)
-		status.IsGuestBacklogged = receive.isGuestBacklogged && c.restart == nil
+		status.IsGuestBacklogged = receive.isGuestBacklogged && c.repair == nil
 		receive.isAckDue = receive.isAckDue || (receive.isRepeatDue && !c.isHoldingAck())
 	}
-	if c.restart != nil {
-		c.advanceRestart(allowance.DataSize > 0, now)
+	if c.repair != nil {
+		c.advanceRepair(allowance.DataSize > 0, now)
 	}
 	if c.state == stateSynchronized && !c.isHoldingData() {
 		status.HasSentNewData = c.flushData(allowance.DataSize, now)
@@ -76,7 +76,7 @@ func (c *Conn) flushSynchronized(allowance Allowance, now time.Duration, status 
 	}
 	isRepeatDue := receive.isRepeatDue
 	if c.isHoldingAck() {
-		isRepeatDue = c.restart.isDue
+		isRepeatDue = c.repair.isDue
 	}
 	status.HasBacklog = status.HasBacklog || isRepeatDue || receive.credit > 0
 }
@@ -98,5 +98,5 @@ func (c *Conn) HasUrgentOutput(now time.Duration) bool {
 		return false
 	}
 	isAckDue := c.receive.isAckDue || c.receive.isSACKDue
-	return (isAckDue && !c.isHoldingAck()) || c.send.hasRepair() || c.isRestartUrgent()
+	return (isAckDue && !c.isHoldingAck()) || c.send.hasRepair() || c.isRepairUrgent()
 }

@@ -52,11 +52,14 @@ type Owner interface {
 	// GetMinTimeout is asked when a timer would retransmit. It returns the time for which a segment and
 	// its ACK may wait in a congested network, or zero. One connection has too few samples to know that.
 	GetMinTimeout() time.Duration
-	// IsInTransit is asked before a restart repeats its packets. It reports whether those sent at sentAt
+	// IsInTransit is asked before a guestTimerRepair repeats its packets. It reports whether those sent at sentAt
 	// may still wait in a queue on their way to the guest's host.
 	IsInTransit(sentAt time.Duration) bool
 	// OnTimeout reports each expiry of the retransmission timer.
 	OnTimeout()
+	// OnPacingDelay reports that a Linux guest's pacing timer delays its next data by delay, which is at least 100 ms.
+	// It shows only if the guest sends two packets with timestamps in that time. This callback must not call the Conn.
+	OnPacingDelay(delay time.Duration)
 	// OnClosed is the last event. A nil error means that both FINs were delivered; until Release, the
 	// connection then still answers a retransmitted FIN and obeys Pause and Resume (TIME-WAIT).
 	OnClosed(err error)

@@ -59,6 +59,8 @@ type pausePath struct {
 	dropsAcks, dropsICMP bool
 	// delay applies to each of the gateway's packets.
 	delay time.Duration
+	// exchangeDelay is added to delay after the bulk transfer, so that no later rate sample renews BBR's estimate.
+	exchangeDelay time.Duration
 }
 
 func (path *pausePath) filterPacket(direction int, data []byte) bool {
@@ -108,23 +110,30 @@ type pacingCase struct {
 	disabledOptions          []string
 }
 
-// measureStall returns the time from the resume, or from a later write, to the end of a reply.
-//
+// pacedGuest is a connection from a Linux guest whose application writes on demand.
+type pacedGuest struct {
+	*driver
+	path  *pausePath
+	mss   int
+	sizes chan int
+	// writtenSize counts the application's bytes, and grantedSize is the end of the gateway's window.
+	writtenSize, grantedSize int
+}
+
+// startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.
 // BBR replaces its bandwidth estimate with the next sample once that estimate is 10 round trips old.
-func (c pacingCase) measureStall(t *testing.T) time.Duration {
+func startPacedGuest(t *testing.T, algorithm string, disabledOptions []string, path *pausePath) *pacedGuest {
 	const startupSize, exchangeCount = 2 << 20, 30
-	mss := testMTU - 52
-	if len(c.disabledOptions) > 0 {
-		mss = testMTU - 40
+	d := startDriver(t, newLinuxPeerFactory(disabledOptions...), guestEndpoint.Port())
+	g := &pacedGuest{driver: d, path: path, mss: testMTU - 52, sizes: make(chan int, 1), grantedSize: tcp.InitialWindow}
+	if len(disabledOptions) > 0 {
+		g.mss = testMTU - 40
 	}
-	replySize := 40 * mss
-	d, path := startDriver(t, newLinuxPeerFactory(c.disabledOptions...), guestEndpoint.Port()), &pausePath{dropsICMP: c.dropsICMP, delay: c.previousDelay}
 	d.filter = path.filterPacket
-	d.useCongestionControl(c.algorithm)
-	sizes, end, granted := make(chan int, 1), 0, tcp.InitialWindow
-	defer close(sizes)
+	d.useCongestionControl(algorithm)
+	t.Cleanup(func() { close(g.sizes) })
 	d.serve(func(conn net.Conn) (err error) {
-		for size := range sizes {
+		for size := range g.sizes {
 			if _, err = conn.Write(make([]byte, size)); err != nil {
 				break
 			}
@@ -132,29 +141,43 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 		return err
 	})
 	d.runUntil(func() bool { return d.isConnected })
-	writeBytes := func(size int) { sizes <- size; end += size }
-	receiveUpTo := func(size int) {
-		d.runUntil(func() bool {
-			d.conn.GrantWindow(len(d.received) + tcp.InitialWindow - granted)
-			granted = len(d.received) + tcp.InitialWindow
-			return len(d.received) >= size
-		})
-	}
-	path.edge = startupSize + exchangeCount + mss + windowSlack
-	writeBytes(startupSize)
+	path.edge = startupSize + exchangeCount + g.mss + windowSlack
+	g.writeBytes(startupSize)
+	g.receiveUpTo(g.writtenSize)
+	path.delay += path.exchangeDelay
 	for range exchangeCount {
-		receiveUpTo(end)
+		g.receiveUpTo(g.writtenSize)
 		d.runFor(3 * time.Millisecond)
-		writeBytes(1)
+		g.writeBytes(1)
 	}
-	receiveUpTo(end)
+	g.receiveUpTo(g.writtenSize)
 	d.runFor(3 * time.Millisecond)
+	return g
+}
+
+func (g *pacedGuest) writeBytes(size int) {
+	g.sizes <- size
+	g.writtenSize += size
+}
+
+func (g *pacedGuest) receiveUpTo(size int) {
+	g.runUntil(func() bool {
+		g.conn.GrantWindow(len(g.received) + tcp.InitialWindow - g.grantedSize)
+		g.grantedSize = len(g.received) + tcp.InitialWindow
+		return len(g.received) >= size
+	})
+}
+
+// measureStall returns the time from the resume, or from a later write, to the end of a reply.
+func (c pacingCase) measureStall(t *testing.T) time.Duration {
+	g := startPacedGuest(t, c.algorithm, c.disabledOptions, &pausePath{dropsICMP: c.dropsICMP, delay: c.previousDelay})
+	d, path, mss, replySize := g.driver, g.path, g.mss, 40*g.mss
 
 	if c.freezeTime != 0 {
 		path.edge++
 		path.dropsAcks = true
-		writeBytes(1)
-		receiveUpTo(end)
+		g.writeBytes(1)
+		g.receiveUpTo(g.writtenSize)
 		path.isPaused, path.dropsAcks = true, false
 		d.runFor(c.freezeTime)
 		path.isPaused, path.queue = false, nil
@@ -164,13 +187,13 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	}
 
 	// The second flight of a write is not application-limited.
-	firstFlightEnd := end + mss
+	firstFlightEnd := g.writtenSize + mss
 	if c.idleTime == 0 {
-		writeBytes(replySize)
+		g.writeBytes(replySize)
 	} else {
-		writeBytes((1 + c.segmentCount) * mss)
+		g.writeBytes((1 + c.segmentCount) * mss)
 	}
-	receiveUpTo(firstFlightEnd)
+	g.receiveUpTo(firstFlightEnd)
 	d.runFor(3 * time.Millisecond)
 	path.edge += c.segmentCount * mss
 	path.filterPacket(toGuest, path.lastAck)
@@ -201,7 +224,7 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	}
 	if c.secondPause != 0 {
 		d.runUntil(func() bool {
-			return len(d.received) >= end || header.TCP(header.IPv4(path.lastAck).Payload()).WindowSize() == 1
+			return len(d.received) >= g.writtenSize || header.TCP(header.IPv4(path.lastAck).Payload()).WindowSize() == 1
 		})
 		d.conn.Pause()
 		d.runFor(c.secondPause)
@@ -211,9 +234,9 @@ func (c pacingCase) measureStall(t *testing.T) time.Duration {
 	if c.idleTime != 0 {
 		d.runFor(c.idleTime)
 		start = d.now
-		writeBytes(replySize)
+		g.writeBytes(replySize)
 	}
-	receiveUpTo(end)
+	g.receiveUpTo(g.writtenSize)
 	return d.now - start
 }
 

@@ -54,7 +54,7 @@ func (s *script) expectCurrentEcho(offset, lostSize int, timestamp uint32) {
 // An ICMP error would fail a socket with IP_RECVERR.
 func TestOverflowBehindAQueuedReplyCausesNoICMPError(t *testing.T) {
 	s := connect(t, encodeTimestamp(1000)...)
-	if s.expectCurrentEcho(0, 100, 61_000); s.restart != nil {
+	if s.expectCurrentEcho(0, 100, 61_000); s.repair != nil {
 		t.Error("a repair is pending after the ACK, expected none")
 	}
 }

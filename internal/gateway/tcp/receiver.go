@@ -221,7 +221,7 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 		r.reassembly = nil
 		r.hasFin, r.isAckDue, r.repeatsLeft = true, true, 0
 		c.keepaliveAt = now + halfClosedKeepaliveDelay
-		c.restart = nil
+		c.repair = nil
 		c.owner.OnFin()
 	}
 }

@@ -96,10 +96,10 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 		switch {
 		case outgoing.repair != nil:
 			acknowledgment, window = outgoing.repair.acknowledgment, c.receive.encodeWindow(outgoing.repair.window)
-		case c.restart == nil:
+		case c.repair == nil:
 			acknowledgment, window = c.receive.advertiseWindow()
 		default:
-			acknowledgment, window = c.getAcknowledgment(outgoing.isProbe, now), c.advertiseRestartWindow()
+			acknowledgment, window = c.getAcknowledgment(outgoing.isProbe, now), c.advertiseRepairWindow(outgoing.isProbe)
 		}
 	}
 	data := packet[ipHeaderSize:]
@@ -163,7 +163,7 @@ type incoming struct {
 	window                   uint16
 	identification           uint16
 	hasTimestamp             bool
-	timestamp                uint32
+	timestamp, timestampEcho uint32
 	options, payload         []byte
 	// sackBlocks holds pairs of big-endian sequence numbers.
 	sackBlocks []byte
@@ -195,6 +195,7 @@ func (c *Conn) parseSegment(packet []byte, in *incoming) bool {
 			return false
 		case options[0] == header.TCPOptionTS && size == header.TCPOptionTSLength:
 			in.hasTimestamp, in.timestamp = true, binary.BigEndian.Uint32(options[2:])
+			in.timestampEcho = binary.BigEndian.Uint32(options[6:])
 		case options[0] == header.TCPOptionSACK && size%8 == 2:
 			in.sackBlocks = options[2:size]
 		}

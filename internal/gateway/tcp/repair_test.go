@@ -82,7 +82,7 @@ func (s *restartScript) expectSampleDelay(events string) {
 	s.t.Helper()
 	s.expect(events)
 	delay := s.GetDeadline() - s.now
-	if expected := min(s.restart.previousRoundTrip, minGuestTimeout/2) + sampleMargin; delay != expected {
+	if expected := min(s.repair.previousRoundTrip, minGuestTimeout/2) + sampleMargin; delay != expected {
 		s.t.Fatalf("the ACK is due after %s, expected %s", delay, expected)
 	}
 	s.now += delay
@@ -118,7 +118,7 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.Write([]byte("x"))
 	s.expect("A -2+1 ack 1000, A 0+1 ack 0")
 	s.sendSegment(1000, 0)
-	s.expectWindow("A 1+0 ack 1000", smallRestartWindow)
+	s.expectWindow("A 1+0 ack 1000", smallRepairWindow)
 	if s.timestamps.recent != s.getGuestTimestamp() {
 		t.Fatalf("the echo is %d, expected %d", s.timestamps.recent, s.getGuestTimestamp())
 	}
@@ -133,12 +133,12 @@ func TestRestartOffersASmallWindowUntilNewData(t *testing.T) {
 	s.pauseFor(50*time.Millisecond, 0, 0)
 	s.expect("A -1+1 ack 1000")
 	s.sendSegment(1000, 0)
-	s.expectWindow("A 1+0 ack 1000", smallRestartWindow)
+	s.expectWindow("A 1+0 ack 1000", smallRepairWindow)
 	s.now += exactAckPeriod
 	s.Write([]byte("y"))
-	s.expectWindow("A 1+1 ack 999", smallRestartWindow)
+	s.expectWindow("A 1+1 ack 999", smallRepairWindow)
 	s.acknowledged = 2
-	s.sendSegment(1000, smallRestartWindow)
+	s.sendSegment(1000, smallRepairWindow)
 	s.expectSampleDelay("acked 1")
 	s.expectWindow("A 2+0 ack 1032", minOpenWindow)
 }
@@ -148,14 +148,14 @@ func TestWindowUpdatesDoNotRestartTheGuestsPersistTimer(t *testing.T) {
 	s.pauseFor(3*time.Second, 64000, fullSize, 0, 200, 600)
 	s.expect("A -2+1 ack 64988")
 	s.sendSegment(64988, 0)
-	s.expectWindow("A 0+0 ack 64988", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 64988", smallRepairWindow)
 	s.GrantWindow(InitialWindow)
 	for range 10 {
 		s.now += MaxRetransmissionTimeout
-		s.expectWindow("A 0+0 ack 64987", smallRestartWindow)
+		s.expectWindow("A 0+0 ack 64987", smallRepairWindow)
 	}
 	s.sendSegment(64987, 0) // A window probe shows that the exact ACKs were lost.
-	s.expectWindow("A 0+0 ack 64988", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 64988", smallRepairWindow)
 }
 
 func TestClosedWindowIsNotReopenedAsASmallOne(t *testing.T) {
@@ -196,12 +196,12 @@ func TestDataBeyondTheWindowAndWindowProbesCauseNoRestart(t *testing.T) {
 		}
 	}
 	sendProbes()
-	if s.restart != nil {
-		t.Fatalf("a restart began without a pause: %+v", s.restart)
+	if s.repair != nil {
+		t.Fatalf("a restart began without a pause: %+v", s.repair)
 	}
 	s.Pause(s.now)
 	sendProbes()
-	if s.restart.hasRetransmission {
+	if s.repair.hasRetransmission {
 		t.Fatal("a probe in a pause counts as a retransmission")
 	}
 }
@@ -222,7 +222,7 @@ func TestSmallRestartWindowEnds(t *testing.T) {
 			s.pauseFor(3*time.Second, fullSize, 12, 0, 200, 600)
 			s.expect("A -2+1 ack 1000")
 			s.sendSegment(1000, 0)
-			s.expectWindow("A 0+0 ack 1000", smallRestartWindow)
+			s.expectWindow("A 0+0 ack 1000", smallRepairWindow)
 			end(s)
 		})
 	}
@@ -317,7 +317,7 @@ func TestSteppedClockGetsTheSmallWindowAfterItsTimeout(t *testing.T) {
 	s.expect("")
 	s.now += 200 * time.Millisecond
 	s.sendSegment(fullSize, fullSize)
-	s.expectWindow("A 0+0 ack 2964", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 2964", smallRepairWindow)
 }
 
 func TestWaitForTheGuestsTimersDelaysNoClient(t *testing.T) {
@@ -356,7 +356,7 @@ func TestGuestWithoutTimestampsMustConfirmTheRevertedBackoff(t *testing.T) {
 				s.now += maxTimeoutMeasurement
 				s.expectWindow("A 0+0 ack 1012", testMSS)
 			} else {
-				s.expectWindow("A 0+0 ack 1012", smallRestartWindow)
+				s.expectWindow("A 0+0 ack 1012", smallRepairWindow)
 			}
 		})
 	}
@@ -438,10 +438,10 @@ func TestLostBulkDataReturnsInTwoSmallSegmentsFirst(t *testing.T) {
 	s.expect("A -2+1 ack 988")
 	s.sendSegment(5*fullSize, 0)
 	s.expectUnreachableCount(fullSize, 7)
-	s.expectWindow("A 0+0 ack 988", smallRestartWindow)
-	s.sendSegment(988, smallRestartWindow)
-	s.expectWindow("A 0+0 ack 1020", smallRestartWindow)
-	s.sendSegment(1020, smallRestartWindow)
+	s.expectWindow("A 0+0 ack 988", smallRepairWindow)
+	s.sendSegment(988, smallRepairWindow)
+	s.expectWindow("A 0+0 ack 1020", smallRepairWindow)
+	s.sendSegment(1020, smallRepairWindow)
 	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1052", minOpenWindow)
 }
@@ -453,9 +453,9 @@ func TestDuplicateDoesNotEndTheSmallWindow(t *testing.T) {
 	s.expect("A -2+1 ack 1976")
 	s.sendSegment(5*fullSize, 0)
 	s.expectUnreachableCount(2*fullSize, 7)
-	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1976", smallRepairWindow)
 	s.sendSegment(fullSize, fullSize)
-	s.expectWindow("A 0+0 ack 1976", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1976", smallRepairWindow)
 }
 
 func TestDelayedAckFromThePauseIsNoAnswer(t *testing.T) {

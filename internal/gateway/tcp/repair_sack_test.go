@@ -44,7 +44,7 @@ func TestRequestedSegmentReplacesTheRateSample(t *testing.T) {
 	s.answerProbe(2000, 1) // A late answer to a repeat of the first probe ends no request.
 	s.expect("")
 	s.sendSegment(2000, 1000)
-	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	s.sendSegment(1999, 1)
 	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 3000", minOpenWindow)
@@ -56,7 +56,7 @@ func TestResamplingWithoutARetransmissionEnds(t *testing.T) {
 	s.expect("A 0+0 ack 1999 [2000 3000]")
 	for _, delay := range []time.Duration{20, 40, 80} {
 		s.now += delay * time.Millisecond
-		s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRestartWindow)
+		s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	}
 	s.now += 160 * time.Millisecond
 	s.expectWindow("A 0+0 ack 3000", testMSS)
@@ -77,8 +77,8 @@ func TestLostDataIsRequestedFromAGuestThatIgnoresICMP(t *testing.T) {
 	s.expectUnreachable(1000)
 	s.expect("A 0+0 ack 1000 [999 1000], A -3+2 ack 1000")
 	s.sendSegment(2000, 1000)
-	s.expectWindow("A 0+0 ack 1000, A 0+0 ack 1000 [2000 3000]", smallRestartWindow)
-	s.sendSegment(1000, smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1000, A 0+0 ack 1000 [2000 3000]", smallRepairWindow)
+	s.sendSegment(1000, smallRepairWindow)
 	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1032 [2000 3000]", minOpenWindow)
 }
@@ -89,7 +89,7 @@ func TestLossAfterAResumeCostsNoFurtherTimeout(t *testing.T) {
 	s.now += minGuestTimeout
 	s.sendSegment(2000, 1000)
 	s.expect("A 0+0 ack 1000 [2000 3000]")
-	s.sendSegment(1000, smallRestartWindow)
+	s.sendSegment(1000, smallRepairWindow)
 	s.expect("A 0+0 ack 1032 [2000 3000]")
 }
 
@@ -97,11 +97,11 @@ func TestLossAfterAResumeCostsNoFurtherTimeout(t *testing.T) {
 func TestPauseDuringTheResamplingAcceptsAnAnswerAtTheWindowsEdge(t *testing.T) {
 	s := startRequestScript(t)
 	s.sendSegment(2000, 1000)
-	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRestartWindow)
+	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	s.pauseFor(25*time.Millisecond, 0, 0)
 	s.expect("A -2+1 ack 3000")
-	s.answerProbe(1999+smallRestartWindow, 1)
-	if s.restart != nil && s.restart.phase == restartProbing {
-		t.Fatal("the phase is restartProbing after the guest's answer")
+	s.answerProbe(1999+smallRepairWindow, 1)
+	if s.repair != nil && s.repair.phase == repairProbing {
+		t.Fatal("the phase is repairProbing after the guest's answer")
 	}
 }

@@ -1,0 +1,55 @@
+package tcp
+
+import "time"
+
+const (
+	// lossPeriod is the time after a lost packet in which the guest may be in loss recovery, or send the data that it has queued in it.
+	lossPeriod = time.Second
+	// minPacingDelay is the shortest delay that Owner.OnPacingDelay reports.
+	minPacingDelay = 100 * time.Millisecond
+)
+
+// guestPackets detects loss and pacing delays in the headers of a Linux guest, which gives the
+// packets of a connection consecutive IP identifications.
+type guestPackets struct {
+	// lossAt is the time of the last sign of a lost packet, or 0.
+	lossAt time.Duration
+	// timestampAt is the arrival time of the first packet with timestamp, or 0.
+	timestampAt time.Duration
+	// timestampStep is the distance by which timestamp has advanced more than the gateway's clock.
+	timestampStep time.Duration
+	// timestamp and identification are those of the newest packet.
+	timestamp      uint32
+	identification uint16
+	// segmentCount counts the segments with identification. A host that cuts a large packet gives each
+	// segment the packet's value, but the guest has reserved one for each.
+	segmentCount uint16
+}
+
+// addPacket returns the pacing delay that in confirms, or 0.
+//
+// Linux takes TSval from the socket's next departure time. So a pacing delay advances TSval by its length, and
+// keeps it constant in the bare ACKs until it ends. A stepped clock or a drained queue causes only the first of these effects.
+func (p *guestPackets) addPacket(in *incoming, isDuplicate bool, now time.Duration) (pacingDelay time.Duration) {
+	isFirst, distance := p.timestampAt == 0, int16(in.identification-p.identification)
+	if !isFirst && distance <= 0 {
+		if distance == 0 && !isDuplicate {
+			p.segmentCount++
+		}
+		return 0 // Other such packets are a host's copies, or were reordered.
+	}
+	if !isFirst && uint16(distance) > p.segmentCount {
+		p.lossAt = now
+	}
+	p.identification, p.segmentCount = in.identification, 1
+	switch {
+	case isFirst:
+		p.timestamp, p.timestampAt = in.timestamp, now
+	case in.timestamp != p.timestamp:
+		p.timestampStep = subtractTimestamps(in.timestamp, p.timestamp) - (now - p.timestampAt)
+		p.timestamp, p.timestampAt = in.timestamp, now
+	case len(in.payload) == 0 && p.timestampStep >= minPacingDelay && now-p.timestampAt >= minPacingDelay/2:
+		pacingDelay, p.timestampStep = p.timestampStep, 0
+	}
+	return pacingDelay
+}

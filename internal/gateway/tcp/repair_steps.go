@@ -1,0 +1,303 @@
+package tcp
+
+import (
+	"math/bits"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+const (
+	// maxSegmentInterval is the longest outage per unacknowledged segment that allows a window of one
+	// segment. BBR then waits for 4/3 of it at worst.
+	maxSegmentInterval = 1200 * time.Millisecond
+	// smallWindowTimeout ends smallRepairWindow for a guest that only resembles Linux, and never fills it.
+	smallWindowTimeout = time.Minute
+	// maxTimeoutMeasurement bounds the wait for the two transmissions that show the guest's timeout.
+	maxTimeoutMeasurement = time.Second
+	// guestTimerLatency is the time in which a guest runs the timers that a step of its clock has expired.
+	// One that is short of CPU time may need maxGuestTimerLatency.
+	guestTimerLatency    = 20 * time.Millisecond
+	maxGuestTimerLatency = 400 * time.Millisecond
+	// maxRepairAttemptCount bounds the probes, and then the repairs that cause no progress.
+	maxRepairAttemptCount = 8
+	// On a lossy path, each interval of the backoff is divided among lossyAttemptFactor attempts.
+	lossyAttemptFactor = 4
+	// unreachableCount exceeds the backoff that Linux's default tcp_retries2 allows.
+	unreachableCount = 16
+)
+
+// runTimer handles an expired deadline. isInTransit means that the packets from attemptedAt may still wait in a queue.
+func (r *guestTimerRepair) runTimer(isInTransit bool, now time.Duration) {
+	if isInTransit {
+		// All connections of a host begin their repairs together, so their repeats would multiply that queue.
+		r.deadline = now + min(max(minProbeTimeout, (now-r.attemptedAt)/4), MaxRetransmissionTimeout)
+	} else {
+		r.deadline, r.isDue = 0, true
+	}
+}
+
+func (r *guestTimerRepair) getAttemptFactor() uint8 {
+	if r.followsLoss {
+		return lossyAttemptFactor
+	}
+	return 1
+}
+
+func (r *guestTimerRepair) startAttemptTimer(now time.Duration) {
+	factor := r.getAttemptFactor()
+	r.deadline = now + min(repeatInterval<<(r.attemptCount/factor), MaxRetransmissionTimeout/time.Duration(factor))
+	r.attemptCount++
+}
+
+// isUrgent reports whether the guest may be waiting for advance. Other probes wait for an Allowance.
+func (r *guestTimerRepair) isUrgent(isAckDue bool) bool {
+	if r.phase == repairProbing {
+		return (r.attemptCount == 0 && isAckDue) || (r.attemptCount > 0 && r.isDue && r.followsLoss)
+	}
+	return r.isDue
+}
+
+// advance performs the step that is due. It precedes the data and the ACK of a Flush.
+func (r *guestTimerRepair) advance(conn repairConn, isUrgent bool, now time.Duration) {
+	view := conn.getRepairView()
+	r.isDue = false
+	switch {
+	case r.phase == repairAnswered && r.isEchoOnly:
+		// The ACK covers new data, so it ends the guest's backoff, and the guest retransmits any lost data by itself.
+		r.guestNext = view.next
+		r.releaseAck(conn, &view, 0, now)
+	case r.phase == repairAnswered:
+		if window, isChosen := r.chooseWindow(conn, &view, now); isChosen {
+			r.releaseAck(conn, &view, window, now)
+		}
+	case r.phase == repairResampled && view.hasLossSince(now):
+		// A loss of this ACK lowers the new rate sample too.
+		r.window = 0
+		r.releaseAck(conn, &view, view.write.mss, now)
+	case r.phase == repairResampled:
+		r.window = 0
+		r.releaseAck(conn, &view, 0, now)
+	case r.phase == repairResampling && r.attemptCount == maxResamplingCount:
+		r.releaseAck(conn, &view, r.chooseFallbackWindow(&view), now)
+	case r.phase == repairResampling:
+		r.acknowledgeRequestedData(conn, &view, now)
+	case r.phase == repairReleased && !r.hasLostGuestData(&view):
+		r.repeatRelease(conn, &view, now)
+	case r.phase == repairReleased && r.attemptCount < maxRepairAttemptCount:
+		r.repeatLostDataRepair(conn, &view, now)
+	case r.phase == repairReleased || r.attemptCount >= maxRepairAttemptCount*r.getAttemptFactor():
+		r.phase = repairFinished
+		conn.requestAck(0)
+	case r.maySkipProbe && !isUrgent && (view.hasBacklog || view.hasDataInFlight):
+		r.deadline = now + minGuestTimeout
+	default:
+		r.probeGuest(conn, &view, now)
+	}
+	r.maySkipProbe = false
+	if r.isDue {
+		r.advance(conn, true, now) // The step has entered repairRequesting.
+	}
+}
+
+func (r *guestTimerRepair) probeGuest(conn repairConn, view *repairView, now time.Duration) {
+	if r.phase == repairRequesting {
+		r.requestSegment(conn, view, now)
+	}
+	conn.emitRepairProbe(r.getProbeSize(), now)
+	r.startAttemptTimer(now)
+	r.attemptedAt = now
+}
+
+// isSenderLinux excludes gVisor, which has Linux's options, but no IP identification, and cuts no retransmission to the window.
+func (r *guestTimerRepair) isSenderLinux(view *repairView) bool {
+	return view.isGuestLinux && r.identification != 0
+}
+
+// chooseWindow reverts the guest's backoff if that is needed, and returns the window for its next transmission,
+// or 0 for no limit. It reports false if it must first see the guest's timer, or request a segment.
+func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now time.Duration) (window seqnum.Size, isChosen bool) {
+	mss := view.write.mss
+	segmentCount := time.Duration((r.guestUnacknowledged.Size(view.next) + mss - 1) / mss)
+	isLinux, hasLostData := r.isSenderLinux(view), r.hasLostGuestData(view)
+	mayRequest := isLinux && view.hasSACK && r.requestCount == 0
+	outage := r.elapsed
+	if !r.hasRetransmission && !hasLostData {
+		outage -= r.idleTime
+	}
+	switch {
+	case outage < minGuestTimeout:
+		return 0, true
+	case view.window < smallRepairWindow:
+		// The guest's persist timer backs off until the window opens.
+		return mss, true
+	case r.followsLoss && mayRequest && (segmentCount > 0 || hasLostData):
+		// Unlike the small window, a request costs a guest without BBR only a round trip.
+		r.beginRequest()
+		return 0, false
+	case r.hasSentForRequest && view.hasTimestamps && r.hasTimedOut && segmentCount > 0:
+		// The guest uses BBR, and the ACK for its retransmission will end its backoff.
+		return smallRepairWindow, true
+	case hasLostData:
+		r.revertBackoffAfterLostAcks(conn, view)
+		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+		// After an ACK for a part of a flight, the rate of the retransmissions includes the outage too.
+		isSampled := view.write.isContinuedBy(view.next, view.sendUnacknowledged) || (segmentCount > 0 && view.write.hasSentBulk)
+		if isSampled && isLinux && (r.requestCount == 0 || (r.followsLoss && r.requestCount == 1)) {
+			return smallRepairWindow, true
+		}
+		return 0, true
+	case !r.isRateSampled(view) && r.followsLoss && segmentCount > 0:
+		return mss, true
+	case !r.isRateSampled(view):
+		return 0, true
+	case segmentCount == 0:
+		return r.chooseWindowWithoutFlight(view, now)
+	}
+	segmentInterval := outage / segmentCount
+	if segmentInterval < minGuestTimeout || !isLinux {
+		return mss, true
+	}
+	r.deadline = r.answeredAt + maxTimeoutMeasurement
+	isMeasured := r.timeoutBound != 0 || now >= r.deadline
+	if mayRequest && (r.hasTimedOut || isMeasured) {
+		r.beginRequest()
+		return 0, false
+	}
+	if segmentInterval <= maxSegmentInterval {
+		return mss, true
+	}
+	// The small window costs the guest's timeout, which the echo or else revertBackoff frees of its backoff.
+	if r.isRevertDue {
+		r.revertBackoff(conn, view, r.guestUnacknowledged, now)
+	}
+	if r.timeoutBound != 0 && r.timeoutBound < min(segmentInterval, 2*maxTimeoutMeasurement) {
+		return smallRepairWindow, true
+	}
+	return mss, isMeasured
+}
+
+// chooseFallbackWindow follows a SACK for which no retransmission has arrived. With timestamps, the
+// ACK ends the guest's backoff, so that the small window costs only one timeout.
+func (r *guestTimerRepair) chooseFallbackWindow(view *repairView) seqnum.Size {
+	if view.hasTimestamps {
+		return smallRepairWindow
+	}
+	return view.write.mss
+}
+
+// chooseWindowWithoutFlight waits for the guest's timers, since only they show that the outage has lost the last ACK.
+func (r *guestTimerRepair) chooseWindowWithoutFlight(view *repairView, now time.Duration) (window seqnum.Size, isChosen bool) {
+	if view.write.isRunOpen(view.next) {
+		window = view.write.mss
+	}
+	end := r.answeredAt + guestTimerLatency
+	wouldHaveSent := view.write.isLastSegmentFull && view.next.Add(view.write.mss).LessThanEq(view.advertisedEdge)
+	isClientWaiting := r.isHoldingData() && view.hasBacklog
+	if wouldHaveSent && !isClientWaiting {
+		end = r.answeredAt + maxGuestTimerLatency
+	}
+	r.deadline = min(end, now+guestTimerLatency)
+	return window, now >= end || r.idleTime >= recentActivityPeriod
+}
+
+// releaseAck acknowledges all data, with the guest's current timestamp.
+func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window seqnum.Size, now time.Duration) {
+	if r.window == 0 || (window != 0 && window < r.window) {
+		r.window = window
+	}
+	hasLostData := r.hasLostGuestData(view)
+	isAckRequested := r.window != 0 || r.hasRetransmission || hasLostData
+	conn.endAckHold(r.timestamp, isAckRequested, now)
+	if isAckRequested {
+		conn.requestAck(shortRepeatCount)
+	}
+	// A guest that misses this ACK and its repeats waits for a timer that has backed off.
+	r.isAckUnconfirmed = isAckRequested && view.hasLossSince(r.lastData)
+	if r.window == 0 && !hasLostData && !r.isAckUnconfirmed {
+		r.phase = repairFinished
+		return
+	}
+	r.phase = repairReleased
+	r.attemptCount = 0
+	r.segmentsLeft = 2
+	r.exactAckEnd = now + exactAckPeriod
+	r.windowEnd = now + smallWindowTimeout
+	r.deadline = r.windowEnd
+	if r.isAckUnconfirmed {
+		r.sendNext, r.releaseTimestamp = view.sendNext, conn.advanceTimestamp(now)
+		r.deadline, r.attemptedAt = now+repeatInterval, now
+	}
+	if hasLostData {
+		r.deadline, r.attemptedAt = now+MaxRetransmissionTimeout, now
+	}
+}
+
+// repeatRelease handles a guest without lost data that has sent none since the release. It repeats the
+// ACK until the guest has confirmed it, and then keeps the window until windowEnd.
+func (r *guestTimerRepair) repeatRelease(conn repairConn, view *repairView, now time.Duration) {
+	maxAttemptCount := maxRepairAttemptCount * r.getAttemptFactor()
+	if !view.hasTimestamps {
+		maxAttemptCount = lossyAttemptFactor // The probe's answer confirms nothing.
+	}
+	r.isAckUnconfirmed = r.isAckUnconfirmed && r.attemptCount < maxAttemptCount
+	switch {
+	case r.isAckUnconfirmed:
+		window := view.window
+		if r.window != 0 {
+			window = min(window, r.window)
+		}
+		conn.emitRepairAck(repairAck{acknowledgment: view.next, window: window}, now)
+		r.probeGuest(conn, view, now)
+	case r.window == 0:
+		r.phase = repairFinished
+	case now < r.windowEnd:
+		r.deadline, r.attemptedAt = r.windowEnd, 0
+	default:
+		conn.requestAck(shortRepeatCount)
+		r.phase = repairFinished
+	}
+}
+
+// repeatLostDataRepair handles a guest that has not retransmitted its lost data since the release.
+func (r *guestTimerRepair) repeatLostDataRepair(conn repairConn, view *repairView, now time.Duration) {
+	conn.requestAck(0)
+	r.revertBackoff(conn, view, view.next, now)
+	if r.window != 0 && !r.hasSentForRequest {
+		r.window = view.write.mss // Not every guest cuts a retransmission to the window.
+	}
+	r.deadline, r.attemptedAt = now+MaxRetransmissionTimeout, now
+	r.attemptCount++
+	// The guest may ignore ICMP.
+	if view.hasSACK && r.isSenderLinux(view) && r.requestCount < maxRequestCount {
+		r.guestUnacknowledged = view.next
+		r.beginRequest()
+	}
+}
+
+// revertBackoffAfterLostAcks covers the values that SND.UNA has if the outage has lost the last ACKs. Linux merges
+// small segments when it retransmits them. An ACK for a part of such a segment restarts no timer, and makes it ignore ICMP errors.
+func (r *guestTimerRepair) revertBackoffAfterLostAcks(conn repairConn, view *repairView) {
+	for _, acknowledgment := range view.earlierAcks {
+		if acknowledgment.InRange(view.next-seqnum.Value(view.write.mss)+1, r.guestUnacknowledged) {
+			conn.emitUnreachable(acknowledgment, getMaxBackoff(r.elapsed))
+		}
+	}
+}
+
+// revertBackoff sends ICMP errors for the guest's segment at sequence. If that is its SND.UNA, each
+// reverts one doubling of its timeout, and it retransmits once that has passed (RFC 6069).
+func (r *guestTimerRepair) revertBackoff(conn repairConn, view *repairView, sequence seqnum.Value, now time.Duration) {
+	count := unreachableCount
+	// Without timestamps, lastData can be the start of a pause that followed a cut.
+	if view.hasTimestamps {
+		count = getMaxBackoff(2 * (now - r.lastData))
+	}
+	conn.emitUnreachable(sequence, count)
+	r.isRevertDue = false
+}
+
+// getMaxBackoff returns how often a guest's timeout can have doubled in outage.
+func getMaxBackoff(outage time.Duration) int {
+	return min(bits.Len64(uint64(outage/minGuestTimeout)), unreachableCount)
+}
