@@ -7,3 +7,5 @@
 **Cause, not confirmed.** In the short stalls, the guest had unsent bytes, nothing in flight and an open window, which suggests its pacing timer.
 
 **Not attempted,** and without a test.
+
+**Later reproduced and fixed:** see [../guest-timers-after-loss.md](../guest-timers-after-loss.md).

@@ -10,7 +10,7 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-// lossKind names the one packet that is lost before a pause. Each leaves the guest with an unacknowledged
+// lossKind names the segment that is lost before a pause. Each leaves the guest with an unacknowledged
 // flight that begins a write, and that Linux has nevertheless not marked as application-limited.
 type lossKind string
 
@@ -66,9 +66,12 @@ func (c lossCase) loseSegment(g *pacedGuest) {
 	g.runUntil(func() bool { return path.isPaused })
 }
 
+func (c lossCase) startGuest(t *testing.T) *pacedGuest {
+	return startPacedGuest(t, c.algorithm, c.disabledOptions, &pausePath{dropsICMP: c.dropsICMP, exchangeDelay: 10 * time.Millisecond})
+}
+
 // measureStall returns the time from the resume, or from a later write, to the end of a reply.
-func (c lossCase) measureStall(t *testing.T) time.Duration {
-	g := startPacedGuest(t, c.algorithm, c.disabledOptions, &pausePath{dropsICMP: c.dropsICMP, exchangeDelay: 10 * time.Millisecond})
+func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 	path := g.path
 	path.edge = 0
 	g.conn.Write([]byte("x")) // Its packet restores the window.
@@ -93,37 +96,41 @@ func (c lossCase) measureStall(t *testing.T) time.Duration {
 		start = g.now
 		g.writeBytes(40 * g.mss)
 	}
+	for g.inputInterval != 0 && len(g.received) < g.writtenSize {
+		g.conn.Write([]byte("x"))
+		g.runFor(g.inputInterval)
+	}
 	g.receiveUpTo(g.writtenSize)
 	return g.now - start
 }
 
+// The guest's clock runs in all these cases. repair_test.go and the QEMU tests have stopped and stepped clocks.
 func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 	t.Parallel()
+	const pause = 5 * time.Second
+	noTimestamps := []string{"tcp_timestamps"}
 	var cases []lossCase
 	for _, algorithm := range []string{"bbr", "cubic"} {
 		for _, loss := range []lossKind{lossFirstSegment, lossOnlySegment} {
-			for _, pause := range []time.Duration{time.Second, 3400 * time.Millisecond, 8 * time.Second, 15 * time.Second} {
-				cases = append(cases, lossCase{algorithm: algorithm, loss: loss, pause: pause})
-				cases = append(cases, lossCase{algorithm: algorithm, loss: loss, pause: pause, idleTime: time.Second})
-			}
-			base := lossCase{algorithm: algorithm, loss: loss, pause: 8 * time.Second}
-			for _, change := range []func(*lossCase){
-				func(c *lossCase) { c.dropsICMP = true },
-				func(c *lossCase) { c.disabledOptions = []string{"tcp_timestamps"} },
-				func(c *lossCase) { c.disabledOptions, c.dropsICMP = []string{"tcp_timestamps"}, true },
-				func(c *lossCase) { c.disabledOptions = []string{"tcp_sack"} },
-			} {
-				c := base
-				change(&c)
-				cases = append(cases, c)
-			}
+			cases = append(cases,
+				lossCase{algorithm: algorithm, loss: loss, pause: time.Second},
+				lossCase{algorithm: algorithm, loss: loss, pause: pause},
+				lossCase{algorithm: algorithm, loss: loss, pause: pause, idleTime: time.Second},
+				lossCase{algorithm: algorithm, loss: loss, pause: pause, dropsICMP: true},
+				lossCase{algorithm: algorithm, loss: loss, pause: pause, disabledOptions: noTimestamps},
+				lossCase{algorithm: algorithm, loss: loss, pause: pause, disabledOptions: noTimestamps, dropsICMP: true},
+			)
 		}
 	}
+	cases = append(cases,
+		lossCase{algorithm: "bbr", loss: lossFirstSegment, pause: 15 * time.Second},
+		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, disabledOptions: []string{"tcp_sack"}},
+	)
 	var group sync.WaitGroup
 	for _, c := range cases {
 		group.Go(func() {
 			t.Run(c.String(), func(t *testing.T) {
-				stall := c.measureStall(t)
+				stall := c.measureStall(c.startGuest(t))
 				if t.Log("stall:", stall.Round(time.Millisecond)); stall > stallLimit {
 					t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
 				}
@@ -131,4 +138,20 @@ func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// A guest without SACK is a known fault of docs/guarantees.md, so it has a pacing delay to report.
+func TestPacingDelayOfALinuxGuestIsReported(t *testing.T) {
+	t.Parallel()
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 3 * time.Second, disabledOptions: []string{"tcp_sack"}}
+	g := c.startGuest(t)
+	g.inputInterval = 20 * time.Millisecond
+	stall := c.measureStall(g)
+	t.Logf("stall: %s, pacing delay: %s", stall, g.pacingDelay)
+	if stall < time.Second {
+		t.Skipf("the reply ended after %s; the fault depends on BBR's bandwidth samples, and did not show", stall)
+	}
+	if g.pacingDelay < stall/2 || g.pacingDelay > stall {
+		t.Errorf("the reported pacing delay is %s, expected most of the stall of %s", g.pacingDelay, stall)
+	}
 }

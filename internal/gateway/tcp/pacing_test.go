@@ -118,6 +118,8 @@ type pacedGuest struct {
 	sizes chan int
 	// writtenSize counts the application's bytes, and grantedSize is the end of the gateway's window.
 	writtenSize, grantedSize int
+	// inputInterval, if not 0, separates the bytes that a lossCase sends to the guest after the resume.
+	inputInterval time.Duration
 }
 
 // startPacedGuest returns after a bulk transfer and 30 small writes, with a path.edge that permits one more segment.

@@ -162,6 +162,8 @@ type guestTimerRepair struct {
 	// requestCount counts the entries into repairRequesting, and requestedBlock is the segment that has ended the last one.
 	requestCount   uint8
 	requestedBlock header.SACKBlock
+	// outageEnd is the guest's SND.NXT at its answer. Requests can raise guestNext beyond it.
+	outageEnd seqnum.Value
 	// hasSentForRequest shows that the guest uses BBR, since no other guest sends for a request after a timeout.
 	hasSentForRequest bool
 	// hasAcknowledgedGap means that the SACK for requestedBlock may have moved SND.UNA from guestUnacknowledged to gapStart.

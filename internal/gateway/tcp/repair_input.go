@@ -125,7 +125,7 @@ func (r *guestTimerRepair) checkAnswer(view *repairView, in *incoming, now time.
 	if end := in.getPayloadEnd(); r.guestNext.LessThan(end) {
 		r.guestNext = end
 	}
-	r.answeredAt = now
+	r.answeredAt, r.outageEnd = now, r.guestNext
 	r.elapsed = now - r.lastData
 	r.isRevertDue = !view.hasTimestamps
 	if view.hasTimestamps {
@@ -143,8 +143,9 @@ func (r *guestTimerRepair) handleNewData(view *repairView, in *incoming, now tim
 			r.window = 0
 		}
 		return false
-	case r.window == smallRepairWindow && len(in.payload) != smallRepairWindow && (r.hasSentForRequest || r.followsLoss):
+	case r.window == smallRepairWindow && len(in.payload) != smallRepairWindow && (r.hasSentForRequest || r.followsLoss) && r.outageEnd.LessThanEq(in.sequence):
 		// The guest may have sent this segment before the window shrank, and its rate sample then includes the outage.
+		// The ACK for an older segment can be an RTT sample of the outage, after which the persist timer would take as long.
 		r.segmentsLeft = 1
 	case r.window != 0 && r.segmentsLeft > 1 && !r.guestNext.LessThan(in.getPayloadEnd()):
 		r.segmentsLeft--
