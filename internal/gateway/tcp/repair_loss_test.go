@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ func TestReleaseAfterALossIsRepeatedUntilItsEcho(t *testing.T) {
 	}
 	option := encodeTimestamp(s.getGuestTimestamp())
 	echo := s.timestamps.read(s.now)
-	copy(option[8:], []byte{byte(echo >> 24), byte(echo >> 16), byte(echo >> 8), byte(echo)})
+	binary.BigEndian.PutUint32(option[8:], echo)
 	s.inject(ack, 110, 0, nil, option)
 	s.expectTimer(repeatInterval, "")
 }
@@ -47,6 +48,7 @@ func TestAnswerAfterALostPacketRepeatsTheRequest(t *testing.T) {
 
 func TestCopyOfALostRequestedSegmentKeepsTheSmallWindow(t *testing.T) {
 	s := startLossyPauseScript(t)
+	s.identification++
 	s.answerProbe(610, requestProbeSize)
 	s.expectWindow("A 0+0 ack 110", smallRepairWindow)
 	s.sendSegment(110, 500)
@@ -74,6 +76,7 @@ func TestCopyOfASegmentFromTheOutageEndsTheSmallWindow(t *testing.T) {
 	s.expectWindow("A 0+0 ack 988", smallRepairWindow)
 	s.sendSegment(988, 500)
 	s.expectWindow("A 0+0 ack 1488", smallRepairWindow)
+	s.repair.isAckUnconfirmed = false
 	s.now += MaxRetransmissionTimeout
 	s.expectWindow("A 0+0 ack 1488", minOpenWindow)
 }
