@@ -51,7 +51,9 @@ func TestCopyOfALostRequestedSegmentKeepsTheSmallWindow(t *testing.T) {
 	s.identification++
 	s.answerProbe(610, requestProbeSize)
 	s.expectWindow("A 0+0 ack 110", smallRepairWindow)
-	s.sendSegment(110, 500)
+	s.sendSegment(110, 250)
+	s.expectWindow("A 0+0 ack 360", smallRepairWindow)
+	s.sendSegment(360, 250)
 	s.expectWindow("A 0+0 ack 610", smallRepairWindow)
 	s.sendSegment(610, smallRepairWindow)
 	s.expectSampleDelay("")

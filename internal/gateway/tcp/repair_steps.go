@@ -131,12 +131,11 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	case view.window < smallRepairWindow:
 		// The guest's persist timer backs off until the window opens.
 		return mss, true
-	case r.followsLoss && mayRequest && (segmentCount > 0 || hasLostData):
+	case r.followsLoss && mayRequest && (r.hasTimedOut || hasLostData):
 		// Unlike the small window, a request costs a guest without BBR only a round trip.
 		r.beginRequest()
 		return 0, false
-	case r.hasSentForRequest && view.hasTimestamps && r.hasTimedOut && segmentCount > 0:
-		// The guest uses BBR, and the ACK for its retransmission will end its backoff.
+	case r.hasSentForRequest && segmentCount > 0 && r.hasShortTimeout(view):
 		return smallRepairWindow, true
 	case hasLostData:
 		r.revertBackoffAfterLostAcks(conn, view)
@@ -177,10 +176,15 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 	return mss, isMeasured
 }
 
-// chooseFallbackWindow follows a SACK for which no retransmission has arrived. With timestamps, the
-// ACK ends the guest's backoff, so that the small window costs only one timeout.
+// hasShortTimeout reports whether the small window would cost the guest less than 2 s. With timestamps,
+// the ACK for its retransmission ends its backoff.
+func (r *guestTimerRepair) hasShortTimeout(view *repairView) bool {
+	return view.hasTimestamps && r.hasTimedOut && r.timeoutBound != 0 && r.timeoutBound < 2*maxTimeoutMeasurement
+}
+
+// chooseFallbackWindow follows a SACK for which no retransmission has arrived.
 func (r *guestTimerRepair) chooseFallbackWindow(view *repairView) seqnum.Size {
-	if view.hasTimestamps {
+	if r.hasShortTimeout(view) {
 		return smallRepairWindow
 	}
 	return view.write.mss
