@@ -71,7 +71,7 @@ func (r *guestTimerRepair) advance(conn repairConn, isUrgent bool, now time.Dura
 		if window, isChosen := r.chooseWindow(conn, &view, now); isChosen {
 			r.releaseAck(conn, &view, window, now)
 		}
-	case r.phase == repairResampled && view.hasLossSince(now):
+	case r.phase == repairResampled && r.followsLoss && view.hasLossSince(now):
 		// A loss of this ACK lowers the new rate sample too.
 		r.window = 0
 		r.releaseAck(conn, &view, view.write.mss, now)
