@@ -19,7 +19,7 @@ One lost packet before a pause stalled a BBR guest for up to 34 s. At 20% loss, 
 | The request for every flight | Reasoned. It needs no sign of loss, but adds round trips and packets to every busy resume. |
 | Undo CUBIC's timeout with an old echo, so that it too answers a request | Reasoned. The first segment then keeps its retransmission mark, and an idle guest still shows nothing. |
 | ICMP errors to force two small retransmissions | Rejected: they fail a socket with `IP_RECVERR`, and no data is lost here. |
-| **The request for every flight after a loss** | Chosen. It costs CUBIC a round trip, and changes nothing without loss. |
+| **The request for every flight that has timed out after a loss** | Chosen. It costs CUBIC a round trip, and changes nothing without loss. |
 
 The sign of loss is a gap in the guest's IP identifications, or a duplicate after a timeout. Unlike a gap in the sequence numbers, it also shows a lost segment that nothing followed. A guest that sends for a request uses BBR, so it may get the small window if the SACK then fails.
 
@@ -39,6 +39,8 @@ The sign of loss is a gap in the guest's IP identifications, or a duplicate afte
 
 The idle guest gains from a side effect: Linux counts each D-SACK as a delivered packet, up to its number of retransmissions. The request therefore reports each retransmission that arrived. A fixed number would be wrong, since Linux also counts the excess, and would ignore later requests.
 
+The 34 cases of `TestLinuxGuestIsNotPacedByAPause` and `TestKnownFaultsOfGuestTimersStillShow` ran three times with each build, both at once. Their staging fails in some runs, so the three rows that differed ran 12 to 14 times more. One was slower, which the last correction below ended.
+
 ## 20% loss
 
 Each run had 800 published echo sessions on 10 guests and four pauses of 8 s, with loss from 3 s before each to 3 s after it. A case is the longest silence of a session after a resume. Times are in s.
@@ -46,28 +48,32 @@ Each run had 800 published echo sessions on 10 guests and four pauses of 8 s, wi
 | Guest | Build | p99 | p99.9 | Longest | Over 2 s, of 3,200 |
 | --- | --- | --- | --- | --- | --- |
 | BBR | Before | 1.09, 1.22, 1.17 | 7.1, 6.6, 2.9 | 20.0, 7.3, 6.6 | 7, 8, 8 |
-| BBR | After, without the last correction below | 1.02, 1.00, 0.98 | 1.86, 1.48, 1.65 | 2.3, 1.9, 1.9 | 2, 0, 0 |
+| BBR | A draft, without the last three corrections below | 1.02, 1.00, 0.98 | 1.86, 1.48, 1.65 | 2.3, 1.9, 1.9 | 2, 0, 0 |
 | CUBIC | Before | 1.30 | 6.2 | 7.8 | 8 |
-| CUBIC | After, without it | 0.99 | 2.0 | 9.4 | 4 |
-FINAL_ROWS
+| CUBIC | That draft | 0.99 | 2.0 | 9.4 | 4 |
+| BBR | Final; other tests shared the cores in the second run | 0.98, 1.27, 1.04 | 1.60, 2.16, 1.58 | 8.5, 8.2, 2.1 | 2, 7, 1 |
+| CUBIC | Final, with shared cores | 1.05 | 1.68 | 2.1 | 1 |
 
-The median was 0.30 to 0.32 s in all of them. **The goal of 1.5 s for p99.9 is missed in most runs.** In the three BBR runs, 3 of the silences over 1.5 s had input waiting in the guest, and each was a pacing delay. In the others that we read, the guest had echoed all its input, and the gateway's next data took 1.5 to 2 s to arrive. That is the gateway's sender at 20% loss, not a timer of the guest.
+The final runs precede the last correction, which affects only an outage that follows no loss. The median was 0.30 to 0.33 s, and up to 0.46 s with shared cores. **The goal of 1.5 s for p99.9 is missed.** In the three BBR runs of the draft, 3 of the silences over 1.5 s had input waiting in the guest, and each was a pacing delay. In the five that we read in an earlier run, the guest had echoed all its input, and the gateway's next data took 1.5 to 2 s to arrive. That is the gateway's sender at 20% loss, not a timer of the guest.
 
 ## What failed
 
 | Attempt | Result |
 | --- | --- |
+| The staging without a delay, and with the tail loss probe delivered | It stalled the old build in 5 of 18 BBR cases, instead of 17. A fast exchange renews BBR's estimate. |
 | A window of one segment after a failed SACK | p99.9 of 2.2 s. The SACK had already given the low sample. |
 | A SACK for everything after the gap | Six stalls of 9.4 s in a run. It covered segments from before the pause, so it was an RTT sample of the pause, and the persist timer took that long. |
 | Taking each answer as proof that the guest sent nothing | A stall of 5 s: its retransmission for the request was lost. An answer after a gap in the identifications now repeats the request. |
 | Expecting one identification for each segment | 836 needless request packets in a run without loss. The host gives all segments of a large packet the same one. |
 | Keeping the small window after any large segment | The CUBIC stall of 9.4 s above. The segment was a host's copy from before the pause, whose ACK is again an RTT sample. Only segments from after the answer keep the window now. |
-| The staging without a delay | It stalled the old build in 5 of 18 cases, because a fast exchange renewed BBR's estimate. With 10 ms, it does in 17 of 18. |
+| The request for a guest that has not timed out | After a freeze, CUBIC answered it too, and then waited 2.4 s behind the small window. |
+| One segment after each resampling that follows any lost packet | A cut's own losses counted, so "lost flight after a slow path" took 1,050 ms instead of 916. |
 
 ## What remains
 
-- BBR without SACK, and an idle BBR guest. One such guest stalled for 8.5 s in 19,200 cases at 20% loss: it retransmitted just after the request, which erased the gain from the D-SACKs. The small window would bound both, at CUBIC's cost.
-- A stepped clock after a loss was not staged.
+- BBR without SACK, and an idle BBR guest. The small window would bound both, at CUBIC's cost.
+- Four of 32,000 BBR cases at 20% loss, over ten runs of the last drafts, stalled for 7.8 to 8.5 s. Two were idle guests that retransmitted just after the request, which by Linux's source erases the gain from the D-SACKs. The other two show no pacing delay in the captures, and are not traced.
+- A stepped clock after a loss was not staged. A guest that has not timed out by its answer gets only a window of one segment.
 
 ## The metric
 
