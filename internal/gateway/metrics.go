@@ -50,11 +50,14 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	closes := factory.NewCounterVec(newCounterOptions("closed_sessions", "Ended sessions."), []string{"reason"})
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
+	reattachments := factory.NewCounterVec(newCounterOptions("reattachments", "Client connections that asked to continue a session."), []string{"result"})
+	// A rate of this series needs one too.
+	reattachments.WithLabelValues("accepted")
 	return &metrics{
 		relay:         loop.NewMetrics(registerer),
 		refusals:      factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
 		closes:        closes,
-		reattachments: factory.NewCounterVec(newCounterOptions("reattachments", "Client connections that asked to continue a session."), []string{"result"}),
+		reattachments: reattachments,
 		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
