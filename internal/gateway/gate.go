@@ -246,6 +246,11 @@ func (g *gate) getTenantShareLocked() int {
 	return tenantShareFactor * (g.capacity - g.status.sessionCount - 1)
 }
 
+// ComputeTenantCapacity returns the number of sessions that the only tenant of a process with sessionCapacity can hold.
+func ComputeTenantCapacity(sessionCapacity int) int {
+	return (tenantShareFactor*sessionCapacity + 1) / (tenantShareFactor + 1)
+}
+
 // listFullTenants returns the largest of the tenants that have used their share.
 func (g *gate) listFullTenants() (names []string) {
 	g.mutex.Lock()

@@ -42,6 +42,9 @@ func TestTenantLeavesCapacityOnEveryWayIn(t *testing.T) {
 			if count := fillGate("first", admit); count != expected {
 				t.Fatalf("%s: one tenant got %d of %d sessions, expected %d", kind, count, capacity, expected)
 			}
+			if computed := ComputeTenantCapacity(capacity); computed != expected {
+				t.Errorf("the computed share of capacity %d is %d, expected %d", capacity, computed, expected)
+			}
 			if capacity == 1 {
 				continue
 			}

@@ -35,6 +35,18 @@ func TestGatewayProcessCountLeavesRoomUnderFaults(t *testing.T) {
 	}
 }
 
+func TestGatewayProcessCountLeavesRoomForOneTenant(t *testing.T) {
+	definition := loadWorkload(t, "smoke.yaml")
+	definition.Faults, definition.Fleet.GatewayCount = nil, 1
+	// A process with 20,000 descriptors holds 19,488 sessions, and 18,879 of one tenant.
+	for sessionCount, expected := range map[int]int{18_879: 1, 18_880: 2} {
+		definition.Sessions.ConcurrentCount = sessionCount
+		if count := computeGatewayProcessCount(definition, computeUsableCapacity(definition, 20_000)); count != expected {
+			t.Errorf("%d sessions: got %d processes, expected %d", sessionCount, count, expected)
+		}
+	}
+}
+
 func TestUnsupportedWorkloadNamesItsField(t *testing.T) {
 	for field, change := range map[string]func(*workload.Workload){
 		"resources.memory_gib_per_machine":       func(definition *workload.Workload) { definition.Fleet.VMCount = 1e9 },
