@@ -20,7 +20,7 @@ The common cause is that the file has many readers, and they agree only on `Host
 | Two static blocks, with `ControlPath none` | No shared connection is ever wrong. But editors and Ansible depend on sharing. |
 | Two static blocks, with a `ControlPath` that has the scope | Chosen. |
 
-To find the aliases, `ssh -G` for each name would be exact. It would run the user's `Match exec` commands for every host, and cannot resolve a pattern such as `Host vm-*` with `HostName %h.ovgate`. So the command reads the `Host` sections and `Include` lines itself, and resolves a pattern as if it were a name. It misses aliases in `Match` sections, which then fail with an unknown host. Two wildcards that overlap only in part, such as `vm-*` and `*-old`, are not separated.
+To find the aliases, `ssh -G` for each name would be exact. It would run the user's `Match exec` commands for every host, and cannot resolve a pattern such as `Host vm-*` with `HostName %h.ovgate`. So the command reads the `Host` sections and `Include` lines itself, and resolves a pattern as if it were a name. It misses aliases in `Match` sections, which then fail with an unknown host. Two wildcards that overlap only in part, such as `vm-*` and `*-old`, were not separated at first. With a general proxy in the file, that sent `staging-db.ovgate` to the blocks' tenant although `Host staging-*` had its own proxy. The intersection of two patterns with one `*` each is such a pattern too, so it is now resolved like the user's own. Patterns with several `*`, and names in which the two fixed parts overlap, are still not separated.
 
 ## What the plan had missed
 

@@ -71,13 +71,15 @@ func (config *userConfig) listSections() (sections []section) {
 			patterns = append(patterns, setting.hosts...)
 		}
 	}
-	for _, pattern := range removeDuplicates(patterns) {
+	overlaps := config.listOverlaps(removeDuplicates(patterns))
+	narrowerPatterns := removeDuplicates(slices.Concat(config.patterns, overlaps))
+	for _, pattern := range removeDuplicates(slices.Concat(patterns, overlaps)) {
 		next := section{route: config.findRoute(pattern), patterns: []string{pattern}}
 		if next.route == (route{}) || !isListable(pattern) {
 			continue
 		}
 		if hasWildcard(pattern) {
-			for _, narrower := range removeDuplicates(config.patterns) {
+			for _, narrower := range narrowerPatterns {
 				if isListable(narrower) && matchPattern(pattern, narrower) && config.findRoute(narrower) != next.route {
 					next.exclusions += " !" + narrower
 				}
@@ -91,6 +93,28 @@ func (config *userConfig) listSections() (sections []section) {
 		}
 	}
 	return sections
+}
+
+// listOverlaps returns the intersections of two patterns, such as "staging-*.ovgate" for "*.ovgate" and "staging-*",
+// whose route differs from that of the first. It considers only patterns with exactly one "*".
+func (config *userConfig) listOverlaps(patterns []string) (overlaps []string) {
+	patterns = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return strings.Count(pattern, "*") != 1 || !isListable(pattern) })
+	for _, first := range patterns {
+		firstRoute := config.findRoute(first)
+		if firstRoute == (route{}) {
+			continue
+		}
+		prefix, suffix, _ := strings.Cut(first, "*")
+		for _, second := range patterns {
+			secondPrefix, secondSuffix, _ := strings.Cut(second, "*")
+			for _, overlap := range []string{prefix + "*" + secondSuffix, secondPrefix + "*" + suffix} {
+				if matchPattern(first, overlap) && matchPattern(second, overlap) && config.findRoute(overlap) != firstRoute {
+					overlaps = append(overlaps, overlap)
+				}
+			}
+		}
+	}
+	return overlaps
 }
 
 // isListable reports whether pattern is not negated, and needs no quotes in a Host line.

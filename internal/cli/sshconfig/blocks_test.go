@@ -124,6 +124,29 @@ func TestBlocksSelectOnlyVMsAndTheirAliases(t *testing.T) {
 	}
 }
 
+func TestPartlyOverlappingWildcardsKeepTheirOwnRoutes(t *testing.T) {
+	t.Parallel()
+	path := writeBlocks(t, t.TempDir(), `Host staging-*
+    ProxyCommand staging-proxy
+Host corp-* !*.ovgate
+    ProxyCommand corp-proxy
+Host *-old
+    HostName legacy.example
+Host fixed-*
+    HostName 10.1.0.2
+Host vm-*
+    HostName %h.ovgate
+Host * !vm-*
+    ProxyCommand general-proxy
+`)
+	expectRoute(t, path, "staging-db.ovgate", "staging-proxy", false)
+	expectRoute(t, path, "vm-1-old", "", false)
+	expectRoute(t, path, "fixed-1.ovgate", proxyToOriginalHost, false)
+	for _, host := range []string{"db.ovgate", "corp-db.ovgate", "vm-1"} {
+		expectRoute(t, path, host, proxyToHostName, true)
+	}
+}
+
 func TestNameWithAQuoteReachesNoShell(t *testing.T) {
 	t.Parallel()
 	// Recent versions of ssh refuse such a name on the command line. A second pass matches the HostName instead.
