@@ -64,3 +64,20 @@ func TestSmallReadCountsAsProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestResetWaitsForAnUploadThatHasJustBlocked(t *testing.T) {
+	peer, local := connectLoopback(t, "127.0.0.1:0")
+	_, writeErr := peer.Write([]byte("message"))
+	_, readErr := local.Read(make([]byte, 1))
+	if err := errors.Join(writeErr, readErr, peer.SetLinger(0), peer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for isConnected(local.raw) {
+		time.Sleep(time.Millisecond)
+	}
+	for range 3 {
+		if local.pollReset() {
+			t.Fatal("a poll has ended the session before the rest of the message")
+		}
+	}
+}
