@@ -28,6 +28,8 @@ To find the aliases, `ssh -G` for each name would be exact. It would run the use
 - **Last does not stay last.** People append to the file. A name `VM.ovgate` with its own proxy below the last block gets the block's proxy until `config-ssh` runs again.
 - **A fixed scope outlasts a login.** The socket would have carried commands into the previous tenant. A `ProxyCommand` that refuses another scope would break every daily token renewal, and is not even run while a socket exists. So `login` removes the sockets of its configuration file, whose digest starts their names.
 - **The environment.** No token of `ControlPath` follows `OVGATE_TOKEN`: `${NAME}` is an error if the variable is unset. So plain `ssh` with `ControlMaster` shares a connection across values of that variable, which 19bcf43 did not. `ovgate ssh` computes its path at each run, and is right. Only `ControlPath none` would end this.
+- **A proxy in a `Match` section.** It can lead a name to another tenant's VM, and that connection got the scope's socket. The blocks cannot tell which names it applies to, so such a file gets `ControlPath none`.
+- **Pinning the `ProxyCommand` to the scope does not replace `ControlPath none`.** If it ignored `OVGATE_TOKEN`, that variable would select the wrong tenant even without `ControlMaster`. If it refused another token, a command that finds a socket would still not run it.
 - **The old block outlasts the upgrade.** Without its hidden flags, every `ssh` would print errors, and its negated check would override an alias's own proxy. The flags stay, and the new reader answers them.
 
 `%n` in the socket's name would separate all aliases, but a name of 63 characters exceeds a socket's path, and ssh then fails. The blocks therefore use `%C`, and select the VM by `%h`, which libssh and paramiko expand too. A name `VM.ovgate` with an address as its `HostName` keeps `%n`, and gets no socket.

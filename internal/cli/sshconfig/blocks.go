@@ -144,6 +144,10 @@ type Options struct {
 func WriteBlocks(content string, options Options) (string, error) {
 	config, contents := readUserConfig(options.Home, options.Path), map[block][]string{}
 	controlPaths := map[controlPath]string{controlPathNone: "none", controlPathScoped: options.Scope.formatControlPath(options.Home)}
+	if slices.ContainsFunc(config.settings, setting.isProxyInMatchSection) {
+		// That proxy may lead any name to another tenant, whose connection would get the scope's socket.
+		controlPaths[controlPathScoped] = "none"
+	}
 	for _, section := range config.listSections() {
 		host := "Host " + strings.Join(section.patterns, " ") + section.exclusions
 		contents[firstBlock] = append(contents[firstBlock], host, "    ControlPath "+controlPaths[section.controlPath])

@@ -147,6 +147,25 @@ Host * !vm-*
 	}
 }
 
+const matchSectionWithProxy = "Match originalhost db.staging.ovgate\nHostName db.ovgate\nProxyCommand staging-proxy\n"
+
+func TestProxyInAMatchSectionGetsNoSocketOfTheScope(t *testing.T) {
+	t.Parallel()
+	includedPath := filepath.Join(t.TempDir(), "included")
+	writeFile(t, includedPath, "Host *\nHostName db.ovgate\nProxyCommand staging-proxy\n")
+	for _, content := range []string{matchSectionWithProxy, "Match originalhost db.staging.ovgate\nInclude " + includedPath + "\n"} {
+		expectRoute(t, writeBlocks(t, t.TempDir(), content), "db.staging.ovgate", "staging-proxy", false)
+	}
+	expectRoute(t, writeBlocks(t, t.TempDir(), "Match host other\nUser alice\n"), "db.ovgate", proxyToHostName, true)
+}
+
+// The blocks' proxy must precede the general one, and so precedes the Match section too.
+func TestKnownBugGeneralProxyMakesTheBlocksOverrideAMatchSection(t *testing.T) {
+	t.Parallel()
+	path := writeBlocks(t, t.TempDir(), matchSectionWithProxy+"Host *\nProxyCommand general-proxy\n")
+	expectRoute(t, path, "db.staging.ovgate", proxyToHostName, false)
+}
+
 func TestNameWithAQuoteReachesNoShell(t *testing.T) {
 	t.Parallel()
 	// Recent versions of ssh refuse such a name on the command line. A second pass matches the HostName instead.

@@ -18,7 +18,7 @@ var (
 	quotedPattern   = regexp.MustCompile(`"([^"]*)"|'([^']*)'`)
 )
 
-// hostLine has the patterns of a Host line. A pattern that starts with "!" excludes its names.
+// hostLine has the patterns of a Host line. A pattern that starts with "!" excludes its names. It is nil for a Match line.
 type hostLine []string
 
 // matches takes a name, or a pattern that stands for the names which no narrower pattern matches.
@@ -58,6 +58,12 @@ type setting struct {
 
 func (setting setting) appliesTo(name string) bool {
 	return setting.hosts.matches(name) && !slices.ContainsFunc(setting.conditions, func(line hostLine) bool { return !line.matches(name) })
+}
+
+// isProxyInMatchSection reports whether the setting is a proxy whose names are unknown.
+func (setting setting) isProxyInMatchSection() bool {
+	isInMatchSection := setting.hosts == nil || slices.ContainsFunc(setting.conditions, func(line hostLine) bool { return line == nil })
+	return setting.keyword == "proxycommand" && isInMatchSection
 }
 
 // userConfig is what the Host sections of a configuration say, without the managed blocks.
