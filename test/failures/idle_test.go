@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -173,6 +174,23 @@ func TestSubscribedSessionWarnsIfItsBytesAreDropped(t *testing.T) {
 	}
 	bed.run("client", "nft delete table ip test")
 	duplex.RequireExchange(t, sessions...)
+}
+
+// A firewall that has lost one connection's state resets only the end that sends next. The datagrams
+// for the client's other sessions continue, and the next Heartbeat frame is due after --reattach-timeout.
+func TestSubscribedSessionOutlastsAResetOfOnlyTheGatewaysSocket(t *testing.T) {
+	t.Parallel()
+	const reattachTimeout = 10 * time.Second
+	bed := startTestbed(t)
+	sessions := bed.openSubscribedSessions(client.Options{})
+	port := strconv.Itoa(sessions[0].Client.LocalAddr().(*net.TCPAddr).Port)
+	bed.dropPackets("client", "tcp dport "+port)
+	bed.run(victim, "ss --kill dport = "+port)
+	if err := sessions[0].Download(1, reattachTimeout); err != nil {
+		t.Fatal(err)
+	}
+	duplex.RequireExchange(t, sessions...)
+	duplex.RequireClose(t, sessions...)
 }
 
 // lineWriter drops the lines for which it has no room.

@@ -20,12 +20,16 @@ import (
 //  4. The gateway sends heartbeatPrefix, the Cookie and the seconds until the next datagram to that
 //     source, while any of those sessions remains.
 //  5. A client that misses a datagram sends a Heartbeat frame, which ends that session's subscription.
+//  6. A datagram with CancelInterval counts as a missing one. The gateway sends it after it has lost
+//     a session's connection, since the datagrams for the other sessions would hide that from the client.
 const (
 	heartbeatPrefix = "OVGH\x01"
 	// HeartbeatDatagramSize is the size that AppendHeartbeatDatagram appends.
 	HeartbeatDatagramSize = len(heartbeatPrefix) + len(Cookie{}) + 1
 	// DatagramInterval is the longest time between heartbeat datagrams. A verdict takes longer.
 	DatagramInterval = 3 * time.Second
+	// CancelInterval in a heartbeat datagram ends the subscription.
+	CancelInterval time.Duration = 0
 	// maxSubscribedInterval keeps the client leg in the tables of NATs and load balancers.
 	maxSubscribedInterval = 30 * time.Second
 	// intervalsPerClientTimeout bounds the error of a client timeout, which counts from a Heartbeat frame.
@@ -84,7 +88,7 @@ func ParseHeartbeatDatagram(datagram []byte, cookie Cookie) (interval time.Durat
 		return 0, false
 	}
 	interval = time.Duration(payload[len(cookie)]) * time.Second
-	return interval, interval >= HeartbeatInterval && interval <= DatagramInterval
+	return interval, interval == CancelInterval || (interval >= HeartbeatInterval && interval <= DatagramInterval)
 }
 
 // AppendSubscribe appends a Subscribe frame: cookie, and one byte with the seconds of interval.
