@@ -41,7 +41,6 @@ type reattachment struct {
 	cancel           context.CancelFunc
 	counter          uint64
 	retryAt, backoff time.Duration
-	hasWarned        bool
 }
 
 // needsReplacement requires the mutex.
@@ -77,11 +76,10 @@ func (conn *Conn) finishAttempt(err error) {
 	retryAfter, _ := admission.ParseRefusal(err)
 	state.backoff = min(max(2*state.backoff, minBackoff), maxReattachBackoff)
 	state.retryAt = now + max(retryAfter, rand.N(state.backoff))
-	mustWarn := !state.hasWarned && now-conn.heardAt >= warningDelay
-	state.hasWarned = state.hasWarned || mustWarn
+	isOverdue := now-conn.heardAt >= warningDelay
 	conn.mutex.Unlock()
 	log := conn.monitor.options.Logger.Debug
-	if mustWarn {
+	if isOverdue && conn.monitor.takeReattachWarning(conn.info.Incarnation) {
 		log = conn.monitor.options.Logger.Warn
 	}
 	log("cannot reconnect to the gateway; retrying", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "error", err)
@@ -208,7 +206,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
 	c.state = stateReplaying
-	state.previous, state.backoff, state.hasWarned = nil, 0, false
+	state.previous, state.backoff = nil, 0
 	// This Ack also tells the gateway that the client has adopted the connection.
 	c.ackedOffset = conn.download.Offset()
 	reply := frame.AppendOffset(nil, frame.TypeAck, c.ackedOffset)

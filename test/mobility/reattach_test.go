@@ -2,14 +2,20 @@ package mobility
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,6 +151,60 @@ func TestReturningClientLearnsTheCause(t *testing.T) {
 				t.Errorf("the session ended with %v, expected %s and %q", err, test.code, test.message)
 			}
 		})
+	}
+}
+
+// lineCounter counts the log lines that contain text.
+type lineCounter struct {
+	text  string
+	count atomic.Int32
+}
+
+func (counter *lineCounter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(counter.text)) {
+		counter.count.Add(1)
+	}
+	return len(line), nil
+}
+
+func TestSessionsOfOneGatewayShareOneWarning(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 10
+	cluster, network := startCluster(t)
+	warnings, failures := &lineCounter{text: `WARN msg="cannot reconnect`}, &lineCounter{text: "cannot reconnect"}
+	var isBlocked atomic.Bool
+	dialer := cluster.NewClient(client.Options{
+		Proxy:  http.ProxyURL(nil),
+		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(warnings, failures), &slog.HandlerOptions{Level: slog.LevelDebug})),
+		DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			if protocol == "tcp" && isBlocked.Load() {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return network.dialSocket(ctx, protocol, address)
+		},
+	})
+	var conns []*client.Conn
+	for range sessionCount {
+		conns = append(conns, dialPort(t, dialer, harness.EchoPort))
+	}
+	isBlocked.Store(true)
+	network.breakConnections(resetClientOnly)
+	waitForCount := func(counter *lineCounter, expected int32) {
+		harness.WaitUntil(t, harness.IOTimeout, func() error {
+			if count := counter.count.Load(); count < expected {
+				return fmt.Errorf("%d lines contain %q, expected at least %d", count, counter.text, expected)
+			}
+			return nil
+		})
+	}
+	waitForCount(warnings, 1)
+	waitForCount(failures, failures.count.Load()+sessionCount/2)
+	isBlocked.Store(false)
+	for _, conn := range conns {
+		harness.RequireEcho(t, conn)
+	}
+	if count := warnings.count.Load(); count != 1 {
+		t.Errorf("the client logged %d warnings for %d sessions, expected 1", count, sessionCount)
 	}
 }
 
