@@ -237,6 +237,20 @@ func TestRefusalsAfterAnOutageEndNoSession(t *testing.T) {
 	duplex.RequireClose(t, sessions...)
 }
 
+// A firewall that rejects every packet of a working connection looks like the machine of a killed gateway.
+// If this test fails because the session continues, update the known issues.
+func TestKnownBugRejectingFirewallEndsAnActiveSession(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
+	bed.applyRules("client", "table ip test { chain output { type filter hook output priority 0; oifname eth0 meta l4proto tcp reject with tcp reset; oifname eth0 reject; }; }")
+	start := time.Now()
+	if _, err := session.Client.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	duplex.RequireClientResets(t, []*duplex.Session{session}, client.CodeGatewayLost, start, resetLimit)
+}
+
 func TestGatewayLossDuringClientOutage(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t)
