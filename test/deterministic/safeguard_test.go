@@ -29,7 +29,7 @@ var safeguards = map[string][3]string{
 	"ownership":              {"model/ownership.go", "case !isOwner, ", "case !isOwner && false, "},
 	"exact epoch":            {"model/ownership.go", " && !claim.IsUnconfirmed", ""},
 	"offer's epoch":          {"host/placement/table.go", "cmp.Or(expectedEpoch, record.offeredEpoch)", "expectedEpoch"},
-	"conditional cleanup":    {"host/placement/table.go", "record.role == RolePaused && record.location.Epoch == epoch {", "record.role != RoleNone {"},
+	"conditional cleanup":    {"host/placement/table.go", "record.isMigrating() && record.eventEpoch == epoch {", "record.role != RoleNone {"},
 	"forwarding loop":        {"host/placement/route.go", "case epoch < record.location.Epoch:", "case record.role != RoleNone:"},
 	"stale acknowledgment":   {"host/placement/answer.go", "case !record.location.Supersedes(answer.Location):", "case true:"},
 	"majority of hosts":      {"cluster/liveness/quorum.go", "votes.hosts.isMajority()", "votes.hosts.isAtLeastHalf()"},
@@ -65,6 +65,22 @@ var safeguards = map[string][3]string{
 
 var violationPattern = regexp.MustCompile(`seed \d+ violates an invariant.*`)
 
+func TestSafeguardTextsExist(t *testing.T) {
+	for name, safeguard := range safeguards {
+		t.Run(name, func(t *testing.T) { readSafeguardFile(t, safeguard) })
+	}
+}
+
+// readSafeguardFile fails the test unless the file contains the safeguard's text.
+func readSafeguardFile(t *testing.T, safeguard [3]string) (path, content string) {
+	path = filepath.Join(harness.GetRepositoryRoot(t), "internal", safeguard[0])
+	original, err := os.ReadFile(path)
+	if !strings.Contains(string(original), safeguard[1]) {
+		t.Fatalf("%s does not contain %q: %v", path, safeguard[1], err)
+	}
+	return path, string(original)
+}
+
 func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
 	if !*removesSafeguards {
 		t.Skip("needs -safeguards")
@@ -72,14 +88,10 @@ func TestSimulationDetectsRemovedSafeguards(t *testing.T) {
 	for name, safeguard := range safeguards {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			originalPath := filepath.Join(harness.GetRepositoryRoot(t), "internal", safeguard[0])
-			original, err := os.ReadFile(originalPath)
-			if !strings.Contains(string(original), safeguard[1]) {
-				t.Fatalf("%s does not contain %q: %v", originalPath, safeguard[1], err)
-			}
+			originalPath, original := readSafeguardFile(t, safeguard)
 			alteredPath, overlayPath := filepath.Join(t.TempDir(), "altered.go"), filepath.Join(t.TempDir(), "overlay.json")
 			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {originalPath: alteredPath}})
-			altered := strings.ReplaceAll(string(original), safeguard[1], safeguard[2])
+			altered := strings.ReplaceAll(original, safeguard[1], safeguard[2])
 			if err := errors.Join(err, os.WriteFile(alteredPath, []byte(altered), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 				t.Fatal(err)
 			}
