@@ -228,7 +228,8 @@ func TestGuestsKeepPromises(t *testing.T) {
 	}
 	s := newScenario("guests")
 	s.duration = max(s.duration, 45*time.Second)
-	s.upFlags = []string{"--client-timeout", "5s"}
+	// A killed `connect` keeps its guest's connection for the reattach timeout, which must be below settleTime.
+	s.upFlags = []string{"--client-timeout", "5s", "--gateway-flag=--reattach-timeout=2s"}
 	s.hasGuestFaults = true
 	s.usesCommands, s.keepsVMs = true, true
 	s.schedules = []faultSchedule{newSchedule(5*time.Second, hostFreeze, networkLoss, networkReplay)}

@@ -91,7 +91,7 @@ func TestRefusedConnectLeavesItsSocketUnchanged(t *testing.T) {
 func TestSignalToAJobResetsItsUpload(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, "--gateway-flag=--reattach-timeout=1s")
 	g := createGuest(t, c, "box")
 	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
 		for range 5 {
