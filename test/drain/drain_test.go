@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,27 +160,41 @@ func TestUndrainEndsWaitAndDeadline(t *testing.T) {
 	duplex.RequireClose(t, session)
 }
 
-// newVanishingClient returns a client, and a function after which its kernel drops every packet for it.
+// vanishingConn discards its writes once hasVanished is set. A client's probe would otherwise end its silence at the gateway.
+type vanishingConn struct {
+	net.Conn
+	hasVanished *atomic.Bool
+}
+
+func (conn vanishingConn) Write(data []byte) (int, error) {
+	if conn.hasVanished.Load() {
+		return len(data), nil
+	}
+	return conn.Conn.Write(data)
+}
+
+// newVanishingClient returns a client, and a function after which it neither sends nor receives.
 func newVanishingClient(t *testing.T, fleet *duplex.Fleet) (dialer *client.Client, vanish func()) {
 	var mutex sync.Mutex
 	var sockets []*net.TCPConn
-	hasVanished := false
+	var hasVanished atomic.Bool
 	dialer = fleet.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if hasVanished {
+		if hasVanished.Load() {
 			return nil, unix.ENETDOWN
 		}
 		conn, err := (&net.Dialer{}).DialContext(ctx, network, address)
 		if socket, ok := conn.(*net.TCPConn); ok {
 			sockets = append(sockets, socket)
+			conn = vanishingConn{socket, &hasVanished}
 		}
 		return conn, err
 	}})
 	return dialer, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		hasVanished = true
+		hasVanished.Store(true)
 		dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		for _, socket := range sockets {
 			if raw, err := socket.SyscallConn(); err == nil {
