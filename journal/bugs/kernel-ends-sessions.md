@@ -12,6 +12,6 @@
 
 **Cost.** One more `getsockopt` for each visit of a session with unacknowledged output, and about 15 system calls for each copy, at most once a visit. A real answer within 200 ms of a copy counts only with the next one. An ACK that arrives between two system calls of repair mode leaves the queued output to retransmissions.
 
-**Still open.** It needs `CAP_NET_ADMIN` and `CAP_NET_RAW`, which a client lacks. No unprivileged call resets the count or takes queued bytes back (`reports/window_probes_end_session.py`).
+**The client's side.** It needs `CAP_NET_ADMIN` and `CAP_NET_RAW`, which a client lacks. No unprivileged call resets the count or takes queued bytes back. [Reattachment](../reattachment.md) has since ended the bug, because a session outlasts its connection (`TestSessionOutlastsTheKernelsRetryLimit`).
 
 **Tests.** `published.TestSessionOutlastsAFullInterfaceQueue` and `TestOutageBehindAZeroWindowEndsOnlyAtTheClientTimeout`. The retracted window takes too long for the suite. In one run with an outage of 6 min, the gateway's socket survived only with the fix.

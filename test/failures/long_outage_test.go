@@ -59,6 +59,30 @@ func TestOutageOutlastsWindowProbes(t *testing.T) {
 	}
 }
 
+func TestSessionOutlastsTheKernelsRetryLimit(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t)
+	// Without a route, the kernel ends the connection after this many probes.
+	bed.run("client", "sysctl -w net.ipv4.tcp_retries2=2")
+	session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
+	bed.run("client", "ip link set eth0 down")
+	_, writeErr := session.Client.Write([]byte("last bytes"))
+	if err := errors.Join(writeErr, session.Client.CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+	harness.WaitUntil(t, duplex.Timeout, func() error {
+		if sockets := bed.requireSuccess(bed.newCommand("client", "ss", "-Htn", "state", "established", "dst", machineAddresses[victim])); sockets != "" {
+			return fmt.Errorf("the client's sockets are %s, expected none", sockets)
+		}
+		return nil
+	})
+	bed.run("client", "ip link set eth0 up")
+	_ = session.Guest.SetReadDeadline(time.Now().Add(duplex.Timeout))
+	if received, err := io.ReadAll(session.Guest); err != nil || string(received) != "last bytes" {
+		t.Errorf("the guest read %q and error %v, expected the last bytes and EOF", received, err)
+	}
+}
+
 // startStoppedDownload stops `ovgate connect` and fills its TCP window. finishDownload verifies the bytes.
 func startStoppedDownload(t *testing.T, bed *testbed) (continueDownload, finishDownload func()) {
 	bed.requireSuccess(bed.newCommand("client", "sysctl", "-w", "net.ipv4.tcp_rmem=4096 16384 16384"))

@@ -7,9 +7,6 @@ def start_site(directory):
     site.start_nodes()
     site.create_vm("web")
     site.add_machine("laptop", "192.0.2.200")
-    # The rule makes the NAT track the session from its start.
-    run_shell("""for suffix in 201 202; do ip address add 192.0.2.$suffix/24 dev eth0; done
-        nft 'table ip nat { chain source { type nat hook postrouting priority 100; meta mark 1 snat to 192.0.2.201; }; }'""", "laptop")
     return site
 
 
