@@ -187,8 +187,10 @@ func TestChangedClientAddressKeepsSessions(t *testing.T) {
 			sendIfActive(sessions)
 			bed.run("client", "ip address flush dev eth0")
 			time.Sleep(3 * time.Second)
+			// The link returns first, because the kernel repeats a lost ARP request only after 1 s.
+			bed.reconnectClient()
+			start := time.Now()
 			bed.run("client", "ip address add 192.0.2.101/24 dev eth0")
-			start := bed.reconnectClient()
 			duplex.RequireExchange(t, sessions...)
 			requireContinuation(t, start, recoveryLimit)
 			duplex.RequireClose(t, sessions...)
