@@ -275,6 +275,7 @@ func TestLinuxGuestIsNotPacedByAPause(t *testing.T) {
 		{name: "second pause without timestamps", algorithm: "bbr", segmentCount: 1, pause: pause, secondPause: 9 * time.Second, disabledOptions: []string{"tcp_timestamps"}},
 		{name: "second pause after a lost segment", algorithm: "bbr", segmentCount: 1, pause: pause, isQueueLost: true, secondPause: 25 * time.Millisecond},
 		{name: "lost flight after a slow path", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, previousDelay: 3 * time.Millisecond},
+		{name: "lost flight after a slow path without ICMP", algorithm: "bbr", segmentCount: 4, pause: cut, isQueueLost: true, dropsICMP: true, previousDelay: time.Millisecond},
 		{name: "no SACK", algorithm: "bbr", segmentCount: 1, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	}
 	// The cases mostly wait, and t.Parallel would run only one for each CPU.

@@ -93,16 +93,24 @@ func (r *guestTimerRepair) observeRequestedData(in *incoming, now time.Duration)
 		r.requestedBlock = header.SACKBlock{Start: in.sequence, End: in.getPayloadEnd()}
 		r.hasSentForRequest = true
 		r.enterPhase(repairResampling)
+		r.awaitMinRoundTrip(now)
+	case r.phase == repairResampling && !r.hasAcknowledgedGap && in.sequence == r.requestedBlock.End:
+		r.requestedBlock.End = in.getPayloadEnd()
 	case r.phase == repairResampling && r.hasAcknowledgedGap && in.sequence == r.gapStart:
 		r.awaitValidSample(now)
 	}
 }
 
-// awaitValidSample delays the ACK that replaces the guest's rate sample. Linux discards a sample that is
-// shorter than its minimum round trip, which the path to the previous host may have set.
+// awaitMinRoundTrip delays the next step. If the ACK or the SACK for a retransmission arrives within Linux's minimum
+// round trip, which the path to the previous host may have set, it gives no rate sample, and RACK marks nothing as lost.
+func (r *guestTimerRepair) awaitMinRoundTrip(now time.Duration) {
+	r.isDue, r.deadline = false, now+min(r.previousRoundTrip, minGuestTimeout/2)+sampleMargin
+}
+
+// awaitValidSample delays the ACK that replaces the guest's rate sample.
 func (r *guestTimerRepair) awaitValidSample(now time.Duration) {
 	r.enterPhase(repairResampled)
-	r.isDue, r.deadline = false, now+min(r.previousRoundTrip, minGuestTimeout/2)+sampleMargin
+	r.awaitMinRoundTrip(now)
 	r.isHeldAckUnsafe, r.hasTimedOut = true, false // Data would open the window, also after a further pause.
 }
 

@@ -44,16 +44,26 @@ func TestRequestedSegmentReplacesTheRateSample(t *testing.T) {
 	s.answerProbe(2000, 1) // A late answer to a repeat of the first probe ends no request.
 	s.expect("")
 	s.sendSegment(2000, 1000)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	s.sendSegment(1999, 1)
 	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 3000", minOpenWindow)
 }
 
+func TestSACKCoversEverySegmentThatARequestHasCaused(t *testing.T) {
+	s := startRequestScript(t)
+	s.sendSegment(2000, 500)
+	s.sendSegment(2500, 500)
+	s.expectSampleDelay("")
+	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
+}
+
 func TestResamplingWithoutARetransmissionEnds(t *testing.T) {
 	s := startRequestScript(t)
 	s.sendSegment(2000, 1000)
-	s.expect("A 0+0 ack 1999 [2000 3000]")
+	s.expectSampleDelay("")
+	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	for _, delay := range []time.Duration{20, 40, 80} {
 		s.now += delay * time.Millisecond
 		s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
@@ -77,6 +87,7 @@ func TestLostDataIsRequestedFromAGuestThatIgnoresICMP(t *testing.T) {
 	s.expectUnreachable(1000)
 	s.expect("A 0+0 ack 1000 [999 1000], A -3+2 ack 1000")
 	s.sendSegment(2000, 1000)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1000, A 0+0 ack 1000 [2000 3000]", smallRepairWindow)
 	s.sendSegment(1000, smallRepairWindow)
 	s.expectSampleDelay("")
@@ -97,6 +108,7 @@ func TestLossAfterAResumeCostsNoFurtherTimeout(t *testing.T) {
 func TestPauseDuringTheResamplingAcceptsAnAnswerAtTheWindowsEdge(t *testing.T) {
 	s := startRequestScript(t)
 	s.sendSegment(2000, 1000)
+	s.expectSampleDelay("")
 	s.expectWindow("A 0+0 ack 1999 [2000 3000]", smallRepairWindow)
 	s.pauseFor(25*time.Millisecond, 0, 0)
 	s.expect("A -2+1 ack 3000")
