@@ -36,7 +36,14 @@ func (c *Conn) isProbeRefusal(in *incoming) bool {
 	return c.send.awaitsProbeAnswer && !in.flags.Contains(header.TCPFlagAck) && c.handshakeCount < maxHandshakeCount
 }
 
-// repeatHandshake follows a refused probe. The guest has no byte of the stream, and the owner none of the guest's.
+// isFromEarlierHandshake reports whether in comes from a socket that the late ACK of an abandoned handshake has
+// opened. That socket gets all segments of the present handshake, so the listener neither completes nor refuses it.
+func (c *Conn) isFromEarlierHandshake(in *incoming) bool {
+	distance := in.acknowledgment - c.send.unacknowledged
+	return c.send.awaitsProbeAnswer && distance != 0 && distance%handshakeDistance == 0 && c.handshakeCount < maxHandshakeCount
+}
+
+// repeatHandshake follows a handshake that has opened no socket. The guest has no byte of the stream, and the owner none of the guest's.
 // The delay separates the connections that have overflowed an accept queue together.
 func (c *Conn) repeatHandshake(now time.Duration) {
 	previous := c.send

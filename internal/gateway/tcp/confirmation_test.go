@@ -91,6 +91,20 @@ func TestRefusedProbeRepeatsTheHandshake(t *testing.T) {
 	}
 }
 
+func TestSocketOfAnEarlierHandshakeIsReset(t *testing.T) {
+	const start = -handshakeDistance
+	s := runHandshake(t)
+	s.inject(rst, 0, 0, nil, nil)
+	s.expectTimer(minProbeTimeout, fmt.Sprintf("S %d+0", start-1))
+	s.inject(syn|ack, 4999, start, nil, mssOption)
+	s.expect(fmt.Sprintf("A %d+0 ack 5000, A %d+1 ack 5000", start, start-8))
+	s.inject(ack, 0, 0, nil, nil)
+	s.expect("")
+	s.expectTimer(2*minProbeTimeout, fmt.Sprintf("S %d+0", 2*start-1))
+	s.inject(ack, 0, 0, nil, nil)
+	s.expect("R 0+0")
+}
+
 func TestRepeatedSynOffersTheSameMSS(t *testing.T) {
 	s := runHandshake(t, encodeTimestamp(1)...)
 	s.inject(rst, 0, 0, nil, nil)

@@ -45,6 +45,8 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 		c.receive.isAckDue = true // RFC 5961, section 4.2. It also repeats a lost handshake ACK.
 		c.recordOtherSynAck(&in)
 	case !in.flags.Contains(header.TCPFlagAck):
+	case c.isFromEarlierHandshake(&in):
+		c.repeatHandshake(now) // The socket answers the SYN too, and then gets a RST.
 	case !c.isAcceptable(&in, now):
 		if len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin) || now >= c.receive.nextChallenge {
 			c.receive.isAckDue, c.receive.nextChallenge = true, now+challengeInterval
