@@ -10,8 +10,12 @@ import (
 // state, and would reset the first payload, which must not match the cookie (cookie_match.go). So no payload is
 // sent until the guest has answered a probe (journal/syn-cookies.md).
 
-// maxHandshakeCount bounds the handshakes with a guest that resets each probe. Their delays add up to at least 15 s.
-const maxHandshakeCount = 64
+const (
+	// maxHandshakeCount bounds the handshakes with a guest that resets each probe. Their delays add up to at least 15 s.
+	maxHandshakeCount = 64
+	// maxRefusalDelay is the time after a handshake in which the network may still deliver the RST for a probe.
+	maxRefusalDelay = 10 * time.Second
+)
 
 // sendConfirmationProbe follows each copy of the handshake's ACK. Its byte from before the stream exempts the
 // answer from tcp_invalid_ratelimit. A socket answers with an ACK, and so does a request socket, as
@@ -34,6 +38,24 @@ func (c *Conn) handleProbeAnswer() {
 // isProbeRefusal reports whether in, a RST in sequence, comes from a listener. A socket's abort has the ACK flag.
 func (c *Conn) isProbeRefusal(in *incoming) bool {
 	return c.send.awaitsProbeAnswer && !in.flags.Contains(header.TCPFlagAck) && c.handshakeCount < maxHandshakeCount
+}
+
+// mayBeLateRefusal reports whether in, a RST, can be a listener's answer to a probe that had overtaken the handshake's ACK.
+// The socket's answer to a later probe may have overtaken that RST in turn.
+func (c *Conn) mayBeLateRefusal(in *incoming, now time.Duration) bool {
+	r := &c.receive
+	return !c.send.awaitsProbeAnswer && !in.flags.Contains(header.TCPFlagAck) && r.next == r.first && now-r.lastData < maxRefusalDelay
+}
+
+// verifyReset sends a probe that acknowledges RCV.NXT-1. A guest without the connection takes the sequence number of its
+// RST from that, so the RST is known to be new. If either packet is lost, a retransmission or a keepalive probe causes another.
+func (c *Conn) verifyReset(now time.Duration) {
+	c.keepaliveAt = now
+	if !c.isPaused {
+		fields := repairAck{acknowledgment: c.receive.next - 1, window: c.receive.getWindow()}
+		sequence := c.avoidCookie(c.send.unacknowledged-1, fields.acknowledgment)
+		c.emitSegment(segment{sequence: sequence, flags: header.TCPFlagAck, payloadSize: 1, repair: &fields}, now)
+	}
 }
 
 // isFromEarlierHandshake reports whether in comes from a socket that the late ACK of an abandoned handshake has

@@ -91,6 +91,19 @@ func TestRefusedProbeRepeatsTheHandshake(t *testing.T) {
 	}
 }
 
+func TestLateRefusalOfAProbeEndsNoConnection(t *testing.T) {
+	s := runHandshake(t, sackOption...)
+	s.Write([]byte("request"))
+	s.inject(ack, 0, 0, nil, probeReport)
+	s.expect("A -8+15 ack 0")
+	for range 2 {
+		s.inject(rst, 0, 0, nil, nil)
+		s.expect("A -9+1 ack -1")
+	}
+	s.inject(ack, 0, 7, nil, nil)
+	s.expect("acked 7")
+}
+
 func TestSocketOfAnEarlierHandshakeIsReset(t *testing.T) {
 	const start = -handshakeDistance
 	s := runHandshake(t)
@@ -141,6 +154,13 @@ func TestOnlyARefusedProbeRepeatsTheHandshake(t *testing.T) {
 		"socket's abort": func(s *script) { s.inject(rst|ack, 0, 0, nil, nil) },
 		"after the answer": func(s *script) {
 			s.inject(ack, 0, 0, nil, nil)
+			s.inject(rst, 0, 0, nil, nil)
+			s.expect("A -9+1 ack -1")
+			s.inject(rst, -1, 0, nil, nil)
+		},
+		"long after the answer": func(s *script) {
+			s.inject(ack, 0, 0, nil, nil)
+			s.now += maxRefusalDelay
 			s.inject(rst, 0, 0, nil, nil)
 		},
 		"listener closed": func(s *script) {

@@ -78,6 +78,10 @@ func (c *Conn) handleReset(in *incoming, now time.Duration) {
 		if c.otherSynAcks == nil || receive.repeatsLeft == 0 {
 			c.repeatHandshake(now)
 		}
+	case in.sequence == receive.next && c.mayBeLateRefusal(in, now):
+		c.verifyReset(now)
+	case in.sequence == receive.next-1 && c.mayBeLateRefusal(in, now):
+		c.finishConnection(stateClosed, ErrReset) // It answers verifyReset.
 	case in.sequence == receive.next && receive.hasFin && c.send.queue.Len() == 0 && !in.flags.Contains(header.TCPFlagAck):
 		// An abort has the ACK flag. Without it, a guest that has closed in order and forgotten its socket
 		// answers a probe or the ACK of a resume, which changes nothing, or the FIN, which completes the connection.

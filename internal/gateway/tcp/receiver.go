@@ -25,6 +25,8 @@ const (
 type receiver struct {
 	// next is RCV.NXT, and edge the end of the window.
 	next, edge seqnum.Value
+	// first is the value of next at the end of the handshake.
+	first seqnum.Value
 	// credit is what the owner has granted beyond edge. It waits for an Allowance.
 	credit int32
 	// meanSegmentSize and isGuestBacklogged are described in Status.
@@ -57,7 +59,7 @@ type receiver struct {
 }
 
 func (r *receiver) open(next seqnum.Value, hasWindowScale bool, now time.Duration) {
-	*r = receiver{next: next, edge: next + InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
+	*r = receiver{first: next, next: next, edge: next + InitialWindow, acknowledged: next, advertisedEdge: next, isAckDue: true, lastData: now}
 	if hasWindowScale {
 		r.windowScale = receiveWindowScale
 	}
