@@ -202,6 +202,20 @@ func (guest *movingGuest) sendRequest(t *testing.T, flags header.TCPFlags, paylo
 	return request
 }
 
+func TestSynOfAnAbandonedHandshakeIsDropped(t *testing.T) {
+	const first, distance = 1<<30 + 99, 1 << 26
+	var guest movingGuest
+	guest.moveToNewHost(t)
+	for _, step := range []struct {
+		sequence           uint32
+		isDeliveryExpected bool
+	}{{first, true}, {first - distance, true}, {first, false}, {first - distance, true}, {first - 2*distance, true}, {first, false}, {first + 5000, true}} {
+		if isDelivered := guest.deliverSegment(newGatewaySegment(header.TCPFlagSyn, step.sequence, 0, "")) != nil; isDelivered != step.isDeliveryExpected {
+			t.Fatalf("the SYN at %d: isDelivered is %t, expected %t", step.sequence, isDelivered, step.isDeliveryExpected)
+		}
+	}
+}
+
 // After 4 GiB, a segment has the numbers of the first one. The 700 bytes before it are lost.
 func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
 	var guest movingGuest

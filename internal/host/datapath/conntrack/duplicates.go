@@ -25,10 +25,23 @@ const (
 // cookieSequenceRange covers the sequence numbers that Linux takes for the same cookie with another MSS.
 const cookieSequenceRange = 8
 
-// IsLateDuplicate reports whether a gateway's segment repeats the SYN of an established connection, or matches
-// the cookie of an ended one. A gateway's tickles never match.
+// A gateway that repeats a handshake lowers its initial sequence number by handshakeDistance. Only the last
+// maxAbandonedCount numbers count as abandoned, because they recur after 64 handshakes.
+const handshakeDistance, maxAbandonedCount = 1 << 26, 8
+
+// isAbandonedSYN reports whether sequence is that of an earlier handshake of the record's connection. A stateful
+// firewall in the guest would track that handshake again, and drop the segments of the present one.
+func (record abortRecord) isAbandonedSYN(sequence seqnum.Value) bool {
+	distance := sequence - record.initialSequence
+	return record.initialSequence != 0 && distance != 0 && distance%handshakeDistance == 0 && distance <= maxAbandonedCount*handshakeDistance
+}
+
+// IsLateDuplicate reports whether a gateway's segment repeats the SYN of an abandoned handshake or of an established
+// connection, or matches the cookie of an ended one. A gateway's tickles never match.
 func (table *Table) IsLateDuplicate(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) bool {
 	switch record := table.aborted[key]; {
+	case flags.Contains(header.TCPFlagSyn) && record.isAbandonedSYN(sequence):
+		return true
 	case record.gatewayAck == 0 || flags.Contains(header.TCPFlagRst):
 		return false
 	case flags.Contains(header.TCPFlagSyn):
