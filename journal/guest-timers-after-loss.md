@@ -69,6 +69,18 @@ The final runs precede the last correction, which affects only an outage that fo
 | The request for a guest that has not timed out | After a freeze, CUBIC answered it too, and then waited 2.4 s behind the small window. |
 | One segment after each resampling that follows any lost packet | A cut's own losses counted, so "lost flight after a slow path" took 1,050 ms instead of 916. |
 
+## A SACK that arrives too early
+
+"Lost flight without ICMP" stalled for 5.3 or 9.0 s in 3 of 120 runs on a loaded machine. The SACK followed the requested retransmission by 0.2 ms. RACK ignores the delivery of a retransmission within the connection's minimum round trip, so the guest marked nothing as lost, and sent nothing for four SACKs. The fallback's window then let it send a full segment at the low rate. A delay of 1 ms on the path before the pause reproduces it, as would a move to a nearer host.
+
+| 30 runs with that delay | Stall |
+| --- | --- |
+| Before | 5.3 s in 21 runs, and 0.8 to 1.5 s in the others |
+| The SACK waits for the earlier minimum round trip and 2 ms | 0.5 to 1.2 s |
+| It also covers the further segments that arrive meanwhile | At most 0.9 s |
+
+The runs at 20% loss above precede this change.
+
 ## What remains
 
 - BBR without SACK, and an idle BBR guest. The small window would bound both, at CUBIC's cost.

@@ -28,6 +28,22 @@ The gateway probes with the handshake's ACK. Probing at the first write broke th
 
 The rule does not end after two minutes, because a paused guest's clock may stand still. Linux 6.1 checks only the difference of the two numbers, so it applies wherever both directions have carried about as many bytes: an echo's requests each carry eight old bytes.
 
+## Reordering
+
+An independent check opened bursts of 90 sessions to guests with an accept queue of 3, through two migrations, with 5% loss, 20% duplication and 20% of the datagrams 30 ms late. Three quarters of the guests had a stateful firewall. Gateways of 19bcf43 lost none of 1,440 sessions. The design above lost 46 of 2,880, and none without the faults. No byte was wrong or read twice.
+
+| Cause | Repair |
+| --- | --- |
+| A probe overtook the ACK and was refused. That RST arrived after the socket's answer to the next probe, and ended the session. | For 10 s, while the guest has sent no byte, a RST without the ACK flag only causes a probe that acknowledges RCV.NXT-1. The RST for that probe is new, and ends the session. |
+| The late ACK of a refused handshake opened a socket just before the next handshake's ACK. That socket answered every probe with its own numbers, and the session hung. | Such an answer repeats the handshake, whose SYN gets that socket reset. |
+| The late SYN of a refused handshake made the guest's netfilter track that one again. | The agent drops it. |
+
+The first two repairs left 2 of 2,880 sessions, and all three 3 of 8,640, each a hang behind a firewall. In the one capture of that kind, the RST for a late SYN-ACK and a duplicate of the SYN had returned netfilter to SYN_SENT, where it dropped every ACK and probe. Repeating the handshake after some unanswered probes would end that, but would also reset the socket of a guest that is only slow. It was not tried.
+
+Giving the first probe its own acknowledgment number would need no timer. By Linux's source, a request socket then answers with a RST, so `TCP_DEFER_ACCEPT` would never connect.
+
+For about 3% of these sessions, the server first accepted a connection that was reset before its first byte: the ACK had arrived after its refused probe.
+
 ## What the agent keeps
 
 `GetCookieRange`, `AvoidSequenceRange` and `TrackAcknowledgment` are gone, and with them two lookups for each packet and one record in the state file for each connection. The records of ended connections stay, for duplicates that the network makes.
