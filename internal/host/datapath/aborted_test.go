@@ -232,3 +232,23 @@ func TestUploadIsUnchangedWhenItsSequenceNumbersWrap(t *testing.T) {
 		}
 	}
 }
+
+// docs/known-issues.md has this limit, so the duplicate of the handshake's ACK is expected to arrive.
+func TestKnownBugHandoffOmitsOldRecords(t *testing.T) {
+	var guest movingGuest
+	guest.moveToNewHost(t)
+	syn, handshakeAck := newGatewaySegment(header.TCPFlagSyn, 99, 0, ""), newGatewaySegment(header.TCPFlagAck, 100, 500, "")
+	guest.deliverSegment(syn)
+	guest.deliverSegment(handshakeAck)
+	guest.attached.SendPackets([][]byte{guestSegment{sequence: 500, ack: 107, flags: header.TCPFlagRst}.encode()})
+	for index := range uint16(2048) {
+		header.TCP(syn.Payload()).SetSourcePort(1024 + index)
+		guest.deliverSegment(syn)
+	}
+	if guest.deliverSegment(handshakeAck) != nil {
+		t.Fatal("the duplicate arrived without a migration")
+	}
+	if guest.moveToNewHost(t); !bytes.Equal(guest.deliverSegment(handshakeAck), handshakeAck.Payload()) {
+		t.Error("the duplicate did not arrive; if the bug is fixed, update the known issues")
+	}
+}
