@@ -29,5 +29,5 @@ The refusal without a record is `not_found`, which hypervisors already handle by
 
 - An unseen end cannot be listed as `stopped`, since libvirt describes a leftover definition identically.
 - `attach` after the loss of the files makes a new record without the offer. It states that the guest is here, so a deletion then succeeds.
-- An old disk whose record predates the offer allows a deletion too.
+- An old disk whose record predates the offer allows a deletion if the source had not announced the pause. The first version allowed it after an announced pause too, which the query had refused. The pause names another host at an epoch that the record has neither used nor reserved, so it is refused without a query.
 - Hosts report only what they lack, so `unknown` outlasts a new attachment by up to three rounds of the inventory, 6 s.

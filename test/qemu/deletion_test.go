@@ -96,6 +96,36 @@ func TestDeletionAfterAnUnusedOffer(t *testing.T) {
 	}
 }
 
+// TestDeletionWithARecordThatPredatesTheOffer restores the source's files while the guest waits on the destination. It needs no booted guest.
+func TestDeletionWithARecordThatPredatesTheOffer(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	h := s.hosts[0]
+	source := h.startMachine(t, false)
+	s.importVM(t, h)
+	requireSuccess(t, h.newAgentCommand(source.listAttachArguments(s.vmID)...))
+	path := h.getPath("/qemu/" + s.vmID + ".json")
+	oldRecord := readFile(t, path)
+	destination := source.prepareMigration(t, faultNone, "-S")
+	source.startBlackout(t, destination)
+	source.switchOver(t, "completed")
+	destination.waitForStatus(t, "query-status", "paused")
+	destination.host.waitForListing(t, "paused")
+	for _, hasExited := range []bool{false, true} {
+		killProcess(t, h.agentPID)
+		if hasExited {
+			killProcess(t, source.pid)
+		}
+		requireNoError(t, os.WriteFile(path, oldRecord, 0o600))
+		h.startAgent(t)
+		if requireRefusal(t, h.newAgentCommand("delete", s.vmID), "record predates"); t.Failed() {
+			return
+		}
+	}
+	destination.execute(t, "cont", "")
+	s.requireOwner(t, destination.host)
+}
+
 // TestDeletionNeedsTheRecord restarts the agent after QEMU's exit. It needs no booted guest.
 func TestDeletionNeedsTheRecord(t *testing.T) {
 	t.Parallel()
