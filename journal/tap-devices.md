@@ -37,7 +37,15 @@ All five earlier repairs are deleted.
 | The chain's name | The device's name | On Linux 6.1 a chain ends with its device, and on 7.3 it stays. The name includes the index, so an existing chain is never taken for a new device's, and each addition removes the chains of deleted devices. |
 | A flushed ruleset | Repair at the agent's start | The deleted FDB entry had survived a flush, so this would have been a regression. The agent reads each chain once a second. |
 
-The hook refuses a migration to a persistent device, because the alternative is a migration that succeeds and whose sessions wait until the host timeout. It does not refuse a start unless a chain fails. It ignores `reconnect`, at which a failure would end a running domain.
+The hook refuses a migration to a persistent device, because the alternative is a migration that succeeds and whose sessions wait until the host timeout. It ignores `reconnect`, at which a failure would end a running domain.
+
+The first hook treated all domains alike. A typo in `host.yaml` or a missing `ovgated` then failed every start and arrival on the machine. And it added chains wherever the package was installed, which cuts off a guest that reaches a port of the API through a bridge.
+
+| Option | Result |
+| --- | --- |
+| Never fail | An attached guest could arrive without its chain while the agent is down, and an invalid file also keeps the agent down. |
+| Touch only domains with an offer | Leaves every other domain alone, but a domain that migrates without its offer has no chain. |
+| Chains for domains with an offer, and for all under `libvirt: true`; a failure only with an offer | Chosen. The script makes the second decision, since `ovgated` may be what is missing. |
 
 ## Measurements
 

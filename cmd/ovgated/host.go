@@ -46,7 +46,7 @@ libvirt runs this through /etc/libvirt/hooks/qemu.d/ovgate. It needs no running 
 		Example: "  virsh dumpxml web-1 | ovgated host libvirt-hook --config /etc/ovgate/host.yaml started",
 		Args:    cobra.ExactArgs(1),
 	}
-	path := command.Flags().String("config", "", "the agent's YAML `file`, for its ingress-range and accept-persistent-taps")
+	path := command.Flags().String("config", "", "the agent's YAML `file`, for its libvirt, ingress-range and accept-persistent-taps")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config := host.DefaultConfig()
 		if *path != "" {

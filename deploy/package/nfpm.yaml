@@ -16,7 +16,7 @@ umask: 0o022
 contents:
   - {src: "${STAGE}/ovgate*", dst: /usr/bin/, expand: true}
   - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
-  # Not a conffile: a hook that outlasted its ovgated would fail every start of a domain.
+  # Not a conffile: a hook that outlasted its ovgated would fail each migration of a domain with an offer.
   - {src: deploy/libvirt/qemu-hook, dst: /etc/libvirt/hooks/qemu.d/ovgate}
   - {src: deploy/monitoring/, dst: /usr/share/ovgate/monitoring/}
   - {src: deploy/guest/, dst: /usr/share/ovgate/guest/}

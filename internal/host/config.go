@@ -86,7 +86,7 @@ func (config *Config) requireIngressRanges(validator *daemon.Validator) {
 func (config *Config) NewLibvirtHook() (libvirt.Hook, error) {
 	var validator daemon.Validator
 	config.requireIngressRanges(&validator)
-	return libvirt.Hook{IngressRanges: config.parseIngressRanges(), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs}, validator.Err()
+	return libvirt.Hook{IngressRanges: config.parseIngressRanges(), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs, FollowsDomains: config.Libvirt}, validator.Err()
 }
 
 // parseIngressRanges returns the zero Prefix for an invalid element.

@@ -131,14 +131,50 @@ func TestHookUsesTheAgentsRanges(t *testing.T) {
 	v := startHypervisor(t, startCore(t).hosts[0])
 	v.waitForLibvirt(t)
 	v.defineDomain(t)
-	v.writeHookConfig(t, "ingress-range: [198.19.240.0]")
-	requireRefusal(t, v.newVirshCommand("start", domainName, "--paused"), "expected an IPv4 prefix")
-	v.writeHookConfig(t, "ingress-range: [198.18.0.0/24, 198.18.8.0/21]")
+	v.writeHookConfig(t, "libvirt: true\ningress-range: [198.18.0.0/24, 198.18.8.0/21]")
 	for range 2 {
 		v.runVirsh(t, "start", domainName, "--paused")
 		v.waitForDropRules(t, "198.18.0.0/24", "198.18.8.0/21")
 		v.runVirsh(t, "destroy", domainName)
 	}
+}
+
+// TestHookDisturbsNoUnrelatedDomain needs no agent and no booted guest.
+func TestHookDisturbsNoUnrelatedDomain(t *testing.T) {
+	t.Parallel()
+	site := startCore(t)
+	s := &libvirtScenario{current: startHypervisor(t, site.hosts[0]), other: startHypervisor(t, site.hosts[1])}
+	s.current.waitForLibvirt(t)
+	s.other.waitForLibvirt(t)
+	s.current.defineDomain(t)
+	s.current.runVirsh(t, "start", domainName, "--paused")
+	// The guest may reach a port of the API through its bridge, or the machine may have no agent at all.
+	if rules := site.runScript(t, s.current.namespace, `nft list ruleset netdev`); rules != "" {
+		t.Errorf("a host without the setting libvirt has chains:\n%s", rules)
+	}
+	requireOnlyOfferIsRefused := func(t *testing.T, expectedMessage string) {
+		s.migrateDomain(t)
+		s.migrateDomain(t)
+		s.current.runVirsh(t, "metadata", domainName, "urn:ovgate:offer:1", "--live", "--key", "ovgate", "--set", "<offer>AA==</offer>")
+		requireRefusal(t, s.newMigrateCommand(), expectedMessage)
+		s.current.runVirsh(t, "destroy", domainName)
+		s.current.runVirsh(t, "start", domainName, "--paused")
+	}
+	runSteps(t, []step{
+		{"invalid file", func(t *testing.T) {
+			for _, v := range []*hypervisor{s.current, s.other} {
+				v.writeHookConfig(t, "libvirt: true\ningress-range: [198.19.240.0]")
+			}
+			requireOnlyOfferIsRefused(t, "expected an IPv4 prefix")
+		}},
+		{"missing program", func(t *testing.T) {
+			for _, v := range []*hypervisor{s.current, s.other} {
+				v.writeHookConfig(t, "libvirt: true")
+				requireNoError(t, os.Remove(v.getPath("-libvirt/bin/ovgated")))
+			}
+			requireOnlyOfferIsRefused(t, "ovgated: not found")
+		}},
+	})
 }
 
 func (v *hypervisor) writeHookConfig(t *testing.T, content string) {

@@ -12,9 +12,13 @@ import (
 type Hook struct {
 	IngressRanges         []netip.Prefix
 	AcceptsPersistentTAPs bool
+	// FollowsDomains is the agent's setting libvirt. Without it, a domain that has no offer is left
+	// alone: its guest may reach a port of the API through a bridge, which a chain would prevent.
+	FollowsDomains bool
 }
 
-// Run takes the operation and the domain's XML that libvirt gives the hook. An error ends that operation. Other operations are ignored.
+// Run takes the operation and the domain's XML that libvirt gives the hook. Other operations are ignored.
+// An error ends the operation if the domain has an offer.
 //
 //	migrate  on a destination, before it has a process. A VM whose sessions would wait forever stays on its source.
 //	started  once the TAP devices exist. A guest that arrives or is restored has not run yet.
@@ -30,12 +34,16 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 	if err != nil {
 		return err
 	}
+	hasOffer := parsed.Metadata.Offer != ""
+	if !hasOffer && !hook.FollowsDomains {
+		return nil
+	}
 	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
 		if operation == "started" {
 			err = guest.AddDropChain(redirect.Ranges{Prefixes: hook.IngressRanges})
-		} else if parsed.Metadata.Offer != "" && !hook.AcceptsPersistentTAPs {
+		} else if hasOffer && !hook.AcceptsPersistentTAPs {
 			err = guest.CheckTransient()
 		}
 		if err != nil {
