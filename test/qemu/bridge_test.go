@@ -62,13 +62,19 @@ func (s *site) countRouterPackets(t *testing.T) {
 }
 
 // requireNoLeak makes the guest send to the ingress range through its default route, and to an unknown MAC address, which a bridge floods.
-// The guest's other traffic has to pass, since the command arrives over the bridge.
+// The same packets for two addresses outside the range have to reach the router.
 func (s *site) requireNoLeak(t *testing.T) {
 	t.Helper()
-	requireSuccess(t, s.newNeighborSSHCommand(`ip route add 198.19.255.254 dev eth0 && arp -s 198.19.255.254 02:00:00:00:00:77 &&
-		! ping -c 1 -W 1 198.19.255.254 && ! ping -c 1 -W 1 198.19.255.253 && ip route del 198.19.255.254`))
-	if rules := s.runScript(t, s.neighbor, `nft list ruleset`); !strings.Contains(rules, "packets 0 ") {
+	s.runScript(t, s.neighbor, `nft "table netdev controls { chain from_guest { type filter hook ingress device eth0 priority 0;
+		ip daddr 203.0.113.253 counter; ip daddr 203.0.113.254 counter; }; }"`)
+	requireSuccess(t, s.newNeighborSSHCommand(`set -e; for network in 198.19.255 203.0.113; do
+		ip route add $network.254 dev eth0; arp -s $network.254 02:00:00:00:00:77
+		ping -c 1 -W 1 $network.254 & ping -c 1 -W 1 $network.253 & wait; ip route del $network.254; done`))
+	if rules := s.runScript(t, s.neighbor, `nft list table netdev leaks`); !strings.Contains(rules, "packets 0 ") {
 		t.Errorf("the guest's router has received packets for the ingress range:\n%s", rules)
+	}
+	if rules := s.runScript(t, s.neighbor, `nft list table netdev controls; nft delete table netdev controls`); strings.Contains(rules, "packets 0 ") {
+		t.Errorf("expected the guest's router to receive a packet for each other address:\n%s", rules)
 	}
 }
 
