@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,11 @@ func describeMisplacement(vm *ovgatev1.VM) (problem, nextStep string) {
 	}
 	return fmt.Sprintf("VM %s of tenant %s is recorded on host %s, and attached on host %s", vm.Name, vm.Tenant, vm.Host, vm.UnplacedHost),
 		fmt.Sprintf("if the hypervisor's records confirm the move, run 'ovgate vm place %s --tenant %s --host %s' as an operator", vm.Name, vm.Tenant, vm.UnplacedHost)
+}
+
+// selectMisplacedVMs omits the VMs of removed hosts, which a listing of misplaced VMs also has.
+func selectMisplacedVMs(vms []*ovgatev1.VM) []*ovgatev1.VM {
+	return slices.DeleteFunc(vms, func(vm *ovgatev1.VM) bool { return !vm.Disowned && vm.UnplacedHost == "" })
 }
 
 // checkRecordedHost returns the failure of a target that its host does not have, or else nil.

@@ -77,7 +77,7 @@ func (app *application) newStatusCommand() *cobra.Command {
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
 			status.Problems = slices.Insert(status.Problems, 0, identity.Restrictions...)
 			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
-			status.Problems = append(status.Problems, listPlacementProblems(misplaced.Vms)...)
+			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
 			status.Problems = append(status.Problems, listServiceProblems(unserved.Services)...)
 			status.Problems = append(status.Problems, app.checkBrokers(ctx, config, identity.Brokers)...)
 			return app.printStatus(status, gateways)

@@ -64,6 +64,10 @@ func TestStatusNamesTheVMsOfARemovedHost(t *testing.T) {
 	waitForProblem(false)
 	test.RunOvgate("node", "remove", "host-0", "--force")
 	waitForProblem(true)
+	// The removed host has not denied having the VM.
+	if output := test.RunOvgate("status") + test.RunOvgate("vm", "list", "--misplaced"); strings.Contains(output, "web") {
+		t.Errorf("the output is %q, expected no misplaced VM", output)
+	}
 	test.RunOvgate("vm", "delete", "web")
 	waitForProblem(false)
 }
