@@ -80,7 +80,8 @@ func (mirror *Mirror) runQuorumRounds(ctx context.Context, source *store.Store) 
 		close(round)
 		select {
 		case <-ctx.Done():
-		case <-time.After(roundInterval):
+		// A confirmation is as old as its round's start, so one that has waited for an election is renewed at once.
+		case <-time.After(roundInterval - time.Since(startTime)):
 		case <-mirror.roundTrigger:
 		case <-mirror.pacedRoundTrigger:
 			mirror.roundTrigger.WaitUntil(ctx, startTime.Add(pacedRoundInterval))

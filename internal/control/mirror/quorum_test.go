@@ -52,3 +52,24 @@ func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
 		t.Errorf("%d rounds took %v, expected at least %v", callCount, elapsed, minimum)
 	}
 }
+
+func TestSlowRoundIsRepeatedAtOnce(t *testing.T) {
+	source := storetest.Open(t)
+	mirror := startMirror(t, source)
+	var releasedAt time.Time
+	// A reader delays the application of the write, and so each round that starts after it.
+	mirror.Read(func(*directory.State) {
+		if _, err := source.Client().Put(t.Context(), keyPrefix+versionKey, ""); err != nil {
+			t.Fatal(err)
+		}
+		mirror.roundTrigger.Notify()
+		time.Sleep(2 * roundInterval)
+		releasedAt = time.Now()
+	})
+	for mirror.confirmedAt.Load().Before(releasedAt) && time.Since(releasedAt) < time.Minute {
+		time.Sleep(time.Millisecond)
+	}
+	if delay := mirror.confirmedAt.Load().Sub(releasedAt); delay < 0 || delay >= roundInterval {
+		t.Errorf("the next round started %v after the slow one, expected less than %v", delay, roundInterval)
+	}
+}
