@@ -93,3 +93,22 @@ func TestPortsStayOpenWhileOneControlNodeIsUnreachable(t *testing.T) {
 		c.RunSim("fault", "heal")
 	}
 }
+
+// Only the feed confirms a changed publication, so the gateway must move it before its own timeout.
+func TestPortsStayOpenWhenAPublicationChangesBehindASilentFeed(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	c := harness.Start(t, "--publish", "--controls=3", "--gateways=2", "--hosts=1")
+	c.RunSim("vm", "create", "web")
+	_, endpoints := publishService(t, c, "echo", echoPort, []string{"web"}, 2)
+	controlNames := []string{"control-0", "control-1", "control-2"}
+	for _, name := range controlNames {
+		publishService(t, c, name, echoPort, []string{"web"}, 2)
+	}
+	for _, name := range controlNames {
+		c.RunSim("fault", "partition", name, "gateways")
+		c.RunOvgate("service", "unpublish", name)
+		requireContinuousAdmission(t, "without "+name, endpoints)
+		c.RunSim("fault", "heal")
+	}
+}

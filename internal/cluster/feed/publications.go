@@ -6,6 +6,17 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
+// maxFeedDelay is how much later than the feed's confirmation that of another control node can be without a
+// fault: a request interval, a quorum round's interval, and some slack.
+const maxFeedDelay = 1250 * time.Millisecond
+
+// staleStreamError ends a stream in favor of the control node at endpoint.
+type staleStreamError struct{ endpoint string }
+
+func (err staleStreamError) Error() string {
+	return "control node " + err.endpoint + " has a change to a publication that this stream has not confirmed"
+}
+
 // GetPublicationStatus returns nil without a quorum.
 func (hub *Hub) GetPublicationStatus(quorum Quorum) *ovgatev1.PublicationStatus {
 	// In this order, publicationsChangedAt includes every change that staleness covers.
@@ -18,16 +29,30 @@ func (hub *Hub) GetPublicationStatus(quorum Quorum) *ovgatev1.PublicationStatus 
 	return &ovgatev1.PublicationStatus{StalenessNs: int64(staleness), UnchangedNs: int64(time.Since(hub.publicationsChangedAt))}
 }
 
-// ConfirmPublications takes any control node's response to a request that was sent at sentAt. status may be nil.
-// The handler's publications stay current if the last change precedes their previous confirmation.
-func (subscription *Subscription) ConfirmPublications(status *ovgatev1.PublicationStatus, sentAt time.Time) {
+// ConfirmPublications takes the response of the control node at endpoint to a request that was sent at sentAt. status may
+// be nil. The handler's publications stay current if the last change precedes their previous confirmation. Otherwise only
+// the feed can confirm them, so a stale one moves to endpoint: its own timeouts exceed MaxAccessAge.
+func (subscription *Subscription) ConfirmPublications(endpoint string, status *ovgatev1.PublicationStatus, sentAt time.Time) {
 	subscription.publicationsMutex.Lock()
 	defer subscription.publicationsMutex.Unlock()
-	confirmedAt := max(subscription.publicationsConfirmedAt, time.Duration(subscription.confirmedAt.Load()))
-	// Before the first snapshot, confirmedAt is 0 and the handler has no publications.
-	if status != nil && confirmedAt > 0 && subscription.readClock()-time.Duration(status.UnchangedNs) <= confirmedAt {
-		subscription.publicationsConfirmedAt = max(confirmedAt, sentAt.Sub(subscription.origin)-time.Duration(status.StalenessNs))
+	feedConfirmedAt := time.Duration(subscription.confirmedAt.Load())
+	// Before the first snapshot, the handler has no publications.
+	if status == nil || feedConfirmedAt <= 0 {
+		return
 	}
+	confirmedAt := max(subscription.publicationsConfirmedAt, feedConfirmedAt)
+	nodeConfirmedAt := sentAt.Sub(subscription.origin) - time.Duration(status.StalenessNs)
+	if subscription.readClock()-time.Duration(status.UnchangedNs) <= confirmedAt {
+		subscription.publicationsConfirmedAt = max(confirmedAt, nodeConfirmedAt)
+	} else if nodeConfirmedAt-feedConfirmedAt > maxFeedDelay && subscription.moveStream != nil {
+		subscription.moveStream(endpoint)
+	}
+}
+
+func (subscription *Subscription) setStreamMover(moveStream func(endpoint string)) {
+	subscription.publicationsMutex.Lock()
+	defer subscription.publicationsMutex.Unlock()
+	subscription.moveStream = moveStream
 }
 
 // CheckPublications returns nil if the handler has every change to a publication that is older than MaxAccessAge.

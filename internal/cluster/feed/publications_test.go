@@ -28,7 +28,7 @@ func TestAnyControlNodeConfirmsUnchangedPublications(t *testing.T) {
 			test.change(control)
 			for range MaxAccessAge / reportInterval {
 				time.Sleep(reportInterval)
-				subscription.ConfirmPublications(control.hub.GetPublicationStatus(control), time.Now())
+				subscription.ConfirmPublications("control", control.hub.GetPublicationStatus(control), time.Now())
 			}
 			if err := subscription.CheckPublications(); (err == nil) != test.isCurrent {
 				t.Errorf("%s: CheckPublications returned %v, expected success to be %t", name, err, test.isCurrent)

@@ -71,7 +71,7 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			sentAt := time.Now()
 			response, err := node.ReportGateway(ctx, report)
 			if reporter.Subscription != nil {
-				reporter.Subscription.ConfirmPublications(response.GetPublications(), sentAt)
+				reporter.Subscription.ConfirmPublications(conn.endpoint, response.GetPublications(), sentAt)
 			}
 			confirmedVersion = response.GetHeardHostsVersion()
 			clock.addSample(response.GetClockNs(), time.Now())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,8 @@ type Subscription struct {
 	publicationsMutex sync.Mutex
 	// publicationsConfirmedAt is confirmedAt for the publications alone, as far as ConfirmPublications has raised it.
 	publicationsConfirmedAt time.Duration
+	// moveStream is nil until the present stream has been current once, so that a slow snapshot is not repeated for ever.
+	moveStream func(endpoint string)
 
 	// mutex serializes the handler and guards each stream's gapTracker.
 	mutex   sync.Mutex
@@ -189,12 +192,16 @@ func (subscription *Subscription) Run(ctx context.Context) {
 		}
 		reporter.Go(func() { file.runWriter(ctx) })
 	}
-	firstIndex, retryDelay := rand.Uint64N(uint64(len(connections))), initialRetryDelay
+	index, retryDelay := rand.IntN(len(connections)), initialRetryDelay
 	for number := uint64(1); ctx.Err() == nil; number++ {
-		conn := connections[(firstIndex+number)%uint64(len(connections))]
+		conn := connections[index]
 		receiver := &streamReceiver{Subscription: subscription, number: number, startTime: time.Now(), gaps: newGapTracker(), revocations: map[string]int64{}, controlNames: map[string]bool{}}
 		err := receiver.followStream(ctx, conn)
 		subscription.ports.endStream(subscription.getConfirmedTime())
+		index = (index + 1) % len(connections)
+		if stale, isStale := errors.AsType[staleStreamError](err); isStale {
+			index = slices.Index(subscription.client.config.Controls, stale.endpoint)
+		}
 		if receiver.snapshotApplied {
 			retryDelay = initialRetryDelay
 		}
@@ -212,11 +219,18 @@ func (receiver *streamReceiver) followStream(ctx context.Context, conn *connecti
 	defer sender.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(receiver.timing.silenceTimeout, func() {
-		cancel(errSilentStream)
+	abandonStream := func(cause error) {
+		cancel(cause)
 		conn.closeSocket()
-	})
+	}
+	silence := time.AfterFunc(receiver.timing.silenceTimeout, func() { abandonStream(errSilentStream) })
 	defer silence.Stop()
+	moveStream := func(endpoint string) {
+		if endpoint != conn.endpoint {
+			abandonStream(staleStreamError{endpoint})
+		}
+	}
+	defer receiver.setStreamMover(nil)
 
 	stream, err := conn.feed.Subscribe(ctx)
 	if err != nil {
@@ -235,6 +249,9 @@ func (receiver *streamReceiver) followStream(ctx context.Context, conn *connecti
 			return err
 		}
 		silence.Reset(receiver.timing.silenceTimeout)
+		if response.Heartbeat != nil && receiver.GetContactAge() <= maxFeedDelay {
+			receiver.setStreamMover(moveStream)
+		}
 	}
 }
 
