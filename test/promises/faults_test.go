@@ -89,7 +89,7 @@ func getFault(kind string) fault {
 		newGatewayLoss(gatewayMachineLoss, 6*time.Second, loseMachine),
 		newGatewayLoss(gatewayIsolation, 6*time.Second, newCut("controls,gateways,hosts")),
 		{kind: gatewayShortFreeze, duration: 500 * time.Millisecond, inject: freezeNode},
-		{kind: gatewayControlCut, duration: 5 * time.Second, inject: newCut("controls")},
+		{kind: gatewayControlCut, duration: 5 * time.Second, inject: cutGatewayFromControls},
 		{kind: gatewayPeerCut, duration: 4 * time.Second, inject: newCut("gateways")},
 		{kind: gatewayDrain, duration: 4 * time.Second, inject: newDrain(), finish: probeAdmission},
 		// This one waits for tickets, so it cannot replace a drain that begins during a control-plane outage.
@@ -239,6 +239,17 @@ func newCut(others string) injectFunc {
 		id := strings.TrimSpace(r.requireSim("fault", "partition", record.Node, others))
 		return func() { r.requireSim("fault", "heal", id) }
 	}
+}
+
+// cutGatewayFromControls also probes the gateway's public ports once they must be closed. No DNS answer has them by then.
+func cutGatewayFromControls(r *run, random *rand.Rand, record *faultRecord) func() {
+	heal := newCut("controls")(r, random, record)
+	if r.publishesServices {
+		hold, release := context.WithCancel(r.t.Context())
+		r.startPublicProbes(hold, record.Node)
+		time.AfterFunc(reportLimit+deliveryAllowance+probeDelay, release)
+	}
+	return heal
 }
 
 // cutOneWay drops the packets of one direction between a host and one gateway.

@@ -103,7 +103,7 @@ func TestPublishedServicesKeepPromises(t *testing.T) {
 	// The port of each removed VM stays in quarantine.
 	s.publishesServices, s.upFlags = true, []string{"--publish", "--control-flag=--tenant-public-ports=10000"}
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleStall, rulePackets, ruleVM, ruleGuestReset, ruleCoverage,
-		rulePublicSurvival, rulePublicReset, rulePublicRefusal, rulePublicDrain)
+		rulePublicSurvival, rulePublicReset, rulePublicRefusal, rulePublicDrain, ruleOutage)
 }
 
 // TestLossyTunnelsKeepPromises loses and reorders datagrams throughout. That is no recorded fault, so it excuses no stall.

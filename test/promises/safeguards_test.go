@@ -70,6 +70,8 @@ var safeguards = map[string]safeguard{
 	"drain_check": {ruleDrain, []edit{drainCheckEdit}},
 	// The closing of the listeners would hide the missing check.
 	"published_drain_check": {rulePublicDrain, []edit{drainCheckEdit, {"gateway/published.go", "if inc.gate.getStatus().isDraining() {", "if false {"}}},
+	// A gateway admits with settings of any age.
+	"published_settings_age": {ruleOutage, []edit{{"cluster/feed/publications.go", "return ErrAccessUnconfirmed", "return nil"}}},
 	// A backup takes over the address, but resets no client.
 	"published_takeover_reset": {rulePublicReset, []edit{{"gateway/public/backup.go", ", connections: protected.takeConnections()}", "}"}}},
 	"published_urgent_data":    {ruleBytes, []edit{{"gateway/clientleg/socket.go", "unix.SO_OOBINLINE, 1", "unix.SO_OOBINLINE, 0"}}},
