@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/ovgate/ovgate/internal/util/logqueue"
@@ -28,11 +29,18 @@ func (config *Config) StartLogSpool() {
 	if config.Credentials == "" {
 		return // The daemon reports that.
 	}
-	queue, directory := getLogQueue(), cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), config.Credentials)
-	if err := queue.StartSpool(directory); err != nil {
-		slog.Warn("queued audit records will not outlast the process", "error", err)
-	} else if err := errors.Join(queue.RecoverSpools(config.Credentials), queue.RecoverSpools(directory)); err != nil {
+	// systemd separates several runtime directories with colons.
+	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	queue, directory := getLogQueue(), cmp.Or(runtimeDirectory, config.Credentials)
+	spoolErr := queue.StartSpool(directory)
+	if err := errors.Join(queue.RecoverSpools(config.Credentials), queue.RecoverSpools(directory)); err != nil {
 		slog.Warn("log records of an earlier process not recovered", "error", err)
+	}
+	if spoolErr != nil {
+		spoolErr = queue.StartSpool(directory) // The recovered files may have taken the space.
+	}
+	if spoolErr != nil {
+		slog.Warn("queued audit records will not outlast the process", "error", spoolErr)
 	}
 }
 

@@ -106,7 +106,7 @@ func (writer *Writer) writeRecords() {
 		writer.mutex.Unlock()
 		_, err := writer.output.Write(record.text)
 		writer.mutex.Lock()
-		writer.spool.removeRecord(record.spoolOffset)
+		writer.spool.removeRecord(writer.records[0].spoolOffset) // StartSpool may have set it during the write.
 		writer.records[0] = queuedRecord{}
 		writer.records = writer.records[1:]
 		writer.queuedSize -= len(record.text)

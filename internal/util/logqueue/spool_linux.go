@@ -20,8 +20,8 @@ const (
 	lineFilePrefix = "pending-log-"
 )
 
-// StartSpool keeps each later record in a memory-mapped file in directory until the output has it.
-// Write can wait for a disk unless directory is on tmpfs. StartSpool is called at most once.
+// StartSpool keeps each queued or later record in a memory-mapped file in directory until the output has it.
+// Write can wait for a disk unless directory is on tmpfs. StartSpool is not called again after a success.
 func (writer *Writer) StartSpool(directory string) error {
 	file, err := os.CreateTemp(directory, spoolPrefix)
 	if err != nil {
@@ -44,6 +44,9 @@ func (writer *Writer) StartSpool(directory string) error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.spool, writer.spoolLock = newSpool(memory), lock
+	for index, record := range writer.records {
+		writer.records[index].spoolOffset = writer.spool.addRecord(record.text)
+	}
 	return nil
 }
 
