@@ -17,6 +17,8 @@
 
 **A wrong guess.** I first locked the descriptor that I mapped, and closed it, since the mapping keeps the lock alive. The test with a real SIGKILL failed 200 times of 200: Linux 7.3 released the mapping, and so the lock, 66 to 80 ms after `wait` had returned. A quick successor took the file for that of a running process. The lock now has its own descriptor. The end-to-end reproduction had passed with that bug, because a daemon starts more slowly.
 
+**A directory with space for one spool.** The first version recovered old files only after it had created its own. The file of a killed process then kept every successor from both. A process now recovers in any case, and tries again for its own file afterwards. For that instant, the recovered records are in memory alone.
+
 **Lost on the way.** The former files were on a disk and outlasted a reboot. Records that wait behind a blocked reader at a reboot are now lost.
 
 **journald.** From its source, systemd 252 takes `LogRateLimitIntervalSec=0` for unset, which leaves the default of 10,000 lines in 30 s. The units now allow 10 million a second, which stays within 32 bits when journald scales it by the free space. This was not run against journald.
