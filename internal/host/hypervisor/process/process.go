@@ -30,6 +30,10 @@ type Process struct {
 // Open returns a handle on the process pid, which must not have exited.
 func Open(pid int) (*Process, error) {
 	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	// If a thread of another process has reused pid, err is EINVAL or ENOENT, depending on the kernel.
+	if err != nil && errors.Is(unix.Tgkill(pid, pid, 0), unix.ESRCH) {
+		err = unix.ESRCH
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open process %d: %w", pid, err)
 	}
