@@ -35,6 +35,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [gateway-upgrade.md](gateway-upgrade.md) | Upgrading a gateway in place, and testing the deployment guide |
 | [guest-rate-limits.md](guest-rate-limits.md) | A gateway gives the agents a rate for its heaviest VMs |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
+| [guest-timers-after-loss.md](guest-timers-after-loss.md) | The guest's timers after a lost packet |
 | [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
 | [host-deletion.md](host-deletion.md) | A host deletes only a VM whose record it holds |
 | [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
