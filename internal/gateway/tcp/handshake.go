@@ -5,6 +5,8 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	// synAckTimeout is the time after which a guest repeats its SYN-ACK for the first time.
 	synAckTimeout = time.Second
 	// handshakeDistance keeps the SYNs of two handshakes out of each other's window, where gVisor would refuse them.
-	handshakeDistance = 1 << 26
+	handshakeDistance = packet.HandshakeDistance
 )
 
 // flushSyn sends the SYN if its timer is not running.

@@ -19,6 +19,9 @@ var (
 	ErrProtocol  = errors.New("protocol other than TCP and ICMP")
 )
 
+// HandshakeDistance is the amount by which a gateway lowers its initial sequence number when it repeats a handshake.
+const HandshakeDistance = 1 << 26
+
 // Address is an IPv4 address.
 type Address = [4]byte
 
