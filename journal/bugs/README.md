@@ -195,6 +195,7 @@
 | [replaced-file-changes-owner.md](replaced-file-changes-owner.md) | A replaced file changed its owner |
 | [replaced-ingress-range.md](replaced-ingress-range.md) | A replaced ingress range ended sessions, and put their bytes on the bridge |
 | [replaced-member-has-no-gateways.md](replaced-member-has-no-gateways.md) | A member at a new address heard no gateway |
+| [reserved-port-held-by-a-fork.md](reserved-port-held-by-a-fork.md) | A test's reserved port was still in use |
 | [reset-after-a-local-handshake.md](reset-after-a-local-handshake.md) | A published client on the gateway's machine was reset after its handshake (open) |
 | [reset-from-a-middlebox.md](reset-from-a-middlebox.md) | Any RST counted as proof of a reset |
 | [restarted-agent-drops-queue.md](restarted-agent-drops-queue.md) | A restarted agent dropped the frames that a guest had queued |

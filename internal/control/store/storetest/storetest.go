@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
@@ -44,14 +46,19 @@ func newLogger(t testing.TB) *slog.Logger {
 	return slog.New(slog.NewMultiHandler(slog.NewTextHandler(t.Output(), nil), errorHandler))
 }
 
-// ReserveAddress returns an unused address on a random loopback IP address.
-// Other programs' connections use 127.0.0.1, so none takes the port while it is unbound.
+// ReserveAddress returns an unused address on a random loopback IP address. A socket stays bound to it
+// until the test ends. That socket never listens, so SO_REUSEADDR lets a listener bind there too.
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	requireSuccess(t, err)
-	requireSuccess(t, listener.Close())
-	return listener.Addr().String()
+	t.Cleanup(func() { requireSuccess(t, unix.Close(socket)) })
+	address := [4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), byte(1 + rand.IntN(254))}
+	requireSuccess(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	requireSuccess(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: address}))
+	bound, err := unix.Getsockname(socket)
+	requireSuccess(t, err)
+	return netip.AddrPortFrom(netip.AddrFrom4(address), uint16(bound.(*unix.SockaddrInet4).Port)).String()
 }
 
 // Authority is a temporary certificate authority.
