@@ -110,7 +110,12 @@ func TestTsharkDecodesTheTunnel(t *testing.T) {
 		if fields[0] != "" || !strings.Contains(fields[1], ":udp:geneve") {
 			t.Fatalf("tshark decoded %q, expected well-formed Geneve", fields)
 		}
-		if fields[7] != fmt.Sprintf("%x", payload) {
+		expected := payload
+		if fields[5] == ingressAddress {
+			// A session's first segment begins before the stream, so that it cannot match a SYN cookie.
+			expected = strings.Repeat("\x00", 8) + payload
+		}
+		if fields[7] != fmt.Sprintf("%x", expected) {
 			continue
 		}
 		if !strings.Contains(fields[1], ":geneve:ip:tcp") || fields[2] == "0x000000" || fields[3] != "0xff4f" || fields[4] != "0x81" {
