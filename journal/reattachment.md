@@ -55,6 +55,7 @@ The client of a killed gateway used to get `gateway_lost` from the kernel's RST,
 - **A regression of P3.** A gateway on the losing side of a partition still relays. Its clients learn the verdict, and their RST used to reset the guest. Now it started the 10 s. An existing test showed it, and every end of a session now sends End.
 - **A signal to `connect`.** It dies by the default action on purpose, so that it cannot relay the EOF of a producer that the same signal has killed. A Go handler runs on another thread, possibly after that EOF. No ordering closes that window, so with a pipe on stdin the guest's reset takes the 10 s.
 - **Shared heartbeats hid a loss.** A firewall reset only the gateway's end of an idle session. The datagrams for the client's other sessions kept that one "heard" for up to 30 s, past the 10 s. The gateway now cancels the subscription.
+- **A slow network hid the refusal.** The query to the gateway gave up after 1 s, and a dial after 4 s. A client of the independent check needs 1.2 s for each connection, so it learned of a killed gateway only from the verdict, up to 8.6 s late among other faults. That failed one of three runs. Both timeouts are now 4 s.
 - **The refusal is still a guess.** A firewall that rejects everything for a second looks like a killed gateway, and ends an active session, as it did before. Waiting for the verdict instead would end that, at the price of 3.4 s for each killed gateway, and of no reset at all without a quorum.
 - **An older gateway.** The deleted guesses also reset a session that cannot reattach. With a gateway of 19bcf43, a new address now hangs it, where the old client reset it after 8 s.
 

@@ -253,3 +253,24 @@ func TestKilledClientsGuestIsResetAfterTheReattachTimeout(t *testing.T) {
 		t.Errorf("the guest's read returned %v after %v, expected a reset after %v", err, delay, timeout)
 	}
 }
+
+// No node is left for a verdict, so only the refused connection can end the session.
+func TestSlowNetworkShowsAKilledGateway(t *testing.T) {
+	t.Parallel()
+	const connectDelay, resetLimit = 1500 * time.Millisecond, 5 * time.Second
+	cluster, _ := startCluster(t)
+	var isSlow atomic.Bool
+	conn := dialPort(t, cluster.NewClient(client.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if network == "tcp" && isSlow.Load() {
+			time.Sleep(connectDelay)
+		}
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}}), 7)
+	isSlow.Store(true)
+	cluster.RunSim("node", "kill", "controls")
+	cluster.RunSim("node", "kill", "gateways")
+	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(resetLimit)))
+	if _, err := conn.Read(make([]byte, 1)); client.GetCode(err) != client.CodeGatewayLost {
+		t.Errorf("Read returned %v, expected code %s", err, client.CodeGatewayLost)
+	}
+}
