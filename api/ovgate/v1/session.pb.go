@@ -424,7 +424,11 @@ func (x *Attach) GetDownload() *ReceiverState {
 type Attached struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the gateway has of the client's stream.
-	Upload        *ReceiverState `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	Upload *ReceiverState `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// The gateway's incarnation.
+	Incarnation uint64 `protobuf:"fixed64,130,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Shows that the gateway has the session's Open.attach_key, which only the session's holders have seen.
+	Proof         []byte `protobuf:"bytes,131,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +470,138 @@ func (x *Attached) GetUpload() *ReceiverState {
 	return nil
 }
 
+func (x *Attached) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Attached) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// Redirect names the gateway to which a session has been transferred. In a Prepare frame, the transfer is only planned.
+type Redirect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node name in the successor's certificate.
+	Gateway     string `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// HOST:PORT of the successor's client listener.
+	Endpoint string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The session's term at the successor.
+	Term          uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redirect) Reset() {
+	*x = Redirect{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirect) ProtoMessage() {}
+
+func (x *Redirect) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
+func (*Redirect) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Redirect) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Redirect) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Redirect) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *Redirect) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// Denied answers an Attach frame whose session the gateway does not know, or whose signature is invalid.
+type Denied struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's incarnation.
+	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Denied) Reset() {
+	*x = Denied{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denied) ProtoMessage() {}
+
+func (x *Denied) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denied.ProtoReflect.Descriptor instead.
+func (*Denied) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Denied) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // ReceiverState tells a stream's sender where to continue on a new connection.
 type ReceiverState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +616,7 @@ type ReceiverState struct {
 
 func (x *ReceiverState) Reset() {
 	*x = ReceiverState{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +628,7 @@ func (x *ReceiverState) String() string {
 func (*ReceiverState) ProtoMessage() {}
 
 func (x *ReceiverState) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[6]
+	mi := &file_ovgate_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +641,7 @@ func (x *ReceiverState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiverState.ProtoReflect.Descriptor instead.
 func (*ReceiverState) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiverState) GetOffset() uint64 {
@@ -551,7 +687,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +699,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[7]
+	mi := &file_ovgate_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +712,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Opened) GetSessionId() uint64 {
@@ -652,7 +788,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[8]
+	mi := &file_ovgate_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +800,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[8]
+	mi := &file_ovgate_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +813,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Witnesses) GetEndpoints() []string {
@@ -722,7 +858,7 @@ type VerdictAnswer struct {
 
 func (x *VerdictAnswer) Reset() {
 	*x = VerdictAnswer{}
-	mi := &file_ovgate_v1_session_proto_msgTypes[9]
+	mi := &file_ovgate_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +870,7 @@ func (x *VerdictAnswer) String() string {
 func (*VerdictAnswer) ProtoMessage() {}
 
 func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_session_proto_msgTypes[9]
+	mi := &file_ovgate_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +883,7 @@ func (x *VerdictAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictAnswer.ProtoReflect.Descriptor instead.
 func (*VerdictAnswer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerdictAnswer) GetIncarnation() uint64 {
@@ -831,9 +967,18 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
-	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"<\n" +
+	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"v\n" +
 	"\bAttached\x120\n" +
-	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\"c\n" +
+	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\x12!\n" +
+	"\vincarnation\x18\x82\x01 \x01(\x06R\vincarnation\x12\x15\n" +
+	"\x05proof\x18\x83\x01 \x01(\fR\x05proof\"v\n" +
+	"\bRedirect\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"*\n" +
+	"\x06Denied\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"c\n" +
 	"\rReceiverState\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\ahas_fin\x18\x02 \x01(\bR\x06hasFin\x12!\n" +
@@ -873,7 +1018,7 @@ func file_ovgate_v1_session_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_session_proto_rawDescData
 }
 
-var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Ticket)(nil),           // 0: ovgate.v1.Ticket
 	(*TicketConditions)(nil), // 1: ovgate.v1.TicketConditions
@@ -881,21 +1026,23 @@ var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Open)(nil),             // 3: ovgate.v1.Open
 	(*Attach)(nil),           // 4: ovgate.v1.Attach
 	(*Attached)(nil),         // 5: ovgate.v1.Attached
-	(*ReceiverState)(nil),    // 6: ovgate.v1.ReceiverState
-	(*Opened)(nil),           // 7: ovgate.v1.Opened
-	(*Witnesses)(nil),        // 8: ovgate.v1.Witnesses
-	(*VerdictAnswer)(nil),    // 9: ovgate.v1.VerdictAnswer
-	(*Location)(nil),         // 10: ovgate.v1.Location
-	(*Signed)(nil),           // 11: ovgate.v1.Signed
+	(*Redirect)(nil),         // 6: ovgate.v1.Redirect
+	(*Denied)(nil),           // 7: ovgate.v1.Denied
+	(*ReceiverState)(nil),    // 8: ovgate.v1.ReceiverState
+	(*Opened)(nil),           // 9: ovgate.v1.Opened
+	(*Witnesses)(nil),        // 10: ovgate.v1.Witnesses
+	(*VerdictAnswer)(nil),    // 11: ovgate.v1.VerdictAnswer
+	(*Location)(nil),         // 12: ovgate.v1.Location
+	(*Signed)(nil),           // 13: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
 	1,  // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
-	10, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	11, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
-	6,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
-	6,  // 5: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
-	11, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	12, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	13, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	8,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
+	8,  // 5: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
+	13, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -915,7 +1062,7 @@ func file_ovgate_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_session_proto_rawDesc), len(file_ovgate_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,7 +105,9 @@ func (s *relay) attachClient(leg clientleg.Leg, attach *ovgatev1.Attach, client 
 	s.client, s.request.Client, s.witnessVersion = leg, client, 0
 	watchErr := s.watchClient()
 	// The message has a fixed size below the limit.
-	attached, _ := frame.AppendMessage(nil, frame.TypeAttached, &ovgatev1.Attached{Upload: s.machine.ToGuest.State()})
+	attached, _ := frame.AppendMessage(nil, frame.TypeAttached, &ovgatev1.Attached{
+		Upload: s.machine.ToGuest.State(), Incarnation: uint64(s.loop.config.Incarnation), Proof: frame.ComputeAttachedProof(attach, s.request.AttachKey),
+	})
 	leg.SendControl(attached)
 	s.sendWitnesses()
 	s.machine.Attach(leg, attach, s.loop.now)

@@ -2,6 +2,8 @@ package frame
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -9,6 +11,7 @@ import (
 	"strings"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
 )
 
 const (
@@ -61,6 +64,26 @@ func VerifyAttach(attach *ovgatev1.Attach, state tls.ConnectionState, key *[ed25
 		return errAttachSignature
 	}
 	return err
+}
+
+// ComputeAttachedProof returns Attached.Proof. It is specific to the connection, because the signature of attach is.
+func ComputeAttachedProof(attach *ovgatev1.Attach, key *[ed25519.PublicKeySize]byte) []byte {
+	code := hmac.New(sha256.New, key[:])
+	code.Write(attach.Signature)
+	return code.Sum(nil)
+}
+
+// AppendReady appends the answer to a Prepare frame that names successor.
+func AppendReady(buffer []byte, successor model.IncarnationID) []byte {
+	return binary.BigEndian.AppendUint64(AppendHeader(buffer, TypeReady, 8), uint64(successor))
+}
+
+// ParseReady returns the incarnation to which the client has a connection.
+func ParseReady(payload []byte) (model.IncarnationID, error) {
+	if len(payload) != 8 {
+		return 0, fmt.Errorf("ready frame has payload %.16x, expected a 64-bit incarnation", payload)
+	}
+	return model.IncarnationID(binary.BigEndian.Uint64(payload)), nil
 }
 
 func exportAttachMessage(attach *ovgatev1.Attach, state tls.ConnectionState) ([]byte, error) {

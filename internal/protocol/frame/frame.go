@@ -19,8 +19,13 @@
 //
 // A session whose Opened frame has can_reattach outlives its connection: only a frame or a timeout ends it.
 // Each side keeps what it has sent until an Ack frame covers it. An Ack travels with other frames, and AckRequest
-// asks the client for one at once. A new connection starts with Attach, which the gateway answers with Attached
-// or Reset. Both sides then continue at the offsets in those frames (package stream).
+// asks the client for one at once. A new connection starts with Attach, which the gateway answers with Attached.
+// Both sides then continue at the offsets in those frames (package stream). The other answers are Reset for a session
+// that has failed, Redirect for one that has been transferred, and Denied. Deferred precedes the answer while a transfer
+// is undecided; the client repeats its Attach on a new connection if this one ends instead.
+//
+// Before a transfer, the gateway sends Prepare. The client connects to the successor and answers Ready with the
+// successor's incarnation, while the streams continue. Redirect is the gateway's last frame, and the client then attaches there.
 //
 // The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
 // The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
@@ -64,7 +69,8 @@ const (
 type Type uint8
 
 // The frame types. Open, Opened, Attach, Attached and Witnesses carry the protobuf message of that name, and
-// Reset carries Failure. Credit, Reclaim, Release and Remainder carry a 32-bit big-endian number of bytes.
+// so do Redirect and Denied. Prepare carries Redirect, Ready a 64-bit incarnation, and Reset carries Failure.
+// Credit, Reclaim, Release and Remainder carry a 32-bit big-endian number of bytes.
 // Ack carries a 64-bit stream offset. So do Fin and the gateway's End in a session that can reattach.
 const (
 	TypeOpen Type = iota + 1
@@ -88,6 +94,11 @@ const (
 	TypeAttached
 	TypeClose
 	TypeEnd
+	TypePrepare
+	TypeReady
+	TypeRedirect
+	TypeDeferred
+	TypeDenied
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
