@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
@@ -41,19 +42,26 @@ func (app *application) newGatewayCommand() *cobra.Command {
 			return app.printResult(response, "gateway %s is no longer draining", arguments[0])
 		}),
 	}
-	return newParentCommand("gateway", "List and drain gateways", newListCommand(app, "gateway", listGateways, gatewayColumns...), app.newDrainCommand(), undrain)
+	return newParentCommand("gateway", "List, drain and rebalance gateways", newListCommand(app, "gateway", listGateways, gatewayColumns...),
+		app.newDrainCommand(), undrain, app.newRebalanceCommand())
 }
 
 func (app *application) newDrainCommand() *cobra.Command {
-	var shouldWait bool
+	var shouldWait, shouldTransfer bool
 	var deadline time.Duration
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Stop new sessions on a gateway",
+		Short: "Stop new sessions on a gateway, and optionally move its open ones",
 		Long: `Return once no new session can start on the gateway. Its open sessions continue, and the drain
-lasts through restarts until 'gateway undrain'.`,
+lasts through restarts until 'gateway undrain'.
+
+With --transfer or --deadline, the sessions move to other gateways and continue there. Those of
+published services and of old clients cannot move. To end the sessions instead, use --deadline with
+--transfer=false.`,
 		Example: `  ovgate gateway drain gateway-0
+  ovgate gateway drain gateway-0 --transfer --wait
   ovgate gateway drain gateway-0 --wait --deadline 2h
+  ovgate gateway drain gateway-0 --deadline 0s --transfer=false
   ovgate session list --gateway gateway-0`,
 		Args:              expectArguments("NAME"),
 		ValidArgsFunction: completeFirstName(app, listGateways),
@@ -63,26 +71,34 @@ lasts through restarts until 'gateway undrain'.`,
 		if command.Flags().Changed("deadline") {
 			request.Deadline = durationpb.New(deadline)
 		}
-		response, err := callAdmin(ctx, app, adminClient.DrainGateway, request)
-		if err != nil {
-			return err
+		if command.Flags().Changed("transfer") {
+			request.Transfer = &shouldTransfer
 		}
-		if !shouldWait {
+		response, err := callAdmin(ctx, app, adminClient.DrainGateway, request)
+		switch {
+		case err != nil:
+			return err
+		case shouldTransfer && !response.Transfer:
+			return newOldControlFailure("gateway %s takes no new sessions, but the control node has not ordered their transfer", request.Name)
+		case !shouldWait && response.Transfer:
+			return app.printResult(response, "gateway %s takes no new sessions, and transfers its open ones", request.Name)
+		case !shouldWait:
 			return app.printResult(response, "gateway %s takes no new sessions", request.Name)
 		}
-		if err := app.waitUntilDrained(ctx, request.Name); err != nil {
+		if err := app.waitUntilDrained(ctx, request.Name, response.Transfer); err != nil {
 			return err
 		}
 		return app.printResult(response, "gateway %s has no sessions", request.Name)
 	})
-	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the last session has ended, with progress on stderr")
-	command.Flags().DurationVar(&deadline, "deadline", 0, "reset the remaining sessions, spread over a period that ends after this duration (default: never)")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the last session has ended or moved, with progress on stderr")
+	command.Flags().BoolVar(&shouldTransfer, "transfer", false, "move the sessions to other gateways (default: true with --deadline, otherwise as the drain has it)")
+	command.Flags().DurationVar(&deadline, "deadline", 0, "transfer the sessions, and reset those that remain, spread over a period that ends after this duration (default: never)")
 	return command
 }
 
 // waitUntilDrained returns once every incarnation of the named gateway is drained, or dead without sessions.
-func (app *application) waitUntilDrained(ctx context.Context, name string) error {
-	for lastProgress := ""; ; {
+func (app *application) waitUntilDrained(ctx context.Context, name string, isTransferring bool) error {
+	for printer := (progressPrinter{writer: app.Err}); ; {
 		response, err := callAdmin(ctx, app, adminClient.ListGateways, &ovgatev1.ListGatewaysRequest{})
 		progress, sessionCount := "", uint32(0)
 		if connect.CodeOf(err) == connect.CodeUnavailable {
@@ -109,17 +125,33 @@ func (app *application) waitUntilDrained(ctx context.Context, name string) error
 			}
 			sessionCount += gateway.SessionCount
 			progress = fmt.Sprintf("gateway %s is %s; open sessions: %d", name, gateway.State, sessionCount)
+			if count := gateway.TransferStatus.GetUnacknowledgedCount(); count > 0 {
+				progress += fmt.Sprintf("; transfers that their successors have not acknowledged: %d", count)
+			}
+			if obstacles := wire.DescribeTransferObstacles(gateway.TransferStatus); isTransferring && obstacles != "" {
+				progress += "; " + flattenText(obstacles)
+			}
 		}
 		if progress == "" {
 			return nil
 		}
-		if progress != lastProgress {
-			fmt.Fprintln(app.Err, progress)
-			lastProgress = progress
-		}
+		printer.printChange(progress)
 		if err := wait.SleepOrFail(ctx, drainPollInterval); err != nil {
 			return err
 		}
+	}
+}
+
+// progressPrinter prints the progress of a wait, without repeating a line.
+type progressPrinter struct {
+	writer   io.Writer
+	lastLine string
+}
+
+func (printer *progressPrinter) printChange(line string) {
+	if line != printer.lastLine {
+		fmt.Fprintln(printer.writer, line)
+		printer.lastLine = line
 	}
 }
 
@@ -129,8 +161,8 @@ func listLeases(ctx context.Context, app *application) ([]*ovgatev1.Lease, error
 }
 
 func (app *application) newLeaseCommand() *cobra.Command {
-	return newParentCommand("lease", "List the ingress addresses that are held or in quarantine",
-		newListCommand(app, "lease", listLeases, "address", "gateway", "incarnation", "reusable_at"))
+	return newParentCommand("lease", "List the ingress addresses that are held, retained by transferred sessions or in quarantine",
+		newListCommand(app, "lease", listLeases, "address", "gateway", "incarnation", "reusable_at", "retained_by"))
 }
 
 func (app *application) newBackupCommand() *cobra.Command {

@@ -27,7 +27,7 @@ func (app *application) newSessionCommand() *cobra.Command {
 	list := newListCommand(app, "session", func(ctx context.Context, _ *application) ([]*ovgatev1.Session, error) {
 		return app.findSessions(ctx, filter)
 	},
-		"id", "tenant", "user", "vm", "port", "gateway", "state", "age_ms", "migration_count", "stall_reason")
+		"id", "tenant", "user", "vm", "port", "gateway", "state", "age_ms", "migration_count", "transfer_count", "stall_reason")
 	list.Example += "\n  ovgate session list --tenant acme --user alice --stalled"
 	list.Flags().StringVar(&filter.User, "user", "", "only sessions of this `USER`; an operator also names the tenant")
 	list.Flags().StringVar(&filter.Vm, "vm", "", "only sessions to this `VM`")
@@ -73,7 +73,7 @@ func (app *application) printSession(session *ovgatev1.Session) error {
 		return app.printJSON(jsonMessage{session})
 	}
 	var lines bytes.Buffer
-	for _, name := range []string{"id", "state", "stall_reason", "age_ms", "tenant", "user", "token", "service", "vm", "port", "host", "epoch", "migration_count", "gateway", "client_endpoint", "ingress_endpoint"} {
+	for _, name := range []string{"id", "state", "stall_reason", "age_ms", "tenant", "user", "token", "service", "vm", "port", "host", "epoch", "migration_count", "transfer_count", "gateway", "client_endpoint", "ingress_endpoint"} {
 		fmt.Fprintf(&lines, "%s\t%s\n", strings.TrimSuffix(name, "_ms"), formatField(session, name))
 	}
 	fmt.Fprint(&lines, "\n\tTO_GUEST\tTO_CLIENT\n")

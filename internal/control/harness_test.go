@@ -217,6 +217,7 @@ func (cluster *testCluster) registerHost(name string) testNode {
 
 // testGateway follows the feed, reports that it hears host-0, and has one session of tenant red.
 type testGateway struct {
+	ovgatev1connect.UnimplementedGatewayServiceHandler
 	testNode
 	signed  *ovgatev1.Signed
 	session *ovgatev1.Session

@@ -96,7 +96,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	adminServer := &admin.Server{
 		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
-		WaitForHostReports: n.waitForHostReports, ListUnreportedHosts: n.listUnreportedHosts,
+		WaitForHostReports: n.waitForHostReports, ListUnreportedHosts: n.listUnreportedHosts, ListRetainers: n.listRetainers,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
 		GatewayClient: &http.Client{Transport: gatewayTransport}, Logger: n.logger, AuditLog: n.auditLog,
 	}

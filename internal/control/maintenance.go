@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -179,8 +180,11 @@ func (n *node) removeExpired(ctx context.Context) error {
 	var mutations []directory.Mutation
 	n.janitorMutex.Lock()
 	n.mirror.Read(func(state *directory.State) {
+		n.janitor.ObserveAddresses(state, n.listAddressReports(state), time.Now())
+		feedTime := n.fleet.GetFeedTime(state, time.Now())
+		n.fleetFeedTime.Store(&feedTime)
 		mutations = append(n.janitor.FindExpired(state, time.Now()), n.portJanitor.FindExpired(state, n.config.PublicQuarantine, time.Now())...)
-		mutations = append(mutations, n.revocationJanitor.FindExpired(state, n.fleet.GetFeedTime(state, time.Now()), time.Now())...)
+		mutations = append(mutations, n.revocationJanitor.FindExpired(state, feedTime, time.Now())...)
 	})
 	n.janitorMutex.Unlock()
 	return n.writeMutations(ctx, mutations)
@@ -191,6 +195,14 @@ func (n *node) writeMutations(ctx context.Context, mutations []directory.Mutatio
 	return n.mirror.Catalog.WriteEach(ctx, len(mutations), func(transaction *directory.Transaction, index int) error {
 		return mutations[index](transaction)
 	})
+}
+
+// getFleetFeedLag returns an age from which on every change of the directory has reached every live gateway.
+func (n *node) getFleetFeedLag() time.Duration {
+	if feedTime := n.fleetFeedTime.Load(); feedTime != nil {
+		return time.Since(*feedTime)
+	}
+	return math.MaxInt64
 }
 
 func (n *node) getReleaseTime(incarnation model.IncarnationID) time.Time {

@@ -135,8 +135,9 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 	if err := service.adoptRunningGateways(ctx); err != nil {
 		return nil, err
 	}
-	response := &ovgatev1.RegisterGatewayResponse{}
+	response, reserved := &ovgatev1.RegisterGatewayResponse{}, service.listReservedAddresses()
 	return response, service.mirror.Catalog.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) (err error) {
+		transaction.ReservedAddresses = reserved
 		response.Registration, err = transaction.RegisterGateway(request.Registration, service.ingressRanges, service.credentials.Sign)
 		return err
 	}))
@@ -175,6 +176,7 @@ func (service nodeService) ReportGateway(ctx context.Context, request *ovgatev1.
 	version := service.fleet.RecordReport(getPeer(ctx).Name, request, time.Now())
 	return &ovgatev1.ReportGatewayResponse{
 		HeardHostsVersion: version, ClockNs: service.fleet.ReadClock(time.Now()), Publications: service.hub.GetPublicationStatus(service.mirror),
+		FleetFeedLagMs: service.getFleetFeedLag().Milliseconds(),
 	}, nil
 }
 

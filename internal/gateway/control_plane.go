@@ -41,7 +41,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		Publication:            inc.applyPublication,
 		Drain: func(drain *ovgatev1.Drain) {
 			if drain.Gateway == inc.registration.Name {
-				inc.gate.applyDrain(drain)
+				inc.applyDrain(drain)
 				inc.reporter.Trigger()
 			}
 		},
@@ -83,6 +83,8 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		StalledSessionCount: inc.stalledCount.Load(),
 		MayHaveVerdict:      inc.mesh.MayBeSuspected(),
 		CongestionRate:      inc.congestionRate.Load(),
+		TransferStatus:      inc.describeTransfers(),
+		ForeignAddresses:    encodeAddresses(inc.listForeignAddresses()),
 
 		AcceptsConditionalTickets: true, // Brokers of 19bcf43 read it.
 	}

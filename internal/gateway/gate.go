@@ -276,15 +276,16 @@ func (g *gate) revokeToken(name string, uptime time.Duration) {
 }
 
 // collectRevokedTokens returns the revoked tokens that have sessions, also ones that no event loop has yet.
-// It forgets the others after revocationRetention.
-func (g *gate) collectRevokedTokens(uptime time.Duration) map[string]bool {
+// It forgets the others once they precede deliveredUntil by revocationRetention. Every gateway has the
+// revocations from before that uptime, so none can still transfer a session of theirs to this one.
+func (g *gate) collectRevokedTokens(deliveredUntil time.Duration) map[string]bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	names := map[string]bool{}
 	for name, revokedAt := range g.revokedTokens {
 		if g.tokenCounts[name] > 0 {
 			names[name] = true
-		} else if uptime-revokedAt >= revocationRetention {
+		} else if revokedAt <= deliveredUntil-revocationRetention {
 			delete(g.revokedTokens, name)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 func (inc *incarnation) runMaintenance(ctx context.Context) {
 	var deadline drainDeadline
 	var firstChecks firstHostChecks
+	var origins addressOrigins
 	for ticks := time.Tick(maintenanceInterval); ; time.Sleep(minRefreshInterval) {
 		select {
 		case <-ctx.Done():
@@ -33,6 +34,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 			inc.gate.expireTickets(inc.getTime())
 			inc.countStalledSessions()
 			inc.updateCongestionRate()
+			inc.expireQuotas()
 			// The contact is read first, because it confirms only the records that preceded it.
 			if inc.subscription.GetContactAge() <= maxDeadlineContactAge {
 				inc.enforceDeadline(&deadline)
@@ -40,6 +42,7 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 		}
 		inc.refreshHeardHosts()
 		inc.refreshWitnesses()
+		origins = inc.reportAddressConflicts(origins)
 		inc.updateReadiness(&firstChecks)
 	}
 }
@@ -84,8 +87,14 @@ func (inc *incarnation) enforceDeadline(deadline *drainDeadline) {
 	if fraction == 0 {
 		return
 	}
-	for _, eventLoop := range inc.loops {
+	// A session that may still move has until the deadline itself.
+	transfers := inc.describeTransfers()
+	sparesTransferable := fraction < 1 && transfers.Evacuating && transfers.Blocker == ""
+	isDue := func(request *loop.Request) bool {
 		// An undrain can be confirmed while this waits for the loop.
-		eventLoop.ResetSessions(func(*loop.Request) bool { return rand.Float64() < fraction && inc.gate.getDeadlineUnixMs() == unixMs }, "the gateway's drain has reached its deadline", true)
+		return (!sparesTransferable || !request.IsTransferable()) && rand.Float64() < fraction && inc.gate.getDeadlineUnixMs() == unixMs
+	}
+	for _, eventLoop := range inc.loops {
+		eventLoop.ResetSessions(isDue, "the gateway's drain has reached its deadline", true)
 	}
 }

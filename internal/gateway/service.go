@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -48,7 +49,7 @@ func (inc *incarnation) ListSessions(_ context.Context, request *ovgatev1.ListSe
 	if err != nil {
 		return nil, err
 	}
-	response := &ovgatev1.ListSessionsResponse{}
+	response := &ovgatev1.ListSessionsResponse{ArrivalCount: inc.getTransferStatus().arrivalCount}
 	for _, eventLoop := range inc.loops {
 		for _, session := range eventLoop.ListSessions(filter) {
 			if !request.Stalled || session.StallReason != "" {
@@ -60,16 +61,23 @@ func (inc *incarnation) ListSessions(_ context.Context, request *ovgatev1.ListSe
 	return response, nil
 }
 
-// DeleteSession implements GatewayService.
+// DeleteSession implements GatewayService. It fails with connect.CodeAborted for a session that is on its way to or from another gateway.
 func (inc *incarnation) DeleteSession(_ context.Context, request *ovgatev1.DeleteSessionRequest) (*ovgatev1.DeleteSessionResponse, error) {
 	filter, err := newSessionFilter(&ovgatev1.ListSessionsRequest{Id: request.Id, Tenant: request.Tenant})
 	if err != nil {
 		return nil, err
 	}
+	if request.Id == "" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the session ID is empty"))
+	}
 	for _, eventLoop := range inc.loops {
-		if request.Id != "" && eventLoop.ResetSessions(filter, "an administrator deleted the session", false) > 0 {
-			return &ovgatev1.DeleteSessionResponse{}, nil
+		if len(eventLoop.ListSessions(filter)) == 0 {
+			continue
 		}
+		if eventLoop.ResetSessions(filter, "an administrator deleted the session", false) == 0 {
+			return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("session %q is being transferred", request.Id))
+		}
+		return &ovgatev1.DeleteSessionResponse{}, nil
 	}
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("session %q does not exist", request.Id))
 }
@@ -81,4 +89,19 @@ func (inc *incarnation) CountHostRoutes(_ context.Context, request *ovgatev1.Cou
 		response.VmCount = uint32(table.CountRoutes(request.Host))
 	})
 	return response, nil
+}
+
+// GetLoad implements GatewayService.
+func (inc *incarnation) GetLoad(context.Context, *ovgatev1.GetLoadRequest) (*ovgatev1.GetLoadResponse, error) {
+	// Without pending transfers in the status, a later count includes their results.
+	transfers := inc.describeTransfers()
+	return &ovgatev1.GetLoadResponse{Incarnation: uint64(inc.id), SessionCount: uint32(inc.gate.getStatus().sessionCount), TransferStatus: transfers}, nil
+}
+
+// TransferSessions implements GatewayService.
+func (inc *incarnation) TransferSessions(_ context.Context, request *ovgatev1.TransferSessionsRequest) (*ovgatev1.TransferSessionsResponse, error) {
+	if err := inc.startRebalancing(request.Quotas); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return &ovgatev1.TransferSessionsResponse{}, nil
 }

@@ -15,7 +15,7 @@ const revocationInterval = 250 * time.Millisecond
 // gate counts one, so it also finds a session that was on its way to an event loop.
 func (inc *incarnation) runTokenRevocations(ctx context.Context) {
 	for wait.Sleep(ctx, revocationInterval) {
-		tokens := inc.gate.collectRevokedTokens(inc.getTime())
+		tokens := inc.gate.collectRevokedTokens(max(0, inc.reporter.GetFleetFeedTime().Sub(inc.startTime)))
 		if len(tokens) == 0 {
 			continue
 		}

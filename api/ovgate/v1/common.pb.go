@@ -625,8 +625,10 @@ type Registration struct {
 	FencesSessions bool `protobuf:"varint,70,opt,name=fences_sessions,json=fencesSessions,proto3" json:"fences_sessions,omitempty"`
 	// Gateways: the incarnation may send SessionClaims, and answers every HolderQuery.
 	AdoptsSessions bool `protobuf:"varint,71,opt,name=adopts_sessions,json=adoptsSessions,proto3" json:"adopts_sessions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Control nodes: the node releases no ingress address that a transferred session has.
+	RetainsForeignAddresses bool `protobuf:"varint,135,opt,name=retains_foreign_addresses,json=retainsForeignAddresses,proto3" json:"retains_foreign_addresses,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -781,6 +783,13 @@ func (x *Registration) GetFencesSessions() bool {
 func (x *Registration) GetAdoptsSessions() bool {
 	if x != nil {
 		return x.AdoptsSessions
+	}
+	return false
+}
+
+func (x *Registration) GetRetainsForeignAddresses() bool {
+	if x != nil {
+		return x.RetainsForeignAddresses
 	}
 	return false
 }
@@ -1079,7 +1088,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xc1\x05\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xfe\x05\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1101,7 +1110,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\x128\n" +
 	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\x12'\n" +
 	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
-	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\"\xa9\x01\n" +
+	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\x12;\n" +
+	"\x19retains_foreign_addresses\x18\x87\x01 \x01(\bR\x17retainsForeignAddresses\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

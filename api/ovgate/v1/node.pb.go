@@ -206,8 +206,10 @@ type Drain struct {
 	// knows a later decision without that deadline ignores it. Without deadline_unix_ms, that deadline is
 	// canceled, but a process that has not applied this state may still have it.
 	DeadlineDecidedUnixUs int64 `protobuf:"varint,6,opt,name=deadline_decided_unix_us,json=deadlineDecidedUnixUs,proto3" json:"deadline_decided_unix_us,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The gateway moves its sessions to other gateways.
+	Transfer      bool `protobuf:"varint,135,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -282,6 +284,13 @@ func (x *Drain) GetDeadlineDecidedUnixUs() int64 {
 	return 0
 }
 
+func (x *Drain) GetTransfer() bool {
+	if x != nil {
+		return x.Transfer
+	}
+	return false
+}
+
 type ReportGatewayRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -327,9 +336,12 @@ type ReportGatewayRequest struct {
 	// clock_ns, plus the time since. Zero if there was none.
 	ControlClockNs int64 `protobuf:"varint,81,opt,name=control_clock_ns,json=controlClockNs,proto3" json:"control_clock_ns,omitempty"`
 	// Set while the nodes that the gateway does not hear could issue a verdict on it.
-	MayHaveVerdict bool `protobuf:"varint,80,opt,name=may_have_verdict,json=mayHaveVerdict,proto3" json:"may_have_verdict,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MayHaveVerdict bool            `protobuf:"varint,80,opt,name=may_have_verdict,json=mayHaveVerdict,proto3" json:"may_have_verdict,omitempty"`
+	TransferStatus *TransferStatus `protobuf:"bytes,135,opt,name=transfer_status,json=transferStatus,proto3" json:"transfer_status,omitempty"`
+	// The ingress addresses of other incarnations that the gateway's sessions have, as 4 bytes each.
+	ForeignAddresses [][]byte `protobuf:"bytes,136,rep,name=foreign_addresses,json=foreignAddresses,proto3" json:"foreign_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReportGatewayRequest) Reset() {
@@ -523,6 +535,20 @@ func (x *ReportGatewayRequest) GetMayHaveVerdict() bool {
 	return false
 }
 
+func (x *ReportGatewayRequest) GetTransferStatus() *TransferStatus {
+	if x != nil {
+		return x.TransferStatus
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetForeignAddresses() [][]byte {
+	if x != nil {
+		return x.ForeignAddresses
+	}
+	return nil
+}
+
 // ReleasedPort is a public port in quarantine.
 type ReleasedPort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -700,9 +726,11 @@ type ReportGatewayResponse struct {
 	// The control node's monotonic clock.
 	ClockNs int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// Absent if the control node has no quorum.
-	Publications  *PublicationStatus `protobuf:"bytes,55,opt,name=publications,proto3" json:"publications,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Publications *PublicationStatus `protobuf:"bytes,55,opt,name=publications,proto3" json:"publications,omitempty"`
+	// Every live gateway has received the changes of the directory that are older than this.
+	FleetFeedLagMs int64 `protobuf:"varint,135,opt,name=fleet_feed_lag_ms,json=fleetFeedLagMs,proto3" json:"fleet_feed_lag_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportGatewayResponse) Reset() {
@@ -754,6 +782,13 @@ func (x *ReportGatewayResponse) GetPublications() *PublicationStatus {
 		return x.Publications
 	}
 	return nil
+}
+
+func (x *ReportGatewayResponse) GetFleetFeedLagMs() int64 {
+	if x != nil {
+		return x.FleetFeedLagMs
+	}
+	return 0
 }
 
 // PublicationStatus lets a gateway whose feed is silent find out whether its publications are still current.
@@ -1560,6 +1595,183 @@ func (x *CountHostRoutesResponse) GetVmCount() uint32 {
 	return 0
 }
 
+type GetLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLoadRequest) Reset() {
+	*x = GetLoadRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadRequest) ProtoMessage() {}
+
+func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
+func (*GetLoadRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
+}
+
+type GetLoadResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation    uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	SessionCount   uint32                 `protobuf:"varint,2,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	TransferStatus *TransferStatus        `protobuf:"bytes,3,opt,name=transfer_status,json=transferStatus,proto3" json:"transfer_status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetLoadResponse) Reset() {
+	*x = GetLoadResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadResponse) ProtoMessage() {}
+
+func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
+func (*GetLoadResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetLoadResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GetLoadResponse) GetSessionCount() uint32 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
+}
+
+func (x *GetLoadResponse) GetTransferStatus() *TransferStatus {
+	if x != nil {
+		return x.TransferStatus
+	}
+	return nil
+}
+
+type TransferSessionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of sessions to move to each successor incarnation.
+	Quotas        map[uint64]uint32 `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferSessionsRequest) Reset() {
+	*x = TransferSessionsRequest{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferSessionsRequest) ProtoMessage() {}
+
+func (x *TransferSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferSessionsRequest.ProtoReflect.Descriptor instead.
+func (*TransferSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TransferSessionsRequest) GetQuotas() map[uint64]uint32 {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+type TransferSessionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferSessionsResponse) Reset() {
+	*x = TransferSessionsResponse{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferSessionsResponse) ProtoMessage() {}
+
+func (x *TransferSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferSessionsResponse.ProtoReflect.Descriptor instead.
+func (*TransferSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{29}
+}
+
 var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
@@ -1571,14 +1783,15 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"L\n" +
 	"\x13RegisterHostRequest\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x16\n" +
-	"\x14RegisterHostResponse\"\xe4\x01\n" +
+	"\x14RegisterHostResponse\"\x81\x02\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
-	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\xb8\a\n" +
+	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\x12\x1b\n" +
+	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xab\b\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1607,7 +1820,9 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x1baccepts_conditional_tickets\x182 \x01(\bR\x19acceptsConditionalTickets\x12'\n" +
 	"\x0fcongestion_rate\x18F \x01(\rR\x0econgestionRate\x12(\n" +
 	"\x10control_clock_ns\x18Q \x01(\x03R\x0econtrolClockNs\x12(\n" +
-	"\x10may_have_verdict\x18P \x01(\bR\x0emayHaveVerdict\"\x91\x01\n" +
+	"\x10may_have_verdict\x18P \x01(\bR\x0emayHaveVerdict\x12C\n" +
+	"\x0ftransfer_status\x18\x87\x01 \x01(\v2\x19.ovgate.v1.TransferStatusR\x0etransferStatus\x12,\n" +
+	"\x11foreign_addresses\x18\x88\x01 \x03(\fR\x10foreignAddresses\"\x91\x01\n" +
 	"\fReleasedPort\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1618,11 +1833,12 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x04uses\x18\x01 \x03(\v2\x17.ovgate.v1.ReleasedPortR\x04uses\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xa4\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xd0\x01\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12@\n" +
-	"\fpublications\x187 \x01(\v2\x1c.ovgate.v1.PublicationStatusR\fpublications\"Y\n" +
+	"\fpublications\x187 \x01(\v2\x1c.ovgate.v1.PublicationStatusR\fpublications\x12*\n" +
+	"\x11fleet_feed_lag_ms\x18\x87\x01 \x01(\x03R\x0efleetFeedLagMs\"Y\n" +
 	"\x11PublicationStatus\x12!\n" +
 	"\fstaleness_ns\x18\x01 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\funchanged_ns\x18\x02 \x01(\x03R\vunchangedNs\"K\n" +
@@ -1666,7 +1882,18 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x16CountHostRoutesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
 	"\x17CountHostRoutesResponse\x12\x19\n" +
-	"\bvm_count\x18\x01 \x01(\rR\avmCount2\x90\x06\n" +
+	"\bvm_count\x18\x01 \x01(\rR\avmCount\"\x10\n" +
+	"\x0eGetLoadRequest\"\x9c\x01\n" +
+	"\x0fGetLoadResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
+	"\rsession_count\x18\x02 \x01(\rR\fsessionCount\x12B\n" +
+	"\x0ftransfer_status\x18\x03 \x01(\v2\x19.ovgate.v1.TransferStatusR\x0etransferStatus\"\x9c\x01\n" +
+	"\x17TransferSessionsRequest\x12F\n" +
+	"\x06quotas\x18\x01 \x03(\v2..ovgate.v1.TransferSessionsRequest.QuotasEntryR\x06quotas\x1a9\n" +
+	"\vQuotasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x1a\n" +
+	"\x18TransferSessionsResponse2\x90\x06\n" +
 	"\vNodeService\x12X\n" +
 	"\x0fRegisterGateway\x12!.ovgate.v1.RegisterGatewayRequest\x1a\".ovgate.v1.RegisterGatewayResponse\x12O\n" +
 	"\fRegisterHost\x12\x1e.ovgate.v1.RegisterHostRequest\x1a\x1f.ovgate.v1.RegisterHostResponse\x12R\n" +
@@ -1677,11 +1904,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
-	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\x8f\x02\n" +
+	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\xae\x03\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
-	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponse\x12@\n" +
+	"\aGetLoad\x12\x19.ovgate.v1.GetLoadRequest\x1a\x1a.ovgate.v1.GetLoadResponse\x12[\n" +
+	"\x10TransferSessions\x12\".ovgate.v1.TransferSessionsRequest\x1a#.ovgate.v1.TransferSessionsResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_node_proto_rawDescOnce sync.Once
@@ -1695,7 +1924,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1723,64 +1952,77 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReportRevocationsResponse)(nil), // 23: ovgate.v1.ReportRevocationsResponse
 	(*CountHostRoutesRequest)(nil),    // 24: ovgate.v1.CountHostRoutesRequest
 	(*CountHostRoutesResponse)(nil),   // 25: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 26: ovgate.v1.Registration
-	(*Signed)(nil),                    // 27: ovgate.v1.Signed
-	(*Location)(nil),                  // 28: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 29: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 30: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 31: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 32: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 33: ovgate.v1.DeleteSessionResponse
+	(*GetLoadRequest)(nil),            // 26: ovgate.v1.GetLoadRequest
+	(*GetLoadResponse)(nil),           // 27: ovgate.v1.GetLoadResponse
+	(*TransferSessionsRequest)(nil),   // 28: ovgate.v1.TransferSessionsRequest
+	(*TransferSessionsResponse)(nil),  // 29: ovgate.v1.TransferSessionsResponse
+	nil,                               // 30: ovgate.v1.TransferSessionsRequest.QuotasEntry
+	(*Registration)(nil),              // 31: ovgate.v1.Registration
+	(*Signed)(nil),                    // 32: ovgate.v1.Signed
+	(*TransferStatus)(nil),            // 33: ovgate.v1.TransferStatus
+	(*Location)(nil),                  // 34: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 35: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 36: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 37: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 38: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 39: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	26, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	27, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	27, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	31, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	32, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	32, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
 	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
 	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	10, // 7: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
-	28, // 8: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	28, // 9: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	27, // 10: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	28, // 11: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	14, // 12: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	29, // 13: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	28, // 14: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	12, // 15: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	28, // 16: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	27, // 17: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	27, // 18: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 19: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 20: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 21: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	11, // 22: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	13, // 23: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	16, // 24: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	18, // 25: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	20, // 26: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	22, // 27: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	30, // 28: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	31, // 29: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	24, // 30: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 31: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 32: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 33: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	12, // 34: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	15, // 35: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	17, // 36: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	19, // 37: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	21, // 38: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	23, // 39: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	32, // 40: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	33, // 41: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	25, // 42: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	33, // 6: ovgate.v1.ReportGatewayRequest.transfer_status:type_name -> ovgate.v1.TransferStatus
+	6,  // 7: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
+	10, // 8: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
+	34, // 9: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	34, // 10: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	32, // 11: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	34, // 12: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	14, // 13: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
+	35, // 14: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	34, // 15: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	12, // 16: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	34, // 17: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	32, // 18: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	32, // 19: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	33, // 20: ovgate.v1.GetLoadResponse.transfer_status:type_name -> ovgate.v1.TransferStatus
+	30, // 21: ovgate.v1.TransferSessionsRequest.quotas:type_name -> ovgate.v1.TransferSessionsRequest.QuotasEntry
+	0,  // 22: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 23: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 24: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	11, // 25: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	13, // 26: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	16, // 27: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	18, // 28: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	20, // 29: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	22, // 30: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	36, // 31: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	37, // 32: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	24, // 33: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	26, // 34: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
+	28, // 35: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
+	1,  // 36: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 37: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	9,  // 38: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	12, // 39: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	15, // 40: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	17, // 41: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	19, // 42: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	21, // 43: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	23, // 44: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	38, // 45: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	39, // 46: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	25, // 47: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	27, // 48: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
+	29, // 49: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1797,7 +2039,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,6 +28,9 @@ type Reporter struct {
 	build       func() *ovgatev1.ReportGatewayRequest
 	connections []*connection
 	triggers    []wait.Signal // one for each connection
+
+	mutex         sync.Mutex
+	fleetFeedTime time.Time
 }
 
 // NewReporter returns a Reporter. build is called concurrently and returns a new, complete report.
@@ -44,6 +47,21 @@ func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *R
 func (reporter *Reporter) Trigger() {
 	for _, trigger := range reporter.triggers {
 		trigger.Notify()
+	}
+}
+
+// GetFleetFeedTime returns a time before which every live gateway has received every change of the directory.
+func (reporter *Reporter) GetFleetFeedTime() time.Time {
+	reporter.mutex.Lock()
+	defer reporter.mutex.Unlock()
+	return reporter.fleetFeedTime
+}
+
+func (reporter *Reporter) raiseFleetFeedTime(feedTime time.Time) {
+	reporter.mutex.Lock()
+	defer reporter.mutex.Unlock()
+	if feedTime.After(reporter.fleetFeedTime) {
+		reporter.fleetFeedTime = feedTime
 	}
 }
 
@@ -72,6 +90,9 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 			response, err := node.ReportGateway(ctx, report)
 			if reporter.Subscription != nil {
 				reporter.Subscription.ConfirmPublications(conn.endpoint, response.GetPublications(), sentAt)
+			}
+			if err == nil {
+				reporter.raiseFleetFeedTime(sentAt.Add(-time.Duration(response.FleetFeedLagMs) * time.Millisecond))
 			}
 			confirmedVersion = response.GetHeardHostsVersion()
 			clock.addSample(response.GetClockNs(), time.Now())

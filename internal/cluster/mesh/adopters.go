@@ -19,6 +19,11 @@ func (mesh *Mesh) ListAdopters() []model.IncarnationID {
 	return adopters
 }
 
+// DoControlsRetainAddresses reports whether no control node would release the address of a transferred session.
+func (mesh *Mesh) DoControlsRetainAddresses() bool {
+	return !slices.ContainsFunc(mesh.ListPeers(ovgatev1.Role_ROLE_CONTROL), func(control *Peer) bool { return !control.Registration.RetainsForeignAddresses })
+}
+
 // IsKnown reports whether the incarnation id is a peer or has a verdict.
 func (mesh *Mesh) IsKnown(id model.IncarnationID) bool {
 	return mesh.GetPeer(id) != nil || mesh.GetVerdict(id) != nil

@@ -39,22 +39,29 @@ func (server *Server) DrainGateway(ctx context.Context, request *ovgatev1.DrainG
 		}
 		drain.DeadlineUnixMs = time.Now().Add(deadline).UnixMilli()
 	}
-	return &ovgatev1.DrainGatewayResponse{}, server.setDrain(ctx, drain, lastTicketExpiry)
+	drain.Transfer = request.GetTransfer() || (request.Transfer == nil && request.Deadline != nil)
+	err := server.setDrain(ctx, drain, request.Transfer == nil && request.Deadline == nil, lastTicketExpiry)
+	response := &ovgatev1.DrainGatewayResponse{}
+	server.Mirror.Read(func(state *directory.State) { response.Transfer = state.Drains[request.Name].GetTransfer() })
+	return response, err
 }
 
 // UndrainGateway implements AdminService.
 func (server *Server) UndrainGateway(ctx context.Context, request *ovgatev1.UndrainGatewayRequest) (*ovgatev1.UndrainGatewayResponse, error) {
-	return &ovgatev1.UndrainGatewayResponse{}, server.setDrain(ctx, &ovgatev1.Drain{Gateway: request.Name}, undrainWait)
+	return &ovgatev1.UndrainGatewayResponse{}, server.setDrain(ctx, &ovgatev1.Drain{Gateway: request.Name}, false, undrainWait)
 }
 
-// setDrain commits drain, and waits up to maxWait for the node's confirmation.
-func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, maxWait time.Duration) error {
+// setDrain commits drain, and waits up to maxWait for the node's confirmation. If keepsTransfer, the stored drain's setting stays.
+func (server *Server) setDrain(ctx context.Context, drain *ovgatev1.Drain, keepsTransfer bool, maxWait time.Duration) error {
 	var needsConfirmation bool
 	if err := server.writeTenant(ctx, "", drain.Gateway, func(transaction *directory.Transaction, _ string) error {
 		previous, gateways := transaction.Drains[drain.Gateway], server.listIncarnations(transaction.State, drain.Gateway)
 		hasDeadline := mayHaveDeadline(previous, gateways)
 		needsConfirmation = !drain.Draining && hasDeadline
 		decision := proto.CloneOf(drain)
+		if keepsTransfer {
+			decision.Transfer = previous.GetTransfer()
+		}
 		if drain.DeadlineUnixMs == 0 && hasDeadline {
 			// The store may have lost an undrain that only an unheard gateway knows.
 			decision.DeadlineDecidedUnixUs = cmp.Or(previous.GetDeadlineDecidedUnixUs(), previous.GetDecidedUnixUs(), 1)

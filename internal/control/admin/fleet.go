@@ -47,7 +47,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 			IngressAddress: registration.IngressAddress, PublicAddress: registration.PublicAddress, ClientEndpoint: registration.ClientEndpoint,
 			State: gateway.GetState(now), Reason: string(gateway.CheckAvailability(now)),
 			SessionCount: report.GetSessionCount(), SessionCapacity: report.GetSessionCapacity(), StalledSessionCount: report.GetStalledSessionCount(),
-			FeedLagMs: report.GetFeedLagMs(), HeardHostCount: uint32(len(gateway.HeardHosts)),
+			FeedLagMs: report.GetFeedLagMs(), HeardHostCount: uint32(len(gateway.HeardHosts)), TransferStatus: report.GetTransferStatus(),
 		}
 		if gateway.Record.Released {
 			row.IngressAddress = ""
@@ -61,17 +61,23 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 func (server *Server) ListLeases(context.Context, *ovgatev1.ListLeasesRequest) (*ovgatev1.ListLeasesResponse, error) {
 	var records []*ovgatev1.StoredGateway
 	server.Mirror.Read(func(state *directory.State) { records = slices.Collect(maps.Values(state.Gateways)) })
-	response := &ovgatev1.ListLeasesResponse{}
+	response, retainers := &ovgatev1.ListLeasesResponse{}, server.ListRetainers()
+	withoutRecord := maps.Clone(retainers)
 	for _, record := range records {
 		if record.Released {
 			continue
 		}
 		incarnation := model.IncarnationID(record.Registration.Incarnation)
 		lease := &ovgatev1.Lease{Address: record.Registration.IngressAddress, Gateway: record.Registration.Name, Incarnation: incarnation.String()}
-		if record.Verdict != nil {
+		address := netip.MustParseAddr(lease.Address)
+		delete(withoutRecord, address)
+		if lease.RetainedBy = retainers[address]; record.Verdict != nil && len(lease.RetainedBy) == 0 {
 			lease.ReusableAt = timestamppb.New(server.GetReleaseTime(incarnation))
 		}
 		response.Leases = append(response.Leases, lease)
+	}
+	for address, names := range withoutRecord {
+		response.Leases = append(response.Leases, &ovgatev1.Lease{Address: address.String(), RetainedBy: names})
 	}
 	slices.SortFunc(response.Leases, func(a, b *ovgatev1.Lease) int {
 		return netip.MustParseAddr(a.Address).Compare(netip.MustParseAddr(b.Address))

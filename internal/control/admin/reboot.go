@@ -89,12 +89,12 @@ func (server *Server) CheckHostReboot(ctx context.Context, request *ovgatev1.Che
 		agentVMCount--
 	}
 	var mutex sync.Mutex
-	silent := server.callGateways(ctx, "", func(ctx context.Context, name string, client ovgatev1connect.GatewayServiceClient) error {
+	silent := server.callGateways(ctx, selectGateways(""), func(ctx context.Context, registration *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
 		routes, err := client.CountHostRoutes(ctx, &ovgatev1.CountHostRoutesRequest{Host: request.Name})
 		if routes.GetVmCount() > 0 {
 			mutex.Lock()
 			defer mutex.Unlock()
-			response.AwaitedGateways = append(response.AwaitedGateways, name)
+			response.AwaitedGateways = append(response.AwaitedGateways, registration.Name)
 		}
 		return err
 	})

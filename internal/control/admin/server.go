@@ -69,6 +69,8 @@ type Server struct {
 	PublicationPolicy   directory.PublicationPolicy
 	// GetReleaseTime returns the end of a dead incarnation's quarantine.
 	GetReleaseTime func(model.IncarnationID) time.Time
+	// ListRetainers returns the gateways whose transferred sessions have, or may have, each ingress address.
+	ListRetainers func() map[netip.Addr][]string
 	// KnowsAllGateways reports whether the store has every running incarnation.
 	KnowsAllGateways func() bool
 	// WaitForHostReports precedes the allocation of a VNI or an address.

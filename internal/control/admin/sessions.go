@@ -17,6 +17,7 @@ import (
 	"github.com/ovgate/ovgate/api/ovgate/v1/ovgatev1connect"
 	"github.com/ovgate/ovgate/internal/control/audit"
 	"github.com/ovgate/ovgate/internal/control/directory"
+	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
@@ -24,13 +25,26 @@ const (
 	gatewayCallTimeout = 5 * time.Second
 	// stopWait covers the hosts' confirmations of a new verdict.
 	stopWait = time.Second
+	// maxListingRoundCount bounds the search for sessions that move while the gateways are asked.
+	maxListingRoundCount = 3
+	deletionRetryDelay   = 50 * time.Millisecond
 )
 
 var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
-// callGateways calls every live incarnation of the named gateway, or of all, concurrently. It
-// returns the sorted names of those for which call failed.
-func (server *Server) callGateways(ctx context.Context, name string, call func(ctx context.Context, name string, client ovgatev1connect.GatewayServiceClient) error) (failed []string) {
+type gatewayFilter func(*ovgatev1.Registration) bool
+
+type gatewayCall func(context.Context, *ovgatev1.Registration, ovgatev1connect.GatewayServiceClient) error
+
+// selectGateways selects the incarnations of the named gateway, or all if name is empty.
+func selectGateways(name string) gatewayFilter {
+	return func(registration *ovgatev1.Registration) bool {
+		return directory.MatchesFilter(name, registration.Name)
+	}
+}
+
+// callGateways calls every live incarnation that matches, concurrently. It returns the sorted names of those for which call failed.
+func (server *Server) callGateways(ctx context.Context, matches gatewayFilter, call gatewayCall) (failed []string) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -38,12 +52,12 @@ func (server *Server) callGateways(ctx context.Context, name string, call func(c
 	server.Mirror.Read(func(state *directory.State) {
 		for _, record := range state.Gateways {
 			registration := record.Registration
-			if record.Verdict != nil || !directory.MatchesFilter(name, registration.Name) {
+			if record.Verdict != nil || !matches(registration) {
 				continue
 			}
 			group.Go(func() {
 				client := ovgatev1connect.NewGatewayServiceClient(server.GatewayClient, "https://"+registration.Endpoint, connect.WithAcceptCompression("gzip", nil, nil))
-				if err := call(ctx, registration.Name, client); err != nil {
+				if err := call(ctx, registration, client); err != nil {
 					server.Logger.Warn("gateway did not answer", "gateway", registration.Name, "error", err)
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -79,22 +93,46 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	if filter.User != "" && filter.Tenant == "" {
 		return nil, directory.NewError(connect.CodeInvalidArgument, "user %.80q needs its tenant, since other tenants may have a user of that name: select one with --tenant", filter.User)
 	}
-	response := &ovgatev1.ListSessionsResponse{}
+	sessions, failed := server.collectSessions(ctx, filter)
+	// Both gateways list a session in transfer. A successor at a dead incarnation's endpoint answers for both until the verdict.
+	slices.SortFunc(sessions, func(a, b *ovgatev1.Session) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id), cmp.Compare(b.TransferCount, a.TransferCount))
+	})
+	return &ovgatev1.ListSessionsResponse{
+		Sessions:            slices.CompactFunc(sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id }),
+		UnreachableGateways: server.addRelayingGateways(ctx, request.Gateway, failed),
+	}, nil
+}
+
+// collectSessions returns the gateways' listings, with duplicates. The gateways answer at different times, so a
+// session can arrive at one that has answered, and leave one that has not. A gateway at which any has arrived
+// is therefore asked again. To be missed, a session must move during each of maxListingRoundCount rounds.
+func (server *Server) collectSessions(ctx context.Context, filter *ovgatev1.ListSessionsRequest) (sessions []*ovgatev1.Session, failed []string) {
 	var mutex sync.Mutex
-	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
-		part, err := client.ListSessions(ctx, filter)
-		mutex.Lock()
-		defer mutex.Unlock()
-		response.Sessions = append(response.Sessions, part.GetSessions()...)
-		return err
-	})
-	response.UnreachableGateways = server.addRelayingGateways(ctx, request.Gateway, response.UnreachableGateways)
-	// A successor at a dead incarnation's endpoint answers for both until the verdict.
-	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
-		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
-	})
-	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
-	return response, nil
+	arrivalCounts := map[model.IncarnationID]uint64{}
+	matches := selectGateways(filter.Gateway)
+	for round, isComplete := 0, false; round < maxListingRoundCount && !isComplete; round++ {
+		isComplete = true
+		failed = append(failed, server.callGateways(ctx, func(registration *ovgatev1.Registration) bool {
+			return matches(registration) && (round == 0 || (registration.AdoptsSessions && !slices.Contains(failed, registration.Name)))
+		}, func(ctx context.Context, registration *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
+			if round > 0 {
+				load, err := client.GetLoad(ctx, &ovgatev1.GetLoadRequest{})
+				mutex.Lock()
+				isUnchanged := load.GetTransferStatus().GetArrivalCount() == arrivalCounts[getIncarnation(registration)]
+				mutex.Unlock()
+				if err != nil || isUnchanged {
+					return err
+				}
+			}
+			part, err := client.ListSessions(ctx, filter)
+			mutex.Lock()
+			defer mutex.Unlock()
+			sessions, arrivalCounts[getIncarnation(registration)], isComplete = append(sessions, part.GetSessions()...), part.GetArrivalCount(), false
+			return err
+		})...)
+	}
+	return sessions, failed
 }
 
 // DeleteSession implements AdminService.
@@ -106,27 +144,50 @@ func (server *Server) DeleteSession(ctx context.Context, request *ovgatev1.Delet
 	if err != nil {
 		return nil, err
 	}
-	var deleted atomic.Bool
 	// The audit record needs the outcome, also if the client disconnects.
-	failed := server.callGateways(context.WithoutCancel(ctx), "", func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
-		_, err := client.DeleteSession(ctx, &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
-		if err == nil {
-			deleted.Store(true)
-		} else if connect.CodeOf(err) == connect.CodeNotFound {
-			return nil
-		}
-		return err
-	})
-	if !deleted.Load() {
+	isDeleted, isInTransfer, failed := server.deleteAtGateways(context.WithoutCancel(ctx), &ovgatev1.DeleteSessionRequest{Id: request.Id, Tenant: tenant})
+	if !isDeleted {
 		failed = server.addRelayingGateways(ctx, "", failed)
 	}
 	switch {
-	case deleted.Load():
+	case isDeleted:
 		server.newAuditLogger(ctx).Info("audit", "session", request.Id)
 		return &ovgatev1.DeleteSessionResponse{}, nil
 	case len(failed) > 0:
 		server.newAuditLogger(ctx).Info("audit", "session", request.Id, audit.UnknownOutcome)
 		return nil, directory.NewError(connect.CodeDeadlineExceeded, "session %s was not found, but these gateways did not answer: %s", request.Id, strings.Join(failed, ", "))
+	case isInTransfer:
+		return nil, directory.NewError(connect.CodeAborted, "session %s has been between two gateways for %s, and is not deleted", request.Id, gatewayCallTimeout)
 	}
 	return nil, directory.NewError(connect.CodeNotFound, "session %s does not exist", request.Id)
+}
+
+// deleteAtGateways repeats request at every gateway while the session is in transfer. As in a listing, it can
+// move between two answers, so it counts as absent only after maxListingRoundCount rounds in a row without it.
+func (server *Server) deleteAtGateways(ctx context.Context, request *ovgatev1.DeleteSessionRequest) (isDeleted, isInTransfer bool, failed []string) {
+	for absenceCount, startTime := 0, time.Now(); ; {
+		var wasDeleted, wasInTransfer atomic.Bool
+		failed = append(failed, server.callGateways(ctx, func(registration *ovgatev1.Registration) bool {
+			return !slices.Contains(failed, registration.Name)
+		}, func(ctx context.Context, _ *ovgatev1.Registration, client ovgatev1connect.GatewayServiceClient) error {
+			switch _, err := client.DeleteSession(ctx, request); {
+			case err == nil:
+				wasDeleted.Store(true)
+			case connect.CodeOf(err) == connect.CodeAborted:
+				wasInTransfer.Store(true)
+			case connect.CodeOf(err) != connect.CodeNotFound:
+				return err
+			}
+			return nil
+		})...)
+		if absenceCount++; wasInTransfer.Load() {
+			absenceCount = 0
+		}
+		if wasDeleted.Load() || absenceCount == maxListingRoundCount || (wasInTransfer.Load() && time.Since(startTime) >= gatewayCallTimeout) {
+			return wasDeleted.Load(), wasInTransfer.Load(), failed
+		}
+		if wasInTransfer.Load() {
+			time.Sleep(deletionRetryDelay)
+		}
+	}
 }

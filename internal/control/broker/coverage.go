@@ -81,9 +81,14 @@ func (gateway *Gateway) CheckAvailability(now time.Time) Reason {
 	return ""
 }
 
+// GetReportTime returns a time at or after which the report was built.
+func (gateway *Gateway) GetReportTime() time.Time {
+	return gateway.ReportedAt.Add(-gateway.reportDelay)
+}
+
 // GetFeedTime returns a time before which the gateway has received every change of the directory. It is zero without a report.
 func (gateway *Gateway) GetFeedTime() time.Time {
-	return gateway.ReportedAt.Add(-gateway.reportDelay - time.Duration(gateway.Report.GetFeedLagMs())*time.Millisecond)
+	return gateway.GetReportTime().Add(-time.Duration(gateway.Report.GetFeedLagMs()) * time.Millisecond)
 }
 
 // IsListening reports whether the gateway listens on a public port.

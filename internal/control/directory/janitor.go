@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"net/netip"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,9 @@ type Janitor struct {
 	deletedSince  map[model.VMID]time.Time
 	expiredSince  map[string]time.Time
 	reportedSince map[*ovgatev1.UnregisteredVM]time.Time
+
+	uses    map[netip.Addr]*addressUse
+	reports map[model.IncarnationID]AddressReport
 }
 
 // NewJanitor returns a Janitor that releases a dead incarnation's address after quarantine, and
@@ -45,7 +49,7 @@ func (janitor *Janitor) GetReleaseTime(incarnation model.IncarnationID, now time
 func (janitor *Janitor) FindExpired(state *State, now time.Time) (mutations []Mutation) {
 	deadSince := map[model.IncarnationID]time.Time{}
 	for incarnation, gateway := range state.Gateways {
-		if gateway.Verdict == nil || MayStillRelay(gateway) {
+		if !hasStopped(gateway) || janitor.isRetained(gateway) {
 			continue
 		}
 		deadSince[incarnation] = getFirstObservation(janitor.deadSince, incarnation, now)

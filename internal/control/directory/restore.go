@@ -47,7 +47,7 @@ func (transaction *Transaction) RecordRestore(now time.Time) error {
 		transaction.setTime(key, now)
 	}
 	for name, drain := range maps.Clone(transaction.Drains) {
-		if err := transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: drain.Draining, DecidedUnixUs: now.UnixMicro()}); err != nil {
+		if err := transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: drain.Draining, Transfer: drain.Transfer, DecidedUnixUs: now.UnixMicro()}); err != nil {
 			return err
 		}
 	}

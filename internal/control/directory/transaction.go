@@ -24,6 +24,8 @@ type Transaction struct {
 	*State
 	// UnreportedHosts is set by a caller that allocates, to the hosts that have not reported since a possible rollback.
 	UnreportedHosts []string
+	// ReservedAddresses is set by a caller that registers a gateway, to Janitor.ListReservedAddresses.
+	ReservedAddresses []netip.Addr
 
 	log          []Change
 	byteCount    int

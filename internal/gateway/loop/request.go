@@ -39,6 +39,9 @@ type Request struct {
 	AttachKey *[ed25519.PublicKeySize]byte
 }
 
+// IsTransferable reports whether the session's client can follow it to another gateway.
+func (request *Request) IsTransferable() bool { return request.AttachKey != nil }
+
 // Plain describes a session whose client leg is plain TCP: FIN is FIN, and a reset is RST.
 type Plain struct {
 	// Preamble reaches the guest before the client's bytes.

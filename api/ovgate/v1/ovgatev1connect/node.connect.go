@@ -70,6 +70,11 @@ const (
 	// GatewayServiceCountHostRoutesProcedure is the fully-qualified name of the GatewayService's
 	// CountHostRoutes RPC.
 	GatewayServiceCountHostRoutesProcedure = "/ovgate.v1.GatewayService/CountHostRoutes"
+	// GatewayServiceGetLoadProcedure is the fully-qualified name of the GatewayService's GetLoad RPC.
+	GatewayServiceGetLoadProcedure = "/ovgate.v1.GatewayService/GetLoad"
+	// GatewayServiceTransferSessionsProcedure is the fully-qualified name of the GatewayService's
+	// TransferSessions RPC.
+	GatewayServiceTransferSessionsProcedure = "/ovgate.v1.GatewayService/TransferSessions"
 )
 
 // NodeServiceClient is a client for the ovgate.v1.NodeService service.
@@ -410,6 +415,10 @@ type GatewayServiceClient interface {
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
+	// GetLoad returns the current values of what a report states with a delay.
+	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
+	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
+	TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the ovgate.v1.GatewayService service. By default,
@@ -441,14 +450,28 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
 			connect.WithClientOptions(opts...),
 		),
+		getLoad: connect.NewClient[v1.GetLoadRequest, v1.GetLoadResponse](
+			httpClient,
+			baseURL+GatewayServiceGetLoadProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetLoad")),
+			connect.WithClientOptions(opts...),
+		),
+		transferSessions: connect.NewClient[v1.TransferSessionsRequest, v1.TransferSessionsResponse](
+			httpClient,
+			baseURL+GatewayServiceTransferSessionsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("TransferSessions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	listSessions    *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
-	deleteSession   *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
-	countHostRoutes *connect.Client[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse]
+	listSessions     *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
+	deleteSession    *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
+	countHostRoutes  *connect.Client[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse]
+	getLoad          *connect.Client[v1.GetLoadRequest, v1.GetLoadResponse]
+	transferSessions *connect.Client[v1.TransferSessionsRequest, v1.TransferSessionsResponse]
 }
 
 // ListSessions calls ovgate.v1.GatewayService.ListSessions.
@@ -478,12 +501,34 @@ func (c *gatewayServiceClient) CountHostRoutes(ctx context.Context, req *v1.Coun
 	return nil, err
 }
 
+// GetLoad calls ovgate.v1.GatewayService.GetLoad.
+func (c *gatewayServiceClient) GetLoad(ctx context.Context, req *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
+	response, err := c.getLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TransferSessions calls ovgate.v1.GatewayService.TransferSessions.
+func (c *gatewayServiceClient) TransferSessions(ctx context.Context, req *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error) {
+	response, err := c.transferSessions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayServiceHandler is an implementation of the ovgate.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	ListSessions(context.Context, *v1.ListSessionsRequest) (*v1.ListSessionsResponse, error)
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
+	// GetLoad returns the current values of what a report states with a delay.
+	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
+	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
+	TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error)
 }
 
 // NewGatewayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -511,6 +556,18 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceGetLoadHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetLoadProcedure,
+		svc.GetLoad,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceTransferSessionsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceTransferSessionsProcedure,
+		svc.TransferSessions,
+		connect.WithSchema(gatewayServiceMethods.ByName("TransferSessions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ovgate.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayServiceListSessionsProcedure:
@@ -519,6 +576,10 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceDeleteSessionHandler.ServeHTTP(w, r)
 		case GatewayServiceCountHostRoutesProcedure:
 			gatewayServiceCountHostRoutesHandler.ServeHTTP(w, r)
+		case GatewayServiceGetLoadProcedure:
+			gatewayServiceGetLoadHandler.ServeHTTP(w, r)
+		case GatewayServiceTransferSessionsProcedure:
+			gatewayServiceTransferSessionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -538,4 +599,12 @@ func (UnimplementedGatewayServiceHandler) DeleteSession(context.Context, *v1.Del
 
 func (UnimplementedGatewayServiceHandler) CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.CountHostRoutes is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.GetLoad is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) TransferSessions(context.Context, *v1.TransferSessionsRequest) (*v1.TransferSessionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.TransferSessions is not implemented"))
 }
