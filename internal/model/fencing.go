@@ -55,4 +55,6 @@ type ClaimResult struct {
 	// Holder and Term describe the agent's record after the decision. Each is 0 if the agent does not know it.
 	Holder IncarnationID
 	Term   Term
+	// WasHolder means that a grant has changed nothing, so the agent has not been dropping the claimant's packets.
+	WasHolder bool
 }

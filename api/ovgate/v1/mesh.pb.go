@@ -828,9 +828,11 @@ type Heartbeat struct {
 	// The sending gateway hears no majority of the hosts, so other observers do not wait for its verdicts.
 	LacksMajority bool `protobuf:"varint,2,opt,name=lacks_majority,json=lacksMajority,proto3" json:"lacks_majority,omitempty"`
 	// A gateway's request to a host names its current coverage check, and the reply repeats that.
-	CheckIndex    uint32 `protobuf:"varint,3,opt,name=check_index,json=checkIndex,proto3" json:"check_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckIndex uint32 `protobuf:"varint,3,opt,name=check_index,json=checkIndex,proto3" json:"check_index,omitempty"`
+	// From a gateway to a host: a model.AddressFilter of the ingress addresses of every session that it has ever stored.
+	StoredAddresses uint64 `protobuf:"fixed64,120,opt,name=stored_addresses,json=storedAddresses,proto3" json:"stored_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -880,6 +882,13 @@ func (x *Heartbeat) GetLacksMajority() bool {
 func (x *Heartbeat) GetCheckIndex() uint32 {
 	if x != nil {
 		return x.CheckIndex
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStoredAddresses() uint64 {
+	if x != nil {
+		return x.StoredAddresses
 	}
 	return 0
 }
@@ -2066,11 +2075,13 @@ func (x *SessionClaims) GetClaims() []*SessionClaim {
 
 // ClaimResult repeats a claim, with the agent's record after its decision.
 type ClaimResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *SessionClaim          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Outcome       ClaimOutcome           `protobuf:"varint,2,opt,name=outcome,proto3,enum=ovgate.v1.ClaimOutcome" json:"outcome,omitempty"`
-	Holder        uint64                 `protobuf:"fixed64,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Term          uint32                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Claim   *SessionClaim          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Outcome ClaimOutcome           `protobuf:"varint,2,opt,name=outcome,proto3,enum=ovgate.v1.ClaimOutcome" json:"outcome,omitempty"`
+	Holder  uint64                 `protobuf:"fixed64,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Term    uint32                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// The grant has found the same fence, so the agent has not been dropping the claimant's packets.
+	WasHolder     bool `protobuf:"varint,120,opt,name=was_holder,json=wasHolder,proto3" json:"was_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2131,6 +2142,13 @@ func (x *ClaimResult) GetTerm() uint32 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *ClaimResult) GetWasHolder() bool {
+	if x != nil {
+		return x.WasHolder
+	}
+	return false
 }
 
 // ClaimResults repeats the vm_id and epoch of its SessionClaims.
@@ -2711,12 +2729,13 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"|\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xa7\x01\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\x12\x1f\n" +
 	"\vcheck_index\x18\x03 \x01(\rR\n" +
-	"checkIndex\"5\n" +
+	"checkIndex\x12)\n" +
+	"\x10stored_addresses\x18x \x01(\x06R\x0fstoredAddresses\"5\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +
@@ -2789,12 +2808,14 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\rSessionClaims\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
-	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\"\x9b\x01\n" +
+	"\x06claims\x18\x03 \x03(\v2\x17.ovgate.v1.SessionClaimR\x06claims\"\xba\x01\n" +
 	"\vClaimResult\x12-\n" +
 	"\x05claim\x18\x01 \x01(\v2\x17.ovgate.v1.SessionClaimR\x05claim\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.ovgate.v1.ClaimOutcomeR\aoutcome\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\rR\x04term\"k\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\x12\x1d\n" +
+	"\n" +
+	"was_holder\x18x \x01(\bR\twasHolder\"k\n" +
 	"\fClaimResults\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +

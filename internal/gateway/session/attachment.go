@@ -114,10 +114,13 @@ func (s *Session) CheckConnection(now time.Duration) {
 func (s *Session) detachClient(loss Loss, now time.Duration) {
 	silence, _ := s.client.GetSilence()
 	s.client.Close()
-	state := &s.attachment
-	s.isDetached, state.silentSince = true, now-silence
+	s.isDetached, s.attachment.silentSince = true, now-silence
+	s.startReattachTimeout(loss, now)
+}
+
+func (s *Session) startReattachTimeout(loss Loss, now time.Duration) {
 	// A client that misses Attached gives up that connection itself, and tries again.
-	if loss != LossTimeout && !state.isUnconfirmed {
+	if state := &s.attachment; loss != LossTimeout && !state.isUnconfirmed {
 		state.loss, state.deadline = loss, now+s.account.limits.ReattachTimeout
 		s.owner.ScheduleTimer(state.deadline)
 	}

@@ -146,7 +146,11 @@ func (s *streams) restoreGuestWindow() int {
 func (s *streams) releaseMemory() {
 	s.ReserveInputMemory(-int(s.inputReservation))
 	if hasOpened := s.ToClient.LastProgress != 0; hasOpened {
-		growth := s.ToGuest.Window.Size() - frame.InitialCredit + s.ToClient.Window.Size() - s.account.limits.getGuestWindow()
-		s.account.addReservation(-growth - int(s.outputReservation))
+		s.account.addReservation(-s.countReservedBytes())
 	}
+}
+
+// countReservedBytes returns an open session's part of the account, without inputReservation.
+func (s *streams) countReservedBytes() int {
+	return s.ToGuest.Window.Size() - frame.InitialCredit + s.ToClient.Window.Size() - s.account.limits.getGuestWindow() + int(s.outputReservation)
 }

@@ -103,3 +103,8 @@ func (window *Window) Shrink(size, minSize int) error {
 
 // Credit returns the number of bytes that the sender may still send, once it has every increment.
 func (window *Window) Credit() int { return window.Size() - int(window.buffered+window.unreturned) }
+
+// RestoreWindow returns a window of size bytes, whose Credit is the remainder after buffered and unreturned.
+func RestoreWindow(size, buffered, unreturned int) Window {
+	return Window{growth: int32(size - InitialCredit), buffered: int32(buffered), unreturned: int32(unreturned)}
+}

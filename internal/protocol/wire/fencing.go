@@ -62,6 +62,7 @@ func DecodeSessionClaims(message *ovgatev1.SessionClaims) (id model.VMID, claims
 func EncodeClaimResult(result model.ClaimResult) *ovgatev1.ClaimResult {
 	return &ovgatev1.ClaimResult{
 		Claim: EncodeSessionClaim(result.Claim), Outcome: ovgatev1.ClaimOutcome(result.Outcome), Holder: uint64(result.Holder), Term: uint32(result.Term),
+		WasHolder: result.WasHolder,
 	}
 }
 
@@ -69,6 +70,6 @@ func EncodeClaimResult(result model.ClaimResult) *ovgatev1.ClaimResult {
 func DecodeClaimResult(message *ovgatev1.ClaimResult) model.ClaimResult {
 	return model.ClaimResult{
 		Claim: decodeSessionClaim(message.GetClaim()), Outcome: model.ClaimOutcome(message.GetOutcome()),
-		Holder: model.IncarnationID(message.GetHolder()), Term: model.Term(message.GetTerm()),
+		Holder: model.IncarnationID(message.GetHolder()), Term: model.Term(message.GetTerm()), WasHolder: message.GetWasHolder(),
 	}
 }

@@ -79,7 +79,7 @@ func (table *Table) ApplyClaim(claimant model.IncarnationID, claim model.Session
 	if granted != present {
 		encoded = appendFence(AppendConnection(nil, key, claimant), key, granted)
 	}
-	return model.ClaimResult{Claim: claim, Outcome: model.ClaimGranted, Holder: claimant, Term: claim.Term}, encoded
+	return model.ClaimResult{Claim: claim, Outcome: model.ClaimGranted, Holder: claimant, Term: claim.Term, WasHolder: granted == present}, encoded
 }
 
 // TrackSYNACK takes a guest's segment with the SYN flag, which shows the SYN that it has accepted.
