@@ -198,10 +198,22 @@ func (g *gate) admitPublic(description *ovgatev1.Ticket) error {
 	return g.admitLocked(description)
 }
 
+// admitTransfer is admitPublic for an open session of another gateway. It accepts a revoked token, whose sessions collectRevokedTokens finds.
+func (g *gate) admitTransfer(description *ovgatev1.Ticket) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.addSessionLocked(description)
+}
+
 func (g *gate) admitLocked(ticket *ovgatev1.Ticket) error {
-	switch _, isRevoked := g.revokedTokens[ticket.Token]; {
-	case isRevoked:
+	if _, isRevoked := g.revokedTokens[ticket.Token]; isRevoked {
 		return errTokenRevoked
+	}
+	return g.addSessionLocked(ticket)
+}
+
+func (g *gate) addSessionLocked(ticket *ovgatev1.Ticket) error {
+	switch {
 	case !g.status.isReady:
 		return errStarting
 	case g.status.isDraining():

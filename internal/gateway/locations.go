@@ -99,6 +99,10 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 		inc.keepFallbackGrant(sender, body.FallbackGrant)
 	case *ovgatev1.MeshMessage_GrantRequest:
 		inc.answerGrantRequest(sender, body.GrantRequest)
+	case *ovgatev1.MeshMessage_ClaimResults:
+		inc.handleClaimResults(sender, body.ClaimResults)
+	case *ovgatev1.MeshMessage_HolderQuery:
+		inc.answerHolderQuery(sender, body.HolderQuery)
 	case *ovgatev1.MeshMessage_UnknownVm:
 		if vm, err := model.DecodeVMID(body.UnknownVm.VmId); err == nil {
 			inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })

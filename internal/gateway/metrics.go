@@ -15,6 +15,7 @@ type metrics struct {
 	relay            *loop.Metrics
 	refusals, closes *prometheus.CounterVec
 	reattachments    *prometheus.CounterVec
+	transfers        *prometheus.CounterVec
 	synFloods        prometheus.Counter
 	resumptions      prometheus.Counter
 	loopDelay        prometheus.Histogram
@@ -58,6 +59,7 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 		refusals:      factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
 		closes:        closes,
 		reattachments: reattachments,
+		transfers:     factory.NewCounterVec(newCounterOptions("transfers", "Attempts to move a session to or from another gateway."), []string{"result"}),
 		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{

@@ -59,10 +59,14 @@ func (views *peerViews) initialize() {
 
 func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 	return mesh.Callbacks{
+		PeerAdded: inc.handlePeerStart,
 		PeerHeard: func(*mesh.Peer) { inc.peers.changed.Notify() },
 		Verdict: func(verdict *ovgatev1.Verdict, _ *ovgatev1.Signed) {
 			if model.IncarnationID(verdict.Incarnation) == inc.id {
 				inc.end(errVerdict)
+			}
+			for _, eventLoop := range inc.loops {
+				eventLoop.NotifyVerdict(model.IncarnationID(verdict.Incarnation))
 			}
 			inc.peers.changed.Notify()
 		},

@@ -20,7 +20,7 @@ import (
 func (inc *incarnation) newClusterServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle(ovgatev1connect.NewGatewayServiceHandler(inc, connect.WithCompression("gzip", nil, nil)))
-	return &http.Server{
+	server := &http.Server{
 		Handler:           http.MaxBytesHandler(mux, 64<<10),
 		TLSConfig:         inc.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_CONTROL),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -28,6 +28,8 @@ func (inc *incarnation) newClusterServer() *http.Server {
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	inc.acceptTransferStreams(server)
+	return server
 }
 
 // newSessionFilter selects the sessions that match every non-empty field of filter, except stalled.

@@ -1,10 +1,29 @@
 package gateway
 
 import (
-	"net/netip"
+	"context"
+	"slices"
+	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
+)
+
+const (
+	// A gateway starts transferBatchSize transfers in each transferInterval, which leaves the successors and the clients time for the open sessions.
+	transferBatchSize = 32
+	transferInterval  = 10 * time.Millisecond
+	// retirementDelay follows the last commit. The hosts learn from the successor's heartbeats that they must
+	// ask it before a reset, and the retirement's verdict must not overtake those.
+	retirementDelay = time.Second
+)
+
+// The reasons for a transferPlan.
+const (
+	planOperator = "operator"
+	planSignal   = "signal"
 )
 
 // The values of transferStatus.blocker.
@@ -35,8 +54,88 @@ type transferStatus struct {
 	blocker string
 }
 
-func (inc *incarnation) setTransferTarget(transferTarget) {}
+func (inc *incarnation) setTransferTarget(target transferTarget) {
+	if target.isActive {
+		inc.planner.setPlan(planOperator, transferPlan{quotas: target.quotas}, inc.getTime())
+	} else {
+		inc.planner.clearPlan(planOperator)
+	}
+}
 
-func (inc *incarnation) getTransferStatus() transferStatus { return transferStatus{} }
+func (inc *incarnation) getTransferStatus() transferStatus {
+	counts := &inc.counts
+	status := transferStatus{
+		publishedCount: int(counts.Published.Load()), oldClientCount: int(counts.OldClient.Load()),
+		unacknowledgedCount: int(counts.Unacknowledged.Load()), arrivalCount: counts.Arrivals.Load(),
+	}
+	var lacksSuccessor bool
+	status.remainingQuota, lacksSuccessor = inc.planner.getProgress(inc.getTime())
+	if inc.planner.hasPlan() {
+		status.blocker = inc.findOldNodes()
+	}
+	if status.blocker == "" && lacksSuccessor {
+		status.blocker = blockerNoSuccessor
+	}
+	return status
+}
 
-func (inc *incarnation) listForeignAddresses() []netip.Addr { return nil }
+// findOldNodes returns the blocker if a node would lose a transferred session. Its VM may migrate to any host.
+func (inc *incarnation) findOldNodes() string {
+	switch {
+	case slices.ContainsFunc(inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST), func(host *mesh.Peer) bool { return !host.Registration.FencesSessions }):
+		return blockerOldHost
+	case !inc.mesh.DoControlsRetainAddresses():
+		return blockerOldControl
+	}
+	return ""
+}
+
+// runTransfers starts the transfers that the plans ask for, until ctx ends.
+func (inc *incarnation) runTransfers(ctx context.Context) {
+	var queriedAt time.Time
+	for {
+		var next <-chan time.Time
+		if inc.planner.hasPlan() {
+			interval := capacityInterval
+			if inc.findOldNodes() == "" {
+				if time.Since(queriedAt) >= capacityInterval {
+					queriedAt = time.Now()
+					inc.queryCapacities()
+				}
+				if inc.startTransfers() {
+					interval = transferInterval
+				}
+			}
+			next = time.After(interval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-inc.planner.changed:
+		case <-next:
+		}
+	}
+}
+
+func (inc *incarnation) queryCapacities() {
+	for _, gateway := range inc.mesh.ListAdopters() {
+		inc.SendToGateway(gateway, &ovgatev1.TransferMessage{Body: &ovgatev1.TransferMessage_CapacityQuery{CapacityQuery: &ovgatev1.TransferCapacityQuery{}}})
+	}
+}
+
+// startTransfers reports whether more may be possible soon. Otherwise each call visits every session that stays.
+func (inc *incarnation) startTransfers() (hasMore bool) {
+	for _, eventLoop := range inc.loops {
+		remainingCount := (transferBatchSize + len(inc.loops) - 1) / len(inc.loops)
+		eventLoop.StartTransfers(func(host string) (model.IncarnationID, bool) {
+			successor, isLast := inc.planner.selectSuccessor(host, inc.gate.getStatus().sessionCount, inc.getTime())
+			if successor != 0 {
+				remainingCount--
+			}
+			isLast = isLast || remainingCount == 0
+			hasMore = hasMore || isLast
+			return successor, isLast
+		})
+	}
+	return hasMore
+}

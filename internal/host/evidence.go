@@ -65,13 +65,13 @@ type resetEvidence struct {
 	isUnused map[[4]byte]bool
 	// undecided lists the addresses for SendQueries.
 	undecided []netip.Addr
-	// adopters and claimants cache the results of ListAdopters and ListClaimants.
-	adopters  []model.IncarnationID
-	claimants map[[4]byte][]model.IncarnationID
+	// These cache the results of ListAdopters, ListClaimants and ListPossibleHolders.
+	adopters                   []model.IncarnationID
+	claimants, possibleHolders map[[4]byte][]model.IncarnationID
 }
 
 func (agent *Agent) newResetEvidence() datapath.Evidence {
-	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}, claimants: map[[4]byte][]model.IncarnationID{}}
+	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}, claimants: map[[4]byte][]model.IncarnationID{}, possibleHolders: map[[4]byte][]model.IncarnationID{}}
 }
 
 func (evidence *resetEvidence) HasVerdict(incarnation model.IncarnationID) bool {
@@ -99,6 +99,17 @@ func (evidence *resetEvidence) ListClaimants(address [4]byte) []model.Incarnatio
 		evidence.claimants[address] = claimants
 	}
 	return claimants
+}
+
+func (evidence *resetEvidence) ListPossibleHolders(address [4]byte) []model.IncarnationID {
+	holders, found := evidence.possibleHolders[address]
+	if !found {
+		holders = append(evidence.agent.mesh.ListPossibleHolders(address), evidence.ListClaimants(address)...)
+		slices.Sort(holders)
+		holders = slices.Compact(holders)
+		evidence.possibleHolders[address] = holders
+	}
+	return holders
 }
 
 func (evidence *resetEvidence) IsAddressUnused(address [4]byte) bool {

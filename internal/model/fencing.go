@@ -58,3 +58,14 @@ type ClaimResult struct {
 	// WasHolder means that a grant has changed nothing, so the agent has not been dropping the claimant's packets.
 	WasHolder bool
 }
+
+// AddressFilter is a set of ingress addresses that may also contain others. Filters merge with a bitwise OR.
+type AddressFilter uint64
+
+// NewAddressFilter returns a filter that contains address. Consecutive addresses have different filters.
+func NewAddressFilter(address [4]byte) AddressFilter { return 1 << (address[3] % 64) }
+
+// MayContain reports false only if address has never been added.
+func (filter AddressFilter) MayContain(address [4]byte) bool {
+	return filter&NewAddressFilter(address) != 0
+}

@@ -70,6 +70,8 @@ func (e transferEvidence) ListAdopters() (adopters []model.IncarnationID) {
 	return adopters
 }
 
+func (e transferEvidence) ListPossibleHolders([4]byte) []model.IncarnationID { return e.ListAdopters() }
+
 func (e transferEvidence) ListClaimants(address [4]byte) []model.IncarnationID {
 	return slices.DeleteFunc(e.ListAdopters(), func(id model.IncarnationID) bool { return !slices.Contains(e.vm.agent.claimants[address], id) })
 }

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"net/netip"
 	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/liveness"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
@@ -27,4 +29,27 @@ func (mesh *Mesh) DoControlsRetainAddresses() bool {
 // IsKnown reports whether the incarnation id is a peer or has a verdict.
 func (mesh *Mesh) IsKnown(id model.IncarnationID) bool {
 	return mesh.GetPeer(id) != nil || mesh.GetVerdict(id) != nil
+}
+
+// AddStoredAddress tells the hosts, now and with each heartbeat, that the local gateway may hold a connection with address.
+func (mesh *Mesh) AddStoredAddress(address [4]byte) {
+	if previous := mesh.storedAddresses.Or(uint64(model.NewAddressFilter(address))); model.AddressFilter(previous).MayContain(address) {
+		return
+	}
+	for _, host := range mesh.ListPeers(ovgatev1.Role_ROLE_HOST) {
+		mesh.Send(host, mesh.newHeartbeat(false))
+	}
+}
+
+// ListPossibleHolders returns the part of ListAdopters that may hold a connection with address. That includes a new
+// peer until its first heartbeat is overdue. A gateway that has only ever served its own sessions delays no other's resets.
+func (mesh *Mesh) ListPossibleHolders(address [4]byte) []model.IncarnationID {
+	return slices.DeleteFunc(mesh.ListAdopters(), func(id model.IncarnationID) bool {
+		gateway := mesh.GetPeer(id)
+		if gateway == nil {
+			return true
+		}
+		isAwaited := !gateway.hasSentHeartbeat.Load() && mesh.getTime()-gateway.createdAt < liveness.HeardThreshold
+		return !isAwaited && gateway.IngressAddress != netip.AddrFrom4(address) && !model.AddressFilter(gateway.storedAddresses.Load()).MayContain(address)
+	})
 }

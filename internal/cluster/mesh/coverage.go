@@ -27,8 +27,10 @@ func (mesh *Mesh) getSocket(port liveness.PortIndex) *tunnel.Socket {
 
 // handleHeartbeat takes a heartbeat that left the sender's endpoint source, and arrived at port.
 func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port liveness.PortIndex, heartbeat *ovgatev1.Heartbeat) {
+	sender.storedAddresses.Or(heartbeat.StoredAddresses)
+	sender.hasSentHeartbeat.Store(true)
 	if heartbeat.ReplyRequested {
-		answer := newHeartbeat(false)
+		answer := mesh.newHeartbeat(false)
 		answer.GetHeartbeat().CheckIndex = heartbeat.CheckIndex
 		mesh.sendMessage(mesh.socket, sender, source, answer)
 		return

@@ -17,7 +17,7 @@ type checkSender struct {
 }
 
 func newCheckSender(mesh *Mesh) *checkSender {
-	checks := &checkSender{mesh: mesh, message: newHeartbeat(true)}
+	checks := &checkSender{mesh: mesh, message: mesh.newHeartbeat(true)}
 	for _, socket := range mesh.dataSockets {
 		checks.senders = append(checks.senders, socket.NewSender())
 	}
@@ -35,6 +35,7 @@ func (checks *checkSender) queueRequest(action liveness.Action) bool {
 		return false
 	}
 	checks.message.GetHeartbeat().CheckIndex = action.CheckIndex
+	checks.message.GetHeartbeat().StoredAddresses = checks.mesh.storedAddresses.Load()
 	if datagram := checks.mesh.sealMessage(&checks.buffers, host, checks.message); datagram != nil {
 		copy(checks.senders[action.Port-1].Reserve(host.Endpoint, len(datagram)), datagram)
 	}

@@ -9,8 +9,9 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-func newHeartbeat(replyRequested bool) *ovgatev1.MeshMessage {
-	return &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_Heartbeat{Heartbeat: &ovgatev1.Heartbeat{ReplyRequested: replyRequested}}}
+func (mesh *Mesh) newHeartbeat(replyRequested bool) *ovgatev1.MeshMessage {
+	heartbeat := &ovgatev1.Heartbeat{ReplyRequested: replyRequested, StoredAddresses: mesh.storedAddresses.Load()}
+	return &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_Heartbeat{Heartbeat: heartbeat}}
 }
 
 func (mesh *Mesh) performActions(actions []liveness.Action) {
@@ -21,7 +22,7 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 			mesh.issueQuorumVerdict(action.Subject)
 			continue
 		case liveness.SendHeartbeat, liveness.SendHeartbeatRequest:
-			message = newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
+			message = mesh.newHeartbeat(action.Kind == liveness.SendHeartbeatRequest)
 			message.GetHeartbeat().LacksMajority = action.LacksMajority
 			message.GetHeartbeat().CheckIndex = action.CheckIndex
 		case liveness.SendSilenceQuery:

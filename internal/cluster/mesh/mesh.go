@@ -70,6 +70,9 @@ type Config struct {
 
 // Mesh is safe for concurrent use.
 type Mesh struct {
+	// storedAddresses is a model.AddressFilter.
+	storedAddresses atomic.Uint64
+
 	identity     *Identity
 	credentials  *pki.Credentials
 	socket       *tunnel.Socket
@@ -262,7 +265,7 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 	if pending := mesh.getCandidate(source, peer.Incarnation); pending != nil {
 		mesh.Send(peer, newChallenge(pending.nonce, 0))
 	} else {
-		mesh.Send(peer, newHeartbeat(false))
+		mesh.Send(peer, mesh.newHeartbeat(false))
 	}
 }
 

@@ -259,7 +259,7 @@ func FuzzAuthenticatedBody(f *testing.F) {
 	foreign := newTestNetwork(f).issue(ovgatev1.Role_ROLE_CONTROL, "control")
 	verdict, _ := foreign.Sign(&ovgatev1.Verdict{Incarnation: gateway.registration.Incarnation})
 	for _, message := range []*ovgatev1.MeshMessage{
-		newHeartbeat(true), newVerdictMessage(verdict),
+		new(Mesh).newHeartbeat(true), newVerdictMessage(verdict),
 		{Body: &ovgatev1.MeshMessage_SilenceQuery{SilenceQuery: &ovgatev1.SilenceQuery{Incarnation: 1, AskedAtNs: 2}}},
 		{Body: &ovgatev1.MeshMessage_SilenceConfirmation{SilenceConfirmation: &ovgatev1.SilenceConfirmation{Incarnation: 1, AskedAtNs: 2}}},
 	} {

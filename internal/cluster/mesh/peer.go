@@ -61,6 +61,10 @@ type Peer struct {
 	Registration   *ovgatev1.Registration
 
 	signed atomic.Pointer[ovgatev1.Signed]
+	// storedAddresses merges that field of all heartbeats since createdAt.
+	storedAddresses  atomic.Uint64
+	hasSentHeartbeat atomic.Bool
+	createdAt        time.Duration
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }
@@ -83,6 +87,7 @@ func (mesh *Mesh) newPeer(signed *ovgatev1.Signed) (*Peer, error) {
 		Name:         registration.Name,
 		Incarnation:  model.IncarnationID(registration.Incarnation),
 		Registration: registration,
+		createdAt:    mesh.getTime(),
 	}
 	peer.signed.Store(signed)
 	if peer.Endpoint, err = netip.ParseAddrPort(registration.Endpoint); err != nil {

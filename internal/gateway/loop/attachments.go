@@ -19,14 +19,54 @@ import (
 // maxEndedCount bounds the memory for the results that clients have not fetched, at about 200 bytes each.
 const maxEndedCount = MaxSessionCount
 
+// Presence is what a gateway has of a session.
+type Presence uint8
+
+// The kinds of Presence.
+const (
+	PresenceUnknown Presence = iota
+	// PresenceHeld includes a frozen session, whose transfer an Attach frame cancels.
+	PresenceHeld
+	// PresenceInTransfer is a stored session that awaits its commit.
+	PresenceInTransfer
+	PresenceMoved
+	// PresenceEnded is a session that has failed while its client was away.
+	PresenceEnded
+)
+
+// FoundSession is the result of Attachments.Find. Its fields must not be modified.
+type FoundSession struct {
+	Presence Presence
+	// Key verifies the session's Attach frames. It is nil for PresenceUnknown.
+	Key *[ed25519.PublicKeySize]byte
+	// Redirect is set for PresenceMoved, and Failure for PresenceEnded.
+	Redirect *ovgatev1.Redirect
+	Failure  *ovgatev1.Failure
+	// Changed is closed at the end of PresenceInTransfer.
+	Changed <-chan struct{}
+	session *relay
+}
+
 // Attachments finds the session that an Attach frame names, among all loops of an incarnation. It also keeps the
-// result of a session that has ended while its client was away. The zero value is empty, and it is safe for concurrent use.
+// result of a session that has ended while its client was away. It is safe for concurrent use.
 type Attachments struct {
 	mutex    sync.Mutex
 	sessions map[uint64]*relay
+	stored   map[uint64]storedSession
+	moved    map[uint64]movedSession
 	ended    map[uint64]endedSession
 	// endedOrder has the keys of ended, oldest first.
 	endedOrder []uint64
+}
+
+type storedSession struct {
+	key     *[ed25519.PublicKeySize]byte
+	changed chan struct{}
+}
+
+type movedSession struct {
+	key      *[ed25519.PublicKeySize]byte
+	redirect *ovgatev1.Redirect
 }
 
 type endedSession struct {
@@ -34,13 +74,47 @@ type endedSession struct {
 	failure *ovgatev1.Failure
 }
 
+// NewAttachments returns an Attachments without sessions.
+func NewAttachments() *Attachments {
+	return &Attachments{sessions: map[uint64]*relay{}, stored: map[uint64]storedSession{}, moved: map[uint64]movedSession{}, ended: map[uint64]endedSession{}}
+}
+
 func (all *Attachments) addSession(s *relay) {
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
-	if all.sessions == nil {
-		all.sessions, all.ended = map[uint64]*relay{}, map[uint64]endedSession{}
-	}
 	all.sessions[s.request.ID] = s
+}
+
+func (all *Attachments) addStored(s *relay) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	all.stored[s.request.ID] = storedSession{s.request.AttachKey, make(chan struct{})}
+}
+
+func (all *Attachments) removeStored(s *relay, isHeld bool) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	id := s.request.ID
+	if stored, isFound := all.stored[id]; isFound {
+		close(stored.changed)
+		delete(all.stored, id)
+	}
+	delete(all.moved, id)
+	if isHeld {
+		all.sessions[id] = s
+	}
+}
+
+// setMoved takes a nil redirect at the end of a tombstone.
+func (all *Attachments) setMoved(h *holding, redirect *ovgatev1.Redirect) {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	if id := uint64(h.key.Session); redirect == nil || h.attachKey == nil {
+		delete(all.moved, id)
+	} else {
+		delete(all.sessions, id)
+		all.moved[id] = movedSession{h.attachKey, redirect}
+	}
 }
 
 func (s *relay) EndReattachment(failure *ovgatev1.Failure) {
@@ -59,47 +133,48 @@ func (s *relay) EndReattachment(failure *ovgatev1.Failure) {
 	all.endedOrder = append(all.endedOrder, s.request.ID)
 }
 
-// Attachment is an authenticated Attach frame with its session.
-type Attachment struct {
-	session *relay
-	frame   *ovgatev1.Attach
-}
-
-// Authenticate returns the failure with which to refuse attach, unless the client of an open session has signed it for the connection.
-func (all *Attachments) Authenticate(attach *ovgatev1.Attach, connection tls.ConnectionState) (Attachment, *ovgatev1.Failure) {
+// Find describes the session with id. It does not wait for a loop.
+func (all *Attachments) Find(id uint64) FoundSession {
 	all.mutex.Lock()
-	s, found := all.sessions[attach.SessionId], all.ended[attach.SessionId]
-	all.mutex.Unlock()
-	if s != nil {
-		found = endedSession{key: s.request.AttachKey}
+	defer all.mutex.Unlock()
+	if s := all.sessions[id]; s != nil {
+		return FoundSession{Presence: PresenceHeld, Key: s.request.AttachKey, session: s}
 	}
-	if found.key == nil || frame.VerifyAttach(attach, connection, found.key) != nil {
-		return Attachment{}, session.NewReset("the gateway no longer has the session")
+	if stored, isFound := all.stored[id]; isFound {
+		return FoundSession{Presence: PresenceInTransfer, Key: stored.key, Changed: stored.changed}
 	}
-	return Attachment{s, attach}, found.failure
+	if ended, isFound := all.ended[id]; isFound {
+		return FoundSession{Presence: PresenceEnded, Key: ended.key, Failure: ended.failure}
+	}
+	if moved, isFound := all.moved[id]; isFound {
+		return FoundSession{Presence: PresenceMoved, Key: moved.key, Redirect: moved.redirect}
+	}
+	return FoundSession{}
 }
 
-// Start makes conn the session's connection, or closes it. It returns the session's tenant and user once its loop has decided.
-func (attachment Attachment) Start(conn *tls.Conn, transport *clientleg.Transport, client netip.AddrPort) (tenant, user string, err error) {
-	s := attachment.session
+// Start makes conn the connection of a session with PresenceHeld, or closes it. The caller has verified attach.
+// It returns the session's tenant and user once its loop has decided.
+func (found FoundSession) Start(attach *ovgatev1.Attach, conn *tls.Conn, transport *clientleg.Transport, client netip.AddrPort) (tenant, user string, err error) {
+	s := found.session
 	leg, err := s.loop.clientGroup.NewTLS(conn, transport, s, true)
 	if err != nil {
 		return "", "", err
 	}
 	err = errors.New("the event loop has stopped")
 	s.loop.runTaskAndWait(func() {
-		if err = s.machine.CheckAttach(attachment.frame.Counter); err == nil {
-			s.attachClient(leg, attachment.frame, client)
+		if err = s.machine.CheckAttach(attach.Counter); err == nil {
+			s.attachClient(leg, attach, client)
 		}
 	})
 	if err != nil {
-		// A client that has no later connection tries again, and then gets the session's result.
+		// A client that has no later connection tries again, and then gets the session's result or its successor.
 		unix.Close(leg.Descriptor())
 	}
 	return s.request.Tenant, s.request.User, err
 }
 
 func (s *relay) attachClient(leg clientleg.Leg, attach *ovgatev1.Attach, client netip.AddrPort) {
+	s.cancelTransfer()
 	s.unwatchClient()
 	s.releaseSubscriber()
 	s.client, s.request.Client, s.witnessVersion = leg, client, 0

@@ -110,7 +110,7 @@ func (bulk *bulkScheduler) measureRound(size int, now time.Duration) {
 
 // flushBacklog sends up to size bytes of the stream's backlog, and queues a turn for the rest.
 func (s *relay) flushBacklog(size int) {
-	if bulk := &s.loop.bulk; !s.machine.IsFlushed() {
+	if bulk := &s.loop.bulk; !s.machine.IsFlushed() && !s.isStopped() {
 		bulk.flushing, bulk.allowance = s, size
 		s.machine.Flush(s.loop.now)
 		bulk.flushing = nil

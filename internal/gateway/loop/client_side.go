@@ -11,7 +11,7 @@ import (
 
 // clientSide is the part of a Loop that holds the sessions and their client legs.
 type clientSide struct {
-	// sessions holds the descriptor of each session's latest connection.
+	// sessions holds the descriptor of each session's latest connection, or -1.
 	sessions map[*relay]int32
 	// clients is indexed by descriptor.
 	clients []*relay
@@ -80,6 +80,10 @@ func (loop *Loop) runDeferredWork() {
 
 func (loop *Loop) endSessions() {
 	for s := range loop.sessions {
+		if !s.isOwned() {
+			s.endTransit()
+			continue
+		}
 		s.evict(&ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_GATEWAY_LOST, Message: "the gateway incarnation has ended"}, 0)
 	}
 }

@@ -89,7 +89,7 @@ func newFuzzLoop(t testing.TB) fuzzLoop {
 	peer := &fuzzPeer{}
 	loop, err := New(Config{
 		Gateway: peer, LoopCount: 1, Incarnation: fuzzHeader.Incarnation, IngressAddress: fuzzIngress, Socket: socket, MTU: 1500,
-		Limits: &session.Limits{ClientTimeout: time.Hour, ReattachTimeout: time.Hour}, Attachments: &Attachments{}, Metrics: NewMetrics(prometheus.NewRegistry()),
+		Limits: &session.Limits{ClientTimeout: time.Hour, ReattachTimeout: time.Hour}, Attachments: NewAttachments(), Counts: &Counts{}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	requireSuccess(t, err)
 	t.Cleanup(loop.closeDescriptors)
@@ -226,7 +226,7 @@ func FuzzTunnelInput(f *testing.F) {
 	loop := newFuzzLoop(f)
 	// Every process of the fuzzer must use the same port.
 	const port = 40000
-	loop.ports.available = []uint16{port}
+	loop.ports.ports = []uint16{port}
 	loop.startSession(f)
 	loop.answerPackets()
 	segment := packet.EmptySegment{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/gateway/session"
@@ -29,7 +30,7 @@ func (loop *Loop) visitSessions(visit func(*relay)) {
 		sessions = sessions[len(batch):]
 		loop.runTaskAndWait(func() {
 			for _, s := range batch {
-				if !s.isRemoved() {
+				if !s.isRemoved() || s.isLeaving() {
 					visit(s)
 				}
 			}
@@ -40,7 +41,11 @@ func (loop *Loop) visitSessions(visit func(*relay)) {
 // ListSessions describes the sessions for whose request, with its current target first, matches returns true.
 func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovgatev1.Session) {
 	loop.visitSessions(func(s *relay) {
-		if matches(&s.request) {
+		switch {
+		case !matches(&s.request):
+		case s.isLeaving():
+			descriptions = append(descriptions, proto.CloneOf(s.summary))
+		default:
 			description := s.buildSummary()
 			// The kernel retransmits on the client leg. The call fails if that socket has closed.
 			if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil {
@@ -78,10 +83,11 @@ func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
 const evictionLinger = 4 * time.Second
 
 // ResetSessions resets the sessions for whose request matches returns true, and returns their number.
+// It skips those that are stored or committed, which another gateway owns.
 // If allowsRetry, a session that is still connecting is refused instead, so that its client tries another gateway.
 func (loop *Loop) ResetSessions(matches func(*Request) bool, message string, allowsRetry bool) (count int) {
 	loop.visitSessions(func(s *relay) {
-		if matches(&s.request) {
+		if s.isOwned() && matches(&s.request) {
 			failure := session.NewReset(message)
 			if allowsRetry && s.machine.State() == session.Connecting {
 				failure.Code = ovgatev1.ErrorCode_ERROR_CODE_INGRESS_UNAVAILABLE
@@ -105,6 +111,9 @@ func (loop *Loop) getRouteStallReason(r *route) string {
 }
 
 func (s *relay) getStallReason() string {
+	if !s.isOwned() {
+		return ""
+	}
 	if s.guest != nil {
 		if reason := s.loop.getRouteStallReason(s.guest.route); reason != "" {
 			return reason
@@ -130,6 +139,8 @@ func (s *relay) getStallReason() string {
 
 func (s *relay) getStateName() string {
 	switch toGuest, toClient := s.machine.ToGuest.HasFin(), s.machine.ToClient.HasFin(); {
+	case s.isStopped():
+		return "transferring"
 	case s.machine.State() == session.Connecting:
 		return "connecting"
 	case s.machine.State() > session.Open || (toGuest && toClient):
@@ -154,6 +165,7 @@ func (s *relay) buildSummary() *ovgatev1.Session {
 		Vm:             s.getTarget().Name,
 		Port:           uint32(s.request.Port),
 		MigrationCount: s.migrationCount,
+		TransferCount:  s.getTransferCount(),
 		User:           s.request.User,
 		Token:          s.request.Token,
 		Service:        s.request.Service,
@@ -166,9 +178,9 @@ func (s *relay) buildSummary() *ovgatev1.Session {
 	}
 	description.ToClient.WindowBytes = uint64(s.machine.ClientCredit())
 	if s.ingressPort != 0 {
-		description.IngressEndpoint = netip.AddrPortFrom(s.loop.config.IngressAddress, s.ingressPort).String()
+		description.IngressEndpoint = netip.AddrPortFrom(netip.AddrFrom4(s.ingressAddress), s.ingressPort).String()
 	}
-	if leg := s.guest; leg != nil {
+	if leg := s.guest; leg != nil && leg.route != nil {
 		statistics := leg.conn.GetStatistics()
 		description.ToGuest.WindowBytes = uint64(statistics.SendWindow)
 		description.ToGuest.RetransmissionCount = statistics.RetransmissionCount

@@ -109,10 +109,10 @@ func (s *Session) checkImportedStreams(guest *ovgatev1.ConnectionSnapshot) error
 	return nil
 }
 
-// OnEarlierClientLoss takes the end of the connection with counter, which the client had to the previous holder.
-func (s *Session) OnEarlierClientLoss(counter uint64, loss Loss, now time.Duration) {
+// OnEarlierClientLoss takes the end of the client's last connection, which it had to the previous holder.
+func (s *Session) OnEarlierClientLoss(loss Loss, now time.Duration) {
 	switch state := &s.attachment; {
-	case !s.isDetached || counter != state.counter:
+	case !s.isDetached:
 	case loss == LossEnd || loss == LossAbort:
 		s.OnClientLoss(loss, now)
 	case state.deadline == 0:

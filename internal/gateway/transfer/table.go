@@ -296,11 +296,11 @@ func (r *record) repeatMessage(kind MessageKind, interval time.Duration) {
 	r.reply(r.current, Message{Kind: kind})
 }
 
-// RunTimers does what is due, and returns the time of its next call or zero.
-func (table *Table) RunTimers() time.Duration {
-	table.timers.Advance(table.Now())
-	return table.timers.GetDeadline()
-}
+// RunTimers does what is due.
+func (table *Table) RunTimers() { table.timers.Advance(table.Now()) }
+
+// GetDeadline returns the time at which RunTimers is due, or zero.
+func (table *Table) GetDeadline() time.Duration { return table.timers.GetDeadline() }
 
 // HandleVerdict follows each change of Effects.HasVerdict.
 func (table *Table) HandleVerdict(gateway model.IncarnationID) {

@@ -1,0 +1,175 @@
+package loop
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+	"unique"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/gateway/session"
+	"github.com/ovgate/ovgate/internal/gateway/transfer"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/timerwheel"
+)
+
+// maxForwardingDelay keeps a stalled stream from delivering a packet after its sequence numbers have recurred.
+const maxForwardingDelay = time.Second
+
+var errOwnership = errors.New("the session or its connection is in use here, or its holder has a verdict")
+
+// storeSession answers holder, unless the loop is stopping.
+func (all *transfers) storeSession(holder model.IncarnationID, key transfer.Key, store *ovgatev1.TransferStore) {
+	if all.loop.isStopping {
+		return
+	}
+	s, err := all.importSession(key, store)
+	record := transfer.Session{Key: key, Term: model.Term(store.GetTerm())}
+	if err == nil && s.guest != nil {
+		record.HasGuest = true
+		record.InitialSequence, _ = s.guest.conn.GetInitialSequence()
+	}
+	isStored := false
+	all.table.Store(holder, store.GetAttempt(), record, func() bool {
+		if err == nil {
+			err = all.AdmitTransfer(&s.request)
+		}
+		if isStored = err == nil; isStored {
+			all.addStoredSession(s, holder, record)
+		}
+		return isStored
+	})
+	if isStored {
+		return
+	}
+	if s != nil {
+		s.releaseImport()
+	}
+	if err == nil {
+		err = errOwnership
+	}
+	all.ReportTransfer(TransferRefused, holder, nil, err)
+}
+
+// importSession returns a session that nothing refers to yet, or nil and the reason.
+func (all *transfers) importSession(key transfer.Key, store *ovgatev1.TransferStore) (*relay, error) {
+	loop, snapshot := all.loop, store.GetSession()
+	request, err := decodeRequest(key, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if term := model.Term(store.Term); term <= model.FirstTerm {
+		return nil, fmt.Errorf("the term is %d, expected more than %d", term, model.FirstTerm)
+	}
+	shift := timerwheel.NewShift(snapshot.FrozenAtNs, loop.now)
+	s := &relay{
+		loop: loop, request: request, tenant: unique.Make(request.Tenant), ingressAddress: key.Gateway, ingressPort: key.GatewayPort,
+		startedAt: shift.ConvertTime(snapshot.StartedAtNs), migrationCount: snapshot.MigrationCount,
+	}
+	s.client = loop.clientGroup.NewClosed(s)
+	if err := s.machine.Import(snapshot.Streams, snapshot.Guest, shift, s.client, s, loop.config.Limits.GetAccount(request.Tenant)); err != nil {
+		return nil, err
+	}
+	if snapshot.Guest == nil {
+		return s, nil
+	}
+	leg := &guestLeg{loop: loop, session: s, connection: key.Connection, guestAddress: s.getTarget().Address.As4(), isSuspended: true}
+	if leg.conn, err = loop.stack.Import(leg.getIngressEndpoint(), leg.getGuestEndpoint(), snapshot.Guest, shift, leg); err != nil {
+		s.releaseImport()
+		return nil, err
+	}
+	leg.conn.Scheduler, s.guest = &leg.flow, leg
+	return s, nil
+}
+
+func decodeRequest(key transfer.Key, snapshot *ovgatev1.SessionSnapshot) (Request, error) {
+	target := snapshot.GetTarget()
+	location, locationErr := wire.DecodeLocation(target.GetLocation())
+	address, addressErr := netip.ParseAddr(target.GetAddress())
+	client, clientErr := netip.ParseAddrPort(snapshot.GetClientEndpoint())
+	switch err := errors.Join(locationErr, addressErr, clientErr); {
+	case err != nil:
+		return Request{}, err
+	case !address.Is4() || location.VM != key.VM:
+		return Request{}, fmt.Errorf("the target is VM %s at %s, expected VM %s at an IPv4 address", location.VM, address, key.VM)
+	case len(snapshot.AttachKey) != ed25519.PublicKeySize:
+		return Request{}, fmt.Errorf("the attach key has %d bytes, expected %d", len(snapshot.AttachKey), ed25519.PublicKeySize)
+	}
+	return Request{
+		ID: uint64(key.Session), Tenant: snapshot.Tenant, User: snapshot.User, Service: snapshot.Service, Token: snapshot.Token, Port: key.GuestPort, Client: client,
+		Targets: []Target{{Name: target.Name, VNI: model.VNI(target.Vni), Address: address, Location: location}}, AttachKey: (*[ed25519.PublicKeySize]byte)(snapshot.AttachKey),
+	}, nil
+}
+
+// releaseImport undoes importSession.
+func (s *relay) releaseImport() {
+	s.machine.Vacate()
+	if s.guest != nil {
+		s.guest.conn.Release()
+		s.guest = nil
+	}
+}
+
+// addStoredSession makes s visible to listings. Its guest leg has no route until the commit.
+func (all *transfers) addStoredSession(s *relay, holder model.IncarnationID, record transfer.Session) {
+	loop := all.loop
+	s.transit = &transit{phase: phaseStored, peer: holder}
+	all.attachHolding(record.Key, s).transferCount = uint32(record.Term - model.FirstTerm)
+	loop.sessions[s] = -1
+	loop.sessionCount.Add(1)
+	loop.config.Attachments.addStored(s)
+	loop.config.Counts.Arrivals.Add(1)
+}
+
+func (s *relay) discardStoredSession() {
+	holder := s.transit.peer
+	s.RecordSummary()
+	s.releaseImport()
+	s.holding.session, s.holding, s.transit = nil, nil, nil
+	s.loop.config.Attachments.removeStored(s, false)
+	s.loop.transfers.ReportTransfer(TransferDiscarded, holder, s.summary, nil)
+	s.Release(ReasonDiscarded)
+}
+
+// continueStoredSession follows the commit.
+func (s *relay) continueStoredSession() {
+	loop, h, holder := s.loop, s.holding, s.transit.peer
+	s.transit, h.adoptedAt = nil, loop.now
+	if leg := s.guest; leg != nil {
+		h.leg, leg.holding = leg, h
+		loop.addLeg(leg, &h.target, h.tenant)
+	}
+	loop.config.Attachments.removeStored(s, s.machine.CanReattach())
+	loop.transfers.ReportTransfer(TransferAdopted, holder, s.buildSummary(), nil)
+	s.ScheduleTimer(loop.now)
+	if s.guest != nil && s.guest.route.isDeleted() {
+		s.failAttempt(newVMGoneFailure(h.target.Name))
+	}
+}
+
+func (all *transfers) acceptForwardedPacket(key transfer.Key, data []byte) {
+	if h := all.holdings[key]; h != nil && h.leg != nil && all.loop.now-h.adoptedAt < maxForwardingDelay {
+		h.leg.acceptPacket(data)
+	}
+}
+
+// acceptPacket takes a guest's packet that a frozen session has kept.
+func (leg *guestLeg) acceptPacket(data []byte) {
+	var inner packet.Packet
+	if leg.conn != nil && packet.Parse(data, &inner) == nil && inner.TCP != nil && inner.Source == leg.guestAddress && getConnection(leg.connection.VM, &inner) == leg.connection {
+		leg.handleSegment(inner.Data)
+	}
+}
+
+func (all *transfers) acceptClientLoss(key transfer.Key, message *ovgatev1.TransferClientLoss) {
+	if h := all.holdings[key]; h != nil && h.session != nil && h.session.isOwned() && message.GetLoss() <= uint32(session.LossEnd) {
+		if s := h.session; s.machine.GetAttachCounter() == message.AttachCounter {
+			s.cancelTransfer()
+			s.machine.OnEarlierClientLoss(session.Loss(message.Loss), all.loop.now)
+		}
+	}
+}

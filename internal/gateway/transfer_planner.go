@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/util/wait"
+)
+
+const (
+	// capacityInterval separates the queries to the other gateways, whose answers count for capacityLifetime.
+	capacityInterval = 250 * time.Millisecond
+	capacityLifetime = time.Second
+	// maxPendingTransferCount bounds the transfers between their selection and their commit. Most of that time
+	// is a client's handshake with the successor, so slow handshakes slow the transfers down.
+	maxPendingTransferCount = 1024
+	// transferGracePeriod is the time after a new plan or a commit for which more transfers are expected.
+	transferGracePeriod = 3 * time.Second
+)
+
+// transferPlan says which sessions a gateway gives to others.
+type transferPlan struct {
+	// keptCount is the number of sessions that may stay.
+	keptCount int
+	// quotas is the number of further sessions for each successor. If it is nil, any gateway takes any number.
+	quotas map[model.IncarnationID]int
+	// selectsHost limits the plan to the sessions whose VM is on certain hosts, unless it is nil. It runs on the loops.
+	selectsHost func(name string) bool
+}
+
+// candidate is another gateway's last TransferCapacity.
+type candidate struct {
+	freeCount   int
+	silentHosts []string
+	reportedAt  time.Duration
+}
+
+// transferPlanner selects successors, without I/O. It is safe for concurrent use.
+type transferPlanner struct {
+	// changed tells runTransfers of a new plan or a new candidate.
+	changed wait.Signal
+
+	mutex sync.Mutex
+	// plans holds one for each reason. A session moves if any of them selects it.
+	plans      map[string]transferPlan
+	candidates map[model.IncarnationID]*candidate
+	// pendingCounts holds the uncommitted transfers to each successor, and pendingCount their sum.
+	pendingCounts map[model.IncarnationID]int
+	pendingCount  int
+	// leavingCount is the number of committed sessions that the gate still counts.
+	leavingCount           int
+	plannedAt, committedAt time.Duration
+	// lacksSuccessor is set if the last session that a plan has selected could go nowhere.
+	lacksSuccessor bool
+}
+
+func newTransferPlanner() *transferPlanner {
+	return &transferPlanner{
+		changed: wait.NewSignal(), plans: map[string]transferPlan{}, candidates: map[model.IncarnationID]*candidate{}, pendingCounts: map[model.IncarnationID]int{},
+	}
+}
+
+// setPlan replaces the plan for reason.
+func (planner *transferPlanner) setPlan(reason string, plan transferPlan, now time.Duration) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	plan.quotas = maps.Clone(plan.quotas)
+	planner.plans[reason], planner.plannedAt, planner.lacksSuccessor = plan, now, false
+	planner.changed.Notify()
+}
+
+// clearPlan lets the transfers that have begun finish.
+func (planner *transferPlanner) clearPlan(reason string) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	delete(planner.plans, reason)
+}
+
+func (planner *transferPlanner) hasPlan() bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return len(planner.plans) > 0
+}
+
+// isTransferring reports whether a session that has not moved yet may expect to.
+func (planner *transferPlanner) isTransferring(now time.Duration) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return len(planner.plans) > 0 && now-max(planner.plannedAt, planner.committedAt) < transferGracePeriod
+}
+
+func (planner *transferPlanner) mayRetire(now time.Duration) bool {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	return planner.committedAt == 0 || now-planner.committedAt >= retirementDelay
+}
+
+func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capacity *ovgatev1.TransferCapacity, now time.Duration) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	maps.DeleteFunc(planner.candidates, func(_ model.IncarnationID, known *candidate) bool { return now-known.reportedAt > capacityLifetime })
+	if planner.candidates[gateway] == nil {
+		planner.changed.Notify()
+	}
+	planner.candidates[gateway] = &candidate{int(capacity.GetFreeSessionCount()), slices.Sorted(slices.Values(capacity.GetSilentHosts())), now}
+}
+
+// selectSuccessor is a loop.SelectSuccessor for a gateway whose gate counts sessionCount.
+func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	if planner.pendingCount >= maxPendingTransferCount {
+		return 0, true
+	}
+	isLast = true
+	for _, plan := range planner.plans {
+		if sessionCount-planner.leavingCount-planner.pendingCount <= plan.keptCount {
+			continue
+		}
+		if plan.selectsHost != nil && !plan.selectsHost(host) {
+			isLast = false
+			continue
+		}
+		successor, hasAny := planner.drawCandidate(plan.quotas, host, now)
+		if planner.lacksSuccessor = successor == 0; successor != 0 {
+			planner.pendingCounts[successor]++
+			planner.pendingCount++
+			return successor, false
+		}
+		isLast = isLast && !hasAny
+	}
+	return 0, isLast
+}
+
+// drawCandidate weights the gateways that hear host by their free capacity. hasAny includes those that do not hear it.
+func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int, host string, now time.Duration) (drawn model.IncarnationID, hasAny bool) {
+	totalCount := 0
+	for gateway, known := range planner.candidates {
+		freeCount := known.freeCount
+		if quotas != nil {
+			freeCount = min(freeCount, quotas[gateway])
+		}
+		if freeCount -= planner.pendingCounts[gateway]; freeCount <= 0 || now-known.reportedAt > capacityLifetime {
+			continue
+		}
+		hasAny = true
+		if _, isSilent := slices.BinarySearch(known.silentHosts, host); !isSilent {
+			if totalCount += freeCount; rand.IntN(totalCount) < freeCount {
+				drawn = gateway
+			}
+		}
+	}
+	return drawn, hasAny
+}
+
+// finishTransfer follows each successor from selectSuccessor.
+func (planner *transferPlanner) finishTransfer(successor model.IncarnationID, isCommitted bool, now time.Duration) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	planner.pendingCount--
+	if planner.pendingCounts[successor]--; planner.pendingCounts[successor] == 0 {
+		delete(planner.pendingCounts, successor)
+	}
+	if !isCommitted {
+		return
+	}
+	planner.leavingCount++
+	planner.committedAt = now
+	if known := planner.candidates[successor]; known != nil {
+		known.freeCount--
+	}
+	for _, plan := range planner.plans {
+		if plan.quotas[successor] > 0 {
+			plan.quotas[successor]--
+		}
+	}
+}
+
+// releaseSession follows the gate's release of a committed session.
+func (planner *transferPlanner) releaseSession() {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	planner.leavingCount--
+}
+
+// getProgress returns the sum of the quotas, with the committed sessions that the gate still counts, and whether a successor is missing.
+func (planner *transferPlanner) getProgress(now time.Duration) (remainingQuota int, lacksSuccessor bool) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	for _, plan := range planner.plans {
+		for _, quota := range plan.quotas {
+			remainingQuota += quota
+		}
+	}
+	hasAnswers := now-planner.plannedAt > capacityInterval
+	return remainingQuota + planner.leavingCount, len(planner.plans) > 0 && planner.lacksSuccessor && hasAnswers
+}
