@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -17,7 +18,8 @@ const closeTimeout = 30 * time.Second
 
 // Info identifies a session.
 type Info struct {
-	SessionID       string
+	SessionID string
+	// Gateway, Incarnation and GatewayEndpoint change when the session is transferred.
 	Gateway         string
 	Incarnation     uint64
 	GatewayEndpoint string
@@ -34,21 +36,27 @@ type Info struct {
 // Conn is one session. It implements net.Conn, and all its methods are safe for concurrent use.
 //
 // The session outlives its connection to the gateway: after a reset of that connection, a new address
-// or a suspend, it continues on a new one. Buffers are held only while they contain data.
+// or a suspend, or a transfer to another gateway, it continues on a new one. Buffers are held only while they contain data.
 type Conn struct {
 	// Immutable once the session is open.
 	monitor         *monitor
 	client          *Client
-	info            Info
+	info            Info // without the gateway
 	id              uint64
 	admissionHint   string
-	holderName      string // in the gateway's certificate
 	brokerWitnesses unique.Handle[string]
 	done            chan struct{}
 	fallback        *heldFallback // may be nil
 	handshakeTime   time.Duration // of TCP and TLS
+	// clientAddress is Opened.ClientAddress, unless the session can reattach.
+	clientAddress string
 	// gatewayTimeoutMillis is Opened.ClientTimeoutMs.
 	gatewayTimeoutMillis uint32
+
+	// holder is never nil. It changes under the mutex.
+	holder atomic.Pointer[holder]
+	// subscription may be nil. The mutex of subscriptions guards it.
+	subscription *subscription
 
 	// writeMutex orders Write and CloseWrite. It precedes the locks of crypto/tls, which precede
 	// mutex: no method of a TLS connection may be called with mutex held.
@@ -94,6 +102,7 @@ type Conn struct {
 
 func newConn(socket net.Conn, tlsConfig *tls.Config, monitor *monitor, info Info) *Conn {
 	conn := &Conn{monitor: monitor, info: info, done: make(chan struct{})}
+	conn.holder.Store(&holder{name: info.Gateway, incarnation: info.Incarnation, endpoint: info.GatewayEndpoint})
 	conn.readable.L, conn.writable.L = &conn.mutex, &conn.mutex
 	conn.current = newConnection(conn, socket, tlsConfig, stateReady)
 	return conn
@@ -106,7 +115,13 @@ func (conn *Conn) getConnection() *connection {
 }
 
 // Info identifies the session.
-func (conn *Conn) Info() Info { return conn.info }
+func (conn *Conn) Info() Info {
+	info, holder := conn.info, conn.holder.Load()
+	info.Gateway, info.Incarnation, info.GatewayEndpoint = holder.name, holder.incarnation, holder.endpoint
+	return info
+}
+
+func (conn *Conn) getGatewayName() string { return conn.holder.Load().name }
 
 // LocalAddr returns the local address of the present connection to the gateway.
 func (conn *Conn) LocalAddr() net.Addr { return conn.getConnection().transport.LocalAddr() }
@@ -238,6 +253,7 @@ func (conn *Conn) endSession(failure *Error, mode endMode) {
 	if state.cancel != nil {
 		state.cancel()
 	}
+	conn.takePreparation().discard()
 	if state.previous != nil {
 		state.previous.transport.Close()
 	}
@@ -253,13 +269,14 @@ func (conn *Conn) publishResult(failure *Error) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	if failure != nil {
-		failure.SessionID, failure.Gateway, failure.Incarnation = conn.info.SessionID, conn.info.Gateway, conn.info.Incarnation
+		holder := conn.holder.Load()
+		failure.SessionID, failure.Gateway, failure.Incarnation = conn.info.SessionID, holder.name, holder.incarnation
 		failure.Step = StepGuest
 		if conn.isOpened {
 			failure.Step = StepSession
 		}
 		if conn.isOpened && failure.Code == CodeGatewayLost {
-			conn.fallback.storeTicket() // The process may exit as soon as it sees the failure.
+			conn.fallback.storeTicket(holder.incarnation) // The process may exit as soon as it sees the failure.
 		}
 	}
 	conn.hasEnded, conn.failure, conn.endedAt = true, failure, readClock()

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
@@ -55,6 +57,9 @@ type connection struct {
 	session   *Conn
 	transport transport
 	tls       *tls.Conn
+	// peer is nil for a session's first connection. attach is set before the receiving goroutine starts, until the answer.
+	peer   *holder
+	attach *ovgatev1.Attach
 	// sizer belongs to the flusher.
 	sizer recordSizer
 
@@ -70,6 +75,8 @@ type connection struct {
 	// isSilent is set while the monitor watches the connection. Input does not clear it before distrustedUntil.
 	isSilent, hasReceiverEnded bool
 	distrustedUntil            time.Duration
+	// isRedirected is set once the gateway has named its successor, so its close confirms nothing.
+	isRedirected bool
 	// ackedOffset is the offset in the last Ack frame, and statedLimit the credit limit in the Attach frame.
 	ackedOffset, statedLimit frame.Offset
 	unsent                   *[]byte // TLS records; nil when there are none
@@ -111,6 +118,11 @@ func (c *connection) runHandshake(ctx context.Context) (err error) {
 		c.transport.Close()
 	}
 	return err
+}
+
+// getPeerName returns the node name in the gateway's certificate.
+func (c *connection) getPeerName() string {
+	return pki.GetIdentity(c.tls.ConnectionState().PeerCertificates[0]).Name
 }
 
 // sendFirstFrame sends the Open or Attach frame with the end of the handshake. Later records are queued.

@@ -67,6 +67,7 @@ func listenLoopback(t testing.TB) net.Listener {
 type fakeCluster struct {
 	t                testing.TB
 	control, gateway *pki.Credentials
+	issue            func(role ovgatev1.Role, name string) *pki.Credentials
 	broker           *fakeBroker
 	offer            *ovgatev1.Offer
 	legs             chan *gatewayLeg
@@ -75,14 +76,14 @@ type fakeCluster struct {
 func newFakeCluster(t testing.TB) *fakeCluster {
 	authority, err := pki.NewAuthority()
 	check(t, err)
-	issue := func(role ovgatev1.Role) *pki.Credentials {
-		files, err := authority.Issue(role, role.String())
+	issue := func(role ovgatev1.Role, name string) *pki.Credentials {
+		files, err := authority.Issue(role, name)
 		check(t, err)
 		credentials, err := pki.NewCredentials(files)
 		check(t, err)
 		return credentials
 	}
-	cluster := &fakeCluster{t: t, control: issue(ovgatev1.Role_ROLE_CONTROL), gateway: issue(ovgatev1.Role_ROLE_GATEWAY), legs: make(chan *gatewayLeg, 16)}
+	cluster := &fakeCluster{t: t, issue: issue, control: issue(ovgatev1.Role_ROLE_CONTROL, "control-0"), gateway: issue(ovgatev1.Role_ROLE_GATEWAY, "gateway-0"), legs: make(chan *gatewayLeg, 16)}
 	cluster.offer = cluster.startGateway(admission.Config{})
 	cluster.broker = cluster.startBroker(nil)
 	return cluster

@@ -48,6 +48,11 @@ func (slot *sessionSlot) Get(string) (*tls.ClientSessionState, bool) {
 
 func (slot *sessionSlot) Put(_ string, state *tls.ClientSessionState) { slot.state.Store(state) }
 
+// sessionSink fills a sessionSlot, and resumes nothing.
+type sessionSink struct{ *sessionSlot }
+
+func (sessionSink) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
+
 // newGatewayTLS returns the configuration of one connection to incarnation. fallback, which may be nil,
 // receives the gateway's TLS session ticket.
 func (client *Client) newGatewayTLS(plan gatewayPlan, incarnation uint64, fallback *heldFallback) *tls.Config {
@@ -71,7 +76,7 @@ func (client *Client) newGatewayTLS(plan gatewayPlan, incarnation uint64, fallba
 		}
 	case fallback != nil:
 		config.ClientSessionCache = &fallback.session
-		config.ServerName = frame.FormatFallbackName(fallback.tickets.Offers[0].Incarnation, config.ServerName)
+		config.ServerName = frame.FormatFallbackName(fallback.getIncarnation(), config.ServerName)
 	}
 	config.ServerName = admission.FormatServerName(plan.tickets.GetAdmissionHint(), config.ServerName)
 	return config
@@ -113,9 +118,19 @@ func (fallback *heldFallback) recordRevocation(latestUnix int64) {
 	}
 }
 
-// storeTicket makes the ticket available to the next attempt.
-func (fallback *heldFallback) storeTicket() {
-	if fallback == nil || fallback.isOutdated.Load() {
+// renewSession asks a session's successor for a TLS session ticket, since the fallback gateway forgets the key of a previous holder.
+func (fallback *heldFallback) renewSession(config *tls.Config, successor uint64) {
+	if fallback != nil && fallback.getIncarnation() != successor {
+		config.ClientSessionCache = sessionSink{&fallback.session}
+		config.ServerName = frame.FormatFallbackName(fallback.getIncarnation(), config.ServerName)
+	}
+}
+
+func (fallback *heldFallback) getIncarnation() uint64 { return fallback.tickets.Offers[0].Incarnation }
+
+// storeTicket makes the ticket available to the next attempt, unless a transfer has made its gateway the lost one.
+func (fallback *heldFallback) storeTicket(lostIncarnation uint64) {
+	if fallback == nil || fallback.isOutdated.Load() || fallback.getIncarnation() == lostIncarnation {
 		return
 	}
 	client := fallback.client

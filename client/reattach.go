@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -24,14 +27,17 @@ import (
 //  4. The gateway answers with its own. The session closes the previous connection, and sends what the gateway lacks.
 //
 // A new connection that ends or stays silent returns to step 1, so no step has a retry limit.
+// A Redirect frame (redirect.go) or the result of a search (search.go) starts at step 2, with another gateway.
 const (
 	// maxReattachBackoff limits the handshakes with a gateway that answers queries, but fails or refuses them.
 	maxReattachBackoff = 4 * time.Second
-	// maxAbortBackoff separates the attempts to tell an unreachable gateway of an abort.
-	maxAbortBackoff = 30 * time.Second
 )
 
-var errRecovered = errors.New("the previous connection has recovered")
+var (
+	errRecovered = errors.New("the previous connection has recovered")
+	errUnproven  = errors.New("the gateway did not prove that it holds the session")
+	errDeferred  = errors.New("the gateway waits for the end of the session's transfer")
+)
 
 // reattachment is guarded by the session's mutex.
 type reattachment struct {
@@ -41,6 +47,10 @@ type reattachment struct {
 	cancel           context.CancelFunc
 	counter          uint64
 	retryAt, backoff time.Duration
+	// startedAt is 0, or the time of the last input before the session gave up its last attached connection.
+	startedAt time.Duration
+	// preparation may be nil.
+	preparation *preparation
 }
 
 // needsReplacement requires the mutex.
@@ -48,8 +58,8 @@ func (c *connection) needsReplacement() bool {
 	return c.isSilent && c.session.current == c && !c.session.isEnding
 }
 
-// startReattachment starts an attempt to replace c, unless one runs or is not due.
-func (c *connection) startReattachment() {
+// startReattachment starts an attempt to replace c with a connection to gateway, unless one runs or is not due.
+func (c *connection) startReattachment(gateway *holder) {
 	conn := c.session
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
@@ -59,9 +69,14 @@ func (c *connection) startReattachment() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	state.cancel = cancel
+	origin := conn.holder.Load()
 	go func() {
 		defer cancel()
-		conn.finishAttempt(c.replaceConnection(ctx))
+		conn.finishAttempt(c.replaceConnection(ctx, gateway))
+		// A Redirect frame cannot start an attempt while this one runs.
+		if successor := conn.holder.Load(); successor != origin && successor.isUnconfirmed {
+			conn.getConnection().startReattachment(successor)
+		}
 	}()
 }
 
@@ -76,19 +91,26 @@ func (conn *Conn) finishAttempt(err error) {
 	retryAfter, _ := admission.ParseRefusal(err)
 	state.backoff = min(max(2*state.backoff, minBackoff), maxReattachBackoff)
 	state.retryAt = now + max(retryAfter, rand.N(state.backoff))
-	isOverdue := now-conn.heardAt >= warningDelay
+	conn.mutex.Unlock()
+	conn.warnIfOverdue(err)
+}
+
+// warnIfOverdue logs why the session has no connection, as a warning after warningDelay.
+func (conn *Conn) warnIfOverdue(err error) {
+	conn.mutex.Lock()
+	isOverdue := readClock()-cmp.Or(conn.reattachment.startedAt, conn.heardAt) >= warningDelay
 	conn.mutex.Unlock()
 	log := conn.monitor.options.Logger.Debug
-	if isOverdue && conn.monitor.takeReattachWarning(conn.info.Incarnation) {
+	if isOverdue && conn.monitor.takeReattachWarning() {
 		log = conn.monitor.options.Logger.Warn
 	}
-	log("cannot reconnect to the gateway; retrying", "session", conn.info.SessionID, "gateway", conn.info.Gateway, "error", err)
+	log("cannot reconnect to the gateway; retrying", "session", conn.info.SessionID, "gateway", conn.getGatewayName(), "error", err)
 }
 
 // replaceConnection runs steps 2 and 3.
-func (c *connection) replaceConnection(ctx context.Context) error {
+func (c *connection) replaceConnection(ctx context.Context, gateway *holder) error {
 	conn := c.session
-	next, err := conn.connectHolder(ctx, func(context.Context) error {
+	next, err := conn.takeConnection(ctx, gateway, func(context.Context) error {
 		conn.mutex.Lock()
 		defer conn.mutex.Unlock()
 		if !c.needsReplacement() {
@@ -106,6 +128,7 @@ func (c *connection) replaceConnection(ctx context.Context) error {
 		return errRecovered
 	}
 	c.markLost()
+	conn.reattachment.startedAt = cmp.Or(conn.reattachment.startedAt, conn.heardAt)
 	conn.mutex.Unlock()
 	conn.monitor.leaveSubscription(conn)
 	if err = next.sendAttach(); err != nil {
@@ -132,25 +155,30 @@ func (c *connection) replaceConnection(ctx context.Context) error {
 	return nil
 }
 
-// connectHolder returns a connection to the session's gateway that has completed its TLS handshake.
-func (conn *Conn) connectHolder(ctx context.Context, waitForHandshakeTurn turnFunction) (*connection, error) {
+// connectHolder returns a connection to gateway that has completed its TLS handshake.
+func (conn *Conn) connectHolder(ctx context.Context, gateway *holder, waitForHandshakeTurn turnFunction) (*connection, error) {
 	client := conn.client
 	client.dials.attemptCount.Add(1)
 	defer client.dials.attemptCount.Add(-1)
 	client.dials.waitForTurn(ctx, &dialState{})
-	socket, err := client.options.dialServer(ctx, conn.info.GatewayEndpoint, waitForHandshakeTurn)
+	socket, err := client.options.dialServer(ctx, gateway.endpoint, waitForHandshakeTurn)
 	if err != nil {
 		return nil, err
 	}
-	config := client.newGatewayTLS(gatewayPlan{}, conn.info.Incarnation, nil)
+	config := client.newGatewayTLS(gatewayPlan{}, gateway.incarnation, nil)
+	conn.fallback.renewSession(config, gateway.incarnation)
 	config.ServerName = admission.FormatServerName(conn.admissionHint, frame.FormatAttachName(config.ServerName))
-	config.VerifyConnection = func(state tls.ConnectionState) error { return conn.verifyHolder(ctx, state) }
+	config.VerifyConnection = func(state tls.ConnectionState) error { return conn.verifyHolder(ctx, gateway, state) }
 	c := newConnection(conn, socket, config, stateAttaching)
-	return c, c.runHandshake(ctx)
+	if err = c.runHandshake(ctx); err != nil {
+		return nil, err
+	}
+	c.peer = &holder{name: c.getPeerName(), incarnation: gateway.incarnation, endpoint: gateway.endpoint, term: gateway.term}
+	return c, nil
 }
 
-// verifyHolder accepts only the session's gateway. Its certificate may be from a CA that is newer than the session.
-func (conn *Conn) verifyHolder(ctx context.Context, state tls.ConnectionState) error {
+// verifyHolder accepts only a gateway with the expected name, if that is known. Its certificate may be from a CA that is newer than the session.
+func (conn *Conn) verifyHolder(ctx context.Context, expected *holder, state tls.ConnectionState) error {
 	verify := func(verifier *pki.Verifier) error {
 		return verifier.NewClientTLS(ovgatev1.Role_ROLE_GATEWAY).VerifyConnection(state)
 	}
@@ -166,8 +194,8 @@ func (conn *Conn) verifyHolder(ctx context.Context, state tls.ConnectionState) e
 	if err != nil {
 		return err
 	}
-	if name := pki.GetIdentity(state.PeerCertificates[0]).Name; name != conn.holderName {
-		return fmt.Errorf("the certificate names gateway %q, expected %q", name, conn.holderName)
+	if name := pki.GetIdentity(state.PeerCertificates[0]).Name; expected.name != "" && name != expected.name {
+		return fmt.Errorf("the certificate names gateway %q, expected %q", name, expected.name)
 	}
 	return nil
 }
@@ -178,7 +206,7 @@ func (c *connection) sendAttach() error {
 	conn.mutex.Lock()
 	conn.reattachment.counter++
 	attach := &ovgatev1.Attach{SessionId: conn.id, Counter: conn.reattachment.counter, Download: conn.download.State()}
-	c.statedLimit = conn.download.CreditLimit()
+	c.attach, c.statedLimit = attach, conn.download.CreditLimit()
 	conn.mutex.Unlock()
 	if err := frame.SignAttach(attach, c.tls.ConnectionState(), conn.client.getAttachKey()); err != nil {
 		return err
@@ -197,6 +225,10 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	if err := proto.Unmarshal(payload, &attached); err != nil {
 		return nil, err
 	}
+	publicKey := (*[ed25519.PublicKeySize]byte)(conn.client.getAttachKey().Public().(ed25519.PublicKey))
+	if !hmac.Equal(attached.Proof, frame.ComputeAttachedProof(c.attach, publicKey)) {
+		return nil, errUnproven
+	}
 	if err := conn.upload.Rewind(attached.Upload); err != nil {
 		return nil, err
 	}
@@ -205,8 +237,12 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	}
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
-	c.state = stateReplaying
-	state.previous, state.backoff = nil, 0
+	c.state, c.attach = stateReplaying, nil
+	state.previous, state.backoff, state.startedAt = nil, 0, 0
+	conn.holder.Store(&holder{name: c.peer.name, incarnation: attached.Incarnation, endpoint: c.peer.endpoint, term: max(c.peer.term, conn.holder.Load().term)})
+	if onReattach := conn.monitor.options.OnReattach; onReattach != nil {
+		go onReattach(conn)
+	}
 	// This Ack also tells the gateway that the client has adopted the connection.
 	c.ackedOffset = conn.download.Offset()
 	reply := frame.AppendOffset(nil, frame.TypeAck, c.ackedOffset)
@@ -220,7 +256,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 func (c *connection) replayStream(previous *connection) {
 	conn := c.session
 	previous.transport.Close()
-	conn.monitor.options.Logger.Debug("session reattached", "session", conn.info.SessionID, "gateway", conn.info.Gateway)
+	conn.monitor.options.Logger.Debug("session reattached", "session", conn.info.SessionID, "gateway", conn.getGatewayName())
 	buffer := copyPool.Get().(*[2 * maxBatchSize]byte)
 	defer copyPool.Put(buffer)
 	conn.mutex.Lock()
@@ -251,52 +287,4 @@ func (c *connection) replayStream(previous *connection) {
 		c.flushRecords()
 		conn.mutex.Lock()
 	}
-}
-
-// confirmAbort follows the End frame of an aborted session. A gateway that has not closed the connection after
-// silenceThreshold has probably missed that frame, and would hold the guest's connection until its client timeout.
-func (c *connection) confirmAbort(isSent bool) {
-	conn := c.session
-	delay := silenceThreshold
-	if !isSent {
-		delay = 0
-	}
-	time.AfterFunc(delay, func() {
-		conn.mutex.Lock()
-		isConfirmed := isSent && c.hasReceiverEnded
-		conn.mutex.Unlock()
-		if c.transport.Close(); !isConfirmed {
-			conn.deliverAbort()
-		}
-	})
-}
-
-// deliverAbort attaches a connection only to send End. It gives up at the client timeout, or when the Client is closed.
-func (conn *Conn) deliverAbort() {
-	ctx, cancel := context.WithTimeout(conn.client.lifetime, conn.monitor.options.ClientTimeout)
-	defer cancel()
-	for backoff := time.Second; ctx.Err() == nil; backoff = min(2*backoff, maxAbortBackoff) {
-		c, err := conn.connectHolder(ctx, nil)
-		if err == nil {
-			err = c.exchangeAbort()
-		}
-		if err == nil || isRefused(err) {
-			return
-		}
-		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (c *connection) exchangeAbort() error {
-	defer c.transport.Close()
-	if err := c.sendAttach(); err != nil {
-		return err
-	}
-	c.sendEnd()
-	c.setReadDeadline(readClock() + attemptTimeout)
-	_, err := frame.ReadControl(c.tls, frame.TypeAttached, frame.TypeReset, frame.TypeSuspected)
-	return err
 }

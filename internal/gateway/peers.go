@@ -78,7 +78,8 @@ func (inc *incarnation) newMeshCallbacks() mesh.Callbacks {
 				inc.handlePeerMessage(sender, message)
 			}
 		},
-		Dropped: inc.metrics.relay.CountDrop,
+		TraceSessions: inc.traceSessions,
+		Dropped:       inc.metrics.relay.CountDrop,
 	}
 }
 

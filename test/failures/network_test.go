@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/duplex"
+	"github.com/ovgate/ovgate/test/harness"
 )
 
 const (
@@ -239,18 +241,55 @@ func TestRefusalsAfterAnOutageEndNoSession(t *testing.T) {
 	duplex.RequireClose(t, sessions...)
 }
 
-// A firewall that rejects every packet of a working connection looks like the machine of a killed gateway.
-// If this test fails because the session continues, update the known issues.
-func TestKnownBugRejectingFirewallEndsAnActiveSession(t *testing.T) {
+// The kernel of a killed gateway also resets a working connection and refuses the next.
+func TestRejectingFirewallEndsNoActiveSession(t *testing.T) {
 	t.Parallel()
-	bed := startTestbed(t)
-	session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
-	bed.applyRules("client", "table ip test { chain output { type filter hook output priority 0; oifname eth0 meta l4proto tcp reject with tcp reset; oifname eth0 reject; }; }")
-	start := time.Now()
-	if _, err := session.Client.Write([]byte{1}); err != nil {
-		t.Fatal(err)
+	for name, test := range map[string]struct {
+		match    string
+		duration time.Duration
+	}{"every_node": {"oifname eth0", time.Second}, "only_the_gateway": {"ip daddr " + machineAddresses[victim], 6 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := startTestbed(t)
+			session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
+			bed.applyRules("client", "table ip test { chain output { type filter hook output priority 0; "+
+				test.match+" meta l4proto tcp reject with tcp reset; "+test.match+" reject; }; }")
+			session.State = duplex.Active
+			session.SendIfActive()
+			time.Sleep(test.duration)
+			bed.run("client", "nft delete table ip test")
+			duplex.RequireExchange(t, session)
+			duplex.RequireClose(t, session)
+		})
 	}
-	duplex.RequireClientResets(t, []*duplex.Session{session}, client.CodeGatewayLost, start, resetLimit)
+}
+
+func TestChangedAddressResetsASessionOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	// The session's silence, the wait for its recovery, and a slack for the queries.
+	const limit = 2500*time.Millisecond + 5*time.Second + 4*time.Second
+	for name, change := range map[string]func(*testbed){
+		"local": func(bed *testbed) {
+			bed.run("client", "ip address flush dev eth0", "ip address add 192.0.2.101/24 dev eth0")
+		},
+		"nat": func(bed *testbed) {
+			bed.run("client", "ip address add 192.0.2.101/24 dev eth0")
+			bed.applyRules("client", "add rule ip nat source snat to 192.0.2.101")
+			bed.dropPackets(victim, "ip saddr 192.0.2.100")
+			bed.dropPackets(victim, "ip daddr 192.0.2.100")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bed := newTestbed(t)
+			bed.gatewayProgram = filepath.Join(harness.BuildRelease(t), "ovgated")
+			bed.startNodes(func(string) []string { return nil })
+			bed.applyRules("client", "table ip nat { chain source { type nat hook postrouting priority 100; meta mark 1 snat to 192.0.2.101; }; }")
+			session := bed.guest.OpenThrough(bed.newClient(client.Options{}), victim)
+			change(bed)
+			duplex.RequireClientResets(t, []*duplex.Session{session}, client.CodeConnectionReset, time.Now(), limit)
+		})
+	}
 }
 
 func TestGatewayLossDuringClientOutage(t *testing.T) {

@@ -51,6 +51,8 @@ type testbed struct {
 	guest             *duplex.Guest
 	// resolverFile, if set, replaces /etc/resolv.conf for later commands.
 	resolverFile string
+	// gatewayProgram, if set, replaces ovgated for the gateways.
+	gatewayProgram string
 }
 
 func startTestbed(t *testing.T, gatewayFlags ...string) *testbed {
@@ -165,7 +167,11 @@ func (bed *testbed) run(machine string, commandLines ...string) {
 }
 
 func (bed *testbed) startDaemon(name, role string, flags ...string) {
-	command := bed.newCommand(name, append([]string{harness.GetBinary(bed.t, "ovgated"), role, "--credentials", bed.getPath("cluster/nodes/" + name)}, flags...)...)
+	program := harness.GetBinary(bed.t, "ovgated")
+	if role == "gateway" && bed.gatewayProgram != "" {
+		program = bed.gatewayProgram
+	}
+	command := bed.newCommand(name, append([]string{program, role, "--credentials", bed.getPath("cluster/nodes/" + name)}, flags...)...)
 	var log bytes.Buffer
 	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started, exited := make(chan error), make(chan struct{})

@@ -31,7 +31,8 @@ const (
 
 // network relays a client's TCP connections to its gateway, and breaks them. It is safe for concurrent use.
 type network struct {
-	t               *testing.T
+	t *testing.T
+	// gatewayEndpoint is empty to relay the connections to every node.
 	gatewayEndpoint string
 	// planFault, if set, returns the fault of a new connection and the number of bytes in either direction that precede it.
 	planFault  func() (fault, int64)
@@ -65,7 +66,7 @@ func (n *network) dialSocket(ctx context.Context, protocol, address string) (net
 	}
 	var dialer net.Dialer
 	gateway, err := dialer.DialContext(ctx, protocol, address)
-	if err != nil || protocol != "tcp" || address != n.gatewayEndpoint {
+	if err != nil || protocol != "tcp" || (n.gatewayEndpoint != "" && address != n.gatewayEndpoint) {
 		return gateway, err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -17,9 +17,18 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// Each case starts the end of a session while the client is offline and its VM migrates, and completes it afterwards.
 func TestStreamsEndDuringAnOutage(t *testing.T) {
 	t.Parallel()
+	testStreamEnds(t, 1, func(*duplex.Fleet) {})
+}
+
+func TestStreamsEndDuringAnOutageWithATransfer(t *testing.T) {
+	t.Parallel()
+	testStreamEnds(t, 2, func(fleet *duplex.Fleet) { retireGateway(t, fleet.Cluster, "gateway-0") })
+}
+
+// Each case starts the end of a session while the client is offline, and completes it after duringOutage and a migration.
+func testStreamEnds(t *testing.T, gatewayCount int, duringOutage func(*duplex.Fleet)) {
 	payload := bytes.Repeat([]byte("0123456789"), 1000)
 	send := func(conn interface {
 		io.Writer
@@ -97,12 +106,11 @@ func TestStreamsEndDuringAnOutage(t *testing.T) {
 		},
 	}
 
-	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1", "--hosts", "2")
-	fleet.RunSim("vm", "create", "echo")
-	network := newNetwork(t, fleet.Cluster, "echo")
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", fmt.Sprint(gatewayCount), "--hosts", "2")
+	network := &network{t: t}
 	dialer, sessions := network.newClient(fleet.Cluster), map[string]*duplex.Session{}
 	for name := range cases {
-		sessions[name] = fleet.Guest.Open(dialer)
+		sessions[name] = fleet.Guest.OpenThrough(dialer, "gateway-0")
 	}
 	network.isDown.Store(true)
 	network.breakConnections(resetClientOnly)
@@ -111,6 +119,7 @@ func TestStreamsEndDuringAnOutage(t *testing.T) {
 		requireSuccess(t, errors.Join(sessions[name].Client.SetDeadline(deadline), sessions[name].Guest.SetDeadline(deadline)))
 		test.offline(t, sessions[name])
 	}
+	duringOutage(fleet)
 	fleet.RequireMigration(fleet.Guest.Name, 200*time.Millisecond)
 	network.isDown.Store(false)
 	for name, test := range cases {

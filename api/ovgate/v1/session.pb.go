@@ -928,6 +928,150 @@ func (x *VerdictAnswer) GetHeartbeatCookie() []byte {
 	return nil
 }
 
+// SessionAnswer is the payload of the reply to a session query. Its gateways are the live incarnations that
+// adopt sessions, except the query's holder, in ascending order.
+type SessionAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answering node's incarnation.
+	Witness uint64 `protobuf:"fixed64,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Equal in two answers if their gateways are.
+	GatewayDigest uint64 `protobuf:"fixed64,2,opt,name=gateway_digest,json=gatewayDigest,proto3" json:"gateway_digest,omitempty"`
+	GatewayCount  uint32 `protobuf:"varint,3,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	// If the query has no session, as many gateways as fit, from its index on.
+	Gateways []*GatewayAddress `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// One frame.Trace for each session of the query.
+	Traces []uint32 `protobuf:"varint,5,rep,packed,name=traces,proto3" json:"traces,omitempty"`
+	// The node has the holder's registration or verdict, so it has not just started with an empty table.
+	KnowsHolder   bool `protobuf:"varint,6,opt,name=knows_holder,json=knowsHolder,proto3" json:"knows_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionAnswer) Reset() {
+	*x = SessionAnswer{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionAnswer) ProtoMessage() {}
+
+func (x *SessionAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionAnswer.ProtoReflect.Descriptor instead.
+func (*SessionAnswer) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SessionAnswer) GetWitness() uint64 {
+	if x != nil {
+		return x.Witness
+	}
+	return 0
+}
+
+func (x *SessionAnswer) GetGatewayDigest() uint64 {
+	if x != nil {
+		return x.GatewayDigest
+	}
+	return 0
+}
+
+func (x *SessionAnswer) GetGatewayCount() uint32 {
+	if x != nil {
+		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *SessionAnswer) GetGateways() []*GatewayAddress {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *SessionAnswer) GetTraces() []uint32 {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+func (x *SessionAnswer) GetKnowsHolder() bool {
+	if x != nil {
+		return x.KnowsHolder
+	}
+	return false
+}
+
+type GatewayAddress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// HOST:PORT of the client listener.
+	Endpoint      string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayAddress) Reset() {
+	*x = GatewayAddress{}
+	mi := &file_ovgate_v1_session_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayAddress) ProtoMessage() {}
+
+func (x *GatewayAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_session_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayAddress.ProtoReflect.Descriptor instead.
+func (*GatewayAddress) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_session_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GatewayAddress) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GatewayAddress) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
 var File_ovgate_v1_session_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_session_proto_rawDesc = "" +
@@ -1004,7 +1148,17 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"\awitness\x18\x04 \x01(\x06R\awitness\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x05 \x01(\rR\tsilenceMs\x12)\n" +
-	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookieB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x10heartbeat_cookie\x18\x06 \x01(\fR\x0fheartbeatCookie\"\xe7\x01\n" +
+	"\rSessionAnswer\x12\x18\n" +
+	"\awitness\x18\x01 \x01(\x06R\awitness\x12%\n" +
+	"\x0egateway_digest\x18\x02 \x01(\x06R\rgatewayDigest\x12#\n" +
+	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\x125\n" +
+	"\bgateways\x18\x04 \x03(\v2\x19.ovgate.v1.GatewayAddressR\bgateways\x12\x16\n" +
+	"\x06traces\x18\x05 \x03(\rR\x06traces\x12!\n" +
+	"\fknows_holder\x18\x06 \x01(\bR\vknowsHolder\"N\n" +
+	"\x0eGatewayAddress\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpointB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_session_proto_rawDescOnce sync.Once
@@ -1018,7 +1172,7 @@ func file_ovgate_v1_session_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_session_proto_rawDescData
 }
 
-var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ovgate_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Ticket)(nil),           // 0: ovgate.v1.Ticket
 	(*TicketConditions)(nil), // 1: ovgate.v1.TicketConditions
@@ -1032,22 +1186,25 @@ var file_ovgate_v1_session_proto_goTypes = []any{
 	(*Opened)(nil),           // 9: ovgate.v1.Opened
 	(*Witnesses)(nil),        // 10: ovgate.v1.Witnesses
 	(*VerdictAnswer)(nil),    // 11: ovgate.v1.VerdictAnswer
-	(*Location)(nil),         // 12: ovgate.v1.Location
-	(*Signed)(nil),           // 13: ovgate.v1.Signed
+	(*SessionAnswer)(nil),    // 12: ovgate.v1.SessionAnswer
+	(*GatewayAddress)(nil),   // 13: ovgate.v1.GatewayAddress
+	(*Location)(nil),         // 14: ovgate.v1.Location
+	(*Signed)(nil),           // 15: ovgate.v1.Signed
 }
 var file_ovgate_v1_session_proto_depIdxs = []int32{
 	2,  // 0: ovgate.v1.Ticket.targets:type_name -> ovgate.v1.Target
 	1,  // 1: ovgate.v1.Ticket.conditions:type_name -> ovgate.v1.TicketConditions
-	12, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
-	13, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
+	14, // 2: ovgate.v1.Target.location:type_name -> ovgate.v1.Location
+	15, // 3: ovgate.v1.Open.ticket:type_name -> ovgate.v1.Signed
 	8,  // 4: ovgate.v1.Attach.download:type_name -> ovgate.v1.ReceiverState
 	8,  // 5: ovgate.v1.Attached.upload:type_name -> ovgate.v1.ReceiverState
-	13, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 6: ovgate.v1.VerdictAnswer.verdict:type_name -> ovgate.v1.Signed
+	13, // 7: ovgate.v1.SessionAnswer.gateways:type_name -> ovgate.v1.GatewayAddress
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_session_proto_init() }
@@ -1062,7 +1219,7 @@ func file_ovgate_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_session_proto_rawDesc), len(file_ovgate_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,8 @@ type Callbacks struct {
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
 	// AddressConflict is called when witness hears another gateway with the local ingress address.
 	AddressConflict func(witness *Peer)
+	// TraceSessions answers a client's session query. It reports false while the node's list of gateways may be incomplete.
+	TraceSessions func(ids []uint64) (traces []uint32, ok bool)
 	// Dropped names the reason for which a datagram was dropped.
 	Dropped func(reason string)
 }
@@ -73,7 +75,9 @@ type Mesh struct {
 	// storedAddresses is a model.AddressFilter.
 	storedAddresses atomic.Uint64
 
-	identity     *Identity
+	identity *Identity
+	// self is the first registration. A renewal changes only its certificate.
+	self         *ovgatev1.Registration
 	credentials  *pki.Credentials
 	socket       *tunnel.Socket
 	dataSockets  []*tunnel.Socket
@@ -102,6 +106,7 @@ func New(config Config) (*Mesh, error) {
 	}
 	mesh := &Mesh{
 		identity:    config.Identity,
+		self:        self,
 		credentials: config.Credentials,
 		socket:      config.Socket,
 		dataSockets: config.DataSockets,

@@ -11,10 +11,17 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
-// ServeVerdictQueries answers clients' verdict queries on socket, until it is closed. cookieKey is
+// ServeVerdictQueries answers clients' verdict and session queries on socket, until it is closed. cookieKey is
 // nil unless the node is a gateway.
 func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.CookieKey) {
 	socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
+		// Only a padded query may draw a datagram.
+		if query, ok := frame.ParseSessionQuery(datagram); ok && len(datagram) == frame.QuerySize {
+			if encoded := mesh.answerSessionQuery(query); encoded != nil {
+				socket.Send(source, encoded)
+			}
+			return
+		}
 		subject, ok := frame.ParseVerdictQuery(datagram)
 		if !ok {
 			return
@@ -32,8 +39,11 @@ func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.Co
 	}, nil)
 }
 
-// AnswerStreamQuery returns the answer to the first bytes of a TCP connection, or nil if they are not a verdict query.
+// AnswerStreamQuery returns the answer to the first bytes of a TCP connection, or nil if they are not a query.
 func (mesh *Mesh) AnswerStreamQuery(input []byte, source net.Addr) []byte {
+	if query, ok := frame.ParseSessionQuery(input); ok {
+		return frame.EncodeStreamAnswer(mesh.answerSessionQuery(query))
+	}
 	subject, ok := frame.ParseStreamQuery(input)
 	if !ok {
 		return nil

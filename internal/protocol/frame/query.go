@@ -26,8 +26,13 @@ const (
 
 // EncodeVerdictQuery returns the datagram that asks for the verdict on incarnation.
 func EncodeVerdictQuery(incarnation model.IncarnationID) []byte {
+	return PadQuery(EncodeStreamQuery(incarnation))
+}
+
+// PadQuery returns the datagram for a query in its form for TCP.
+func PadQuery(query []byte) []byte {
 	datagram := make([]byte, QuerySize)
-	copy(datagram, EncodeStreamQuery(incarnation))
+	copy(datagram, query)
 	return datagram
 }
 
@@ -52,13 +57,21 @@ func ParseStreamQuery(input []byte) (model.IncarnationID, bool) {
 	return model.IncarnationID(binary.BigEndian.Uint64(input[len(queryPrefix):])), true
 }
 
-// EncodeStreamAnswer frames the result of EncodeVerdictAnswer for a TCP connection.
+// EncodeStreamAnswer frames the result of EncodeVerdictAnswer or EncodeSessionAnswer for a TCP connection.
 func EncodeStreamAnswer(datagram []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(nil, uint16(len(datagram))), datagram...)
 }
 
 // ReadStreamAnswer is ParseVerdictAnswer for a TCP connection.
 func ReadStreamAnswer(reader io.Reader) (*ovgatev1.VerdictAnswer, error) {
+	datagram, err := readStreamDatagram(reader)
+	if err != nil {
+		return nil, err
+	}
+	return ParseVerdictAnswer(datagram)
+}
+
+func readStreamDatagram(reader io.Reader) ([]byte, error) {
 	var size uint16
 	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
 		return nil, err
@@ -67,19 +80,21 @@ func ReadStreamAnswer(reader io.Reader) (*ovgatev1.VerdictAnswer, error) {
 		return nil, newAnswerSizeError(int(size))
 	}
 	datagram := make([]byte, size)
-	if _, err := io.ReadFull(reader, datagram); err != nil {
-		return nil, err
-	}
-	return ParseVerdictAnswer(datagram)
+	_, err := io.ReadFull(reader, datagram)
+	return datagram, err
 }
 
 func newAnswerSizeError(size int) error {
-	return fmt.Errorf("verdict answer has %d bytes, the limit is %d", size, QuerySize)
+	return fmt.Errorf("answer has %d bytes, the limit is %d", size, QuerySize)
 }
 
 // EncodeVerdictAnswer returns the datagram for answer.
 func EncodeVerdictAnswer(answer *ovgatev1.VerdictAnswer) ([]byte, error) {
-	datagram, err := proto.MarshalOptions{}.MarshalAppend([]byte(answerPrefix), answer)
+	return encodeAnswer(answerPrefix, answer)
+}
+
+func encodeAnswer(prefix string, answer proto.Message) ([]byte, error) {
+	datagram, err := proto.MarshalOptions{}.MarshalAppend([]byte(prefix), answer)
 	if err == nil && len(datagram) > QuerySize {
 		err = newAnswerSizeError(len(datagram))
 	}

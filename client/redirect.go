@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+// preparationLifetime ends before the successor's timeout for a connection without a session.
+const preparationLifetime = 4 * time.Second
+
+// holder is a gateway that has a session, or may have it. It is immutable.
+type holder struct {
+	// name is that of the certificate. It is empty for a gateway that only a search has named.
+	name        string
+	incarnation uint64
+	endpoint    string
+	// term is 0, or the highest that a Redirect frame has stated.
+	term uint32
+	// isUnconfirmed is set for a successor that has not attached the session.
+	isUnconfirmed bool
+}
+
+func decodeRedirect(payload []byte) (*holder, error) {
+	var redirect ovgatev1.Redirect
+	if err := proto.Unmarshal(payload, &redirect); err != nil {
+		return nil, err
+	}
+	if _, _, err := net.SplitHostPort(redirect.Endpoint); err != nil || redirect.Gateway == "" || redirect.Incarnation == 0 {
+		return nil, fmt.Errorf("it names the successor %q with incarnation %d at %q, expected a name, an incarnation and HOST:PORT", redirect.Gateway, redirect.Incarnation, redirect.Endpoint)
+	}
+	return &holder{name: redirect.Gateway, incarnation: redirect.Incarnation, endpoint: redirect.Endpoint, term: redirect.Term, isUnconfirmed: true}, nil
+}
+
+// preparation is a connection to a session's successor that is opened while the holder still relays.
+type preparation struct {
+	incarnation uint64
+	cancel      context.CancelFunc
+	// isTaken is closed when the session waits for result, which receives one value. That is nil after a failure.
+	isTaken chan struct{}
+	result  chan *connection
+}
+
+// handlePrepare starts to connect to the successor, and answers Ready once that has succeeded.
+func (c *connection) handlePrepare(payload []byte) error {
+	successor, err := decodeRedirect(payload)
+	if err != nil {
+		return err
+	}
+	conn := c.session
+	ctx, cancel := context.WithTimeout(context.Background(), preparationLifetime)
+	prepared := &preparation{incarnation: successor.incarnation, cancel: cancel, isTaken: make(chan struct{}), result: make(chan *connection)}
+	conn.mutex.Lock()
+	previous := conn.reattachment.preparation
+	conn.reattachment.preparation = prepared
+	conn.mutex.Unlock()
+	previous.discard()
+	go func() {
+		defer close(prepared.result)
+		defer cancel()
+		next := prepared.connectSuccessor(ctx, conn, successor)
+		if next == nil {
+			return
+		}
+		conn.queueControl(frame.AppendReady(nil, model.IncarnationID(successor.incarnation)))
+		select {
+		case prepared.result <- next:
+		case <-ctx.Done():
+			next.transport.Close()
+		}
+	}()
+	return nil
+}
+
+// connectSuccessor repeats the handshakes that an overloaded successor refuses, until the session waits for the result.
+func (prepared *preparation) connectSuccessor(ctx context.Context, conn *Conn, successor *holder) *connection {
+	for {
+		next, err := conn.connectHolder(ctx, successor, nil)
+		retryAfter, isOverloaded := admission.ParseRefusal(err)
+		if !isOverloaded {
+			return next
+		}
+		select {
+		case <-time.After(retryAfter + rand.N(minBackoff)):
+		case <-prepared.isTaken:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// discard does nothing for nil.
+func (prepared *preparation) discard() {
+	if prepared != nil {
+		prepared.cancel()
+	}
+}
+
+func (conn *Conn) takePreparation() *preparation {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	prepared := conn.reattachment.preparation
+	conn.reattachment.preparation = nil
+	return prepared
+}
+
+// takeConnection is connectHolder, but prefers a prepared connection.
+func (conn *Conn) takeConnection(ctx context.Context, gateway *holder, waitForHandshakeTurn turnFunction) (*connection, error) {
+	prepared := conn.takePreparation()
+	defer prepared.discard()
+	if prepared != nil && prepared.incarnation == gateway.incarnation {
+		close(prepared.isTaken)
+		select {
+		case next := <-prepared.result:
+			if next != nil {
+				return next, nil
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return conn.connectHolder(ctx, gateway, waitForHandshakeTurn)
+}
+
+// handleRedirect makes the successor the session's holder. From then on, only its verdict concerns the session.
+func (c *connection) handleRedirect(payload []byte) error {
+	successor, err := decodeRedirect(payload)
+	if err != nil {
+		return err
+	}
+	conn := c.session
+	conn.mutex.Lock()
+	if !conn.canReattach {
+		conn.mutex.Unlock()
+		return errors.New("it redirected a session that cannot reattach")
+	}
+	if c.state == stateLost {
+		conn.mutex.Unlock()
+		return nil // The answer to the next Attach frame is more recent.
+	}
+	if successor.term <= conn.holder.Load().term {
+		// The transfer to this gateway was abandoned, and its tombstone is from an earlier one.
+		conn.mutex.Unlock()
+		return c.abandonAttach(c.getPeerIncarnation())
+	}
+	conn.holder.Store(successor)
+	c.isRedirected = true
+	c.markLost()
+	conn.mutex.Unlock()
+	conn.monitor.leaveSubscription(conn)
+	c.startWatch(causeRedirect)
+	c.startReattachment(successor)
+	return nil
+}
+
+func (c *connection) getPeerIncarnation() uint64 {
+	if c.peer == nil {
+		return 0
+	}
+	return c.peer.incarnation
+}
+
+func (c *connection) handleDenied(payload []byte) error {
+	var denied ovgatev1.Denied
+	if err := proto.Unmarshal(payload, &denied); err != nil {
+		return err
+	}
+	return c.abandonAttach(denied.Incarnation)
+}
+
+// abandonAttach closes a connection to an incarnation that does not have the session. Unless that is the
+// holder, this says nothing about the session.
+func (c *connection) abandonAttach(incarnation uint64) error {
+	conn := c.session
+	conn.mutex.Lock()
+	isAttaching := c.state == stateAttaching
+	if isAttaching {
+		c.markLost()
+	}
+	conn.mutex.Unlock()
+	if !isAttaching {
+		return errors.New("it disowned an attached session")
+	}
+	if incarnation == conn.holder.Load().incarnation {
+		c.startWatch(causeDenial)
+	}
+	c.transport.Close()
+	return nil
+}

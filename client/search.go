@@ -1,0 +1,322 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+// A client that has missed a Redirect frame searches the other gateways for its sessions (journal/redirects.md).
+// Each round takes the list of live gateways from one node, and asks all of them. It denies a session if
+//
+//   - every listed incarnation has answered, with the same list,
+//   - none has the session, and
+//   - no tombstone has a higher term than those of the earlier rounds.
+//
+// A gateway that passes a session on during a round either still has it when it answers, or has a new tombstone, or has exited.
+const (
+	// seedCount is the number of nodes that one round asks for the list.
+	seedCount = 3
+	// maxPendingQueryCount limits the concurrent session queries to one gateway.
+	maxPendingQueryCount = 16
+)
+
+// searchState is what the searches for one session have shown. All times are values of readClock.
+type searchState struct {
+	// startedAt is the start of the last round, and deniedAt that of the last one that has denied the session.
+	startedAt, deniedAt time.Duration
+	wasFound            bool
+}
+
+// searcher runs the successive rounds for the sessions of one holder. It belongs to one goroutine.
+type searcher struct {
+	monitor *monitor
+	// terms has the highest term of each session's tombstones.
+	terms map[uint64]uint32
+	// responders has the endpoints of the gateways that have answered the last round.
+	responders []string
+	// timeout limits each query. It doubles after an incomplete round.
+	timeout time.Duration
+}
+
+// gatewayList is the gateways of one node's SessionAnswer.
+type gatewayList struct {
+	digest   uint64
+	gateways []*ovgatev1.GatewayAddress
+}
+
+func newCandidate(gateway *ovgatev1.GatewayAddress) *holder {
+	return &holder{incarnation: gateway.Incarnation, endpoint: gateway.Endpoint}
+}
+
+// searchSessions runs beside a watch's queries. A session stays with the watch until a gateway proves that it has it.
+func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
+	search := &searcher{monitor: monitor}
+	for roundCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-watch.searchRequests:
+		}
+		var (
+			connections []*connection
+			silences    []*silence
+			ids         []uint64
+		)
+		monitor.mutex.Lock()
+		startedAt, lastWitness := readClock(), watch.lastWitness
+		for c, silence := range watch.sessions {
+			if silence.isSearchDue(startedAt) {
+				silence.search.startedAt = startedAt
+				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
+				search.recordTerm(c.session.id, c.session.holder.Load().term)
+			}
+		}
+		monitor.mutex.Unlock()
+		if len(ids) == 0 {
+			continue
+		}
+		time.AfterFunc(shortSearchTimeout, watch.evidenceChanges.Notify)
+		seeds := connections[0].session.listSeeds()
+		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
+			seeds = append([]string{lastWitness}, seeds...)
+		}
+		denied := search.runRound(ctx, watch.incarnation, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
+			silences[index].search.wasFound, silences[index].search.deniedAt = true, 0
+			if c := connections[index]; watch.isHolderOf(c.session) {
+				c.startReattachment(newCandidate(gateway))
+			}
+		})
+		monitor.mutex.Lock()
+		for index, silence := range silences {
+			if denied[index] {
+				silence.search.deniedAt = startedAt
+			}
+		}
+		monitor.mutex.Unlock()
+		watch.evidenceChanges.Notify()
+	}
+}
+
+// listSeeds returns the endpoints of all nodes that the session knows, in random order. A rebooted node normally has the same one.
+func (conn *Conn) listSeeds() []string {
+	conn.mutex.Lock()
+	seeds := append(strings.Fields(conn.brokerWitnesses.Value()+" "+conn.gatewayWitnesses.Value()), conn.holder.Load().endpoint)
+	conn.mutex.Unlock()
+	for _, broker := range conn.monitor.brokers.listBrokers() {
+		seeds = append(seeds, broker.address)
+	}
+	slices.Sort(seeds)
+	seeds = slices.Compact(seeds)
+	rand.Shuffle(len(seeds), func(a, b int) { seeds[a], seeds[b] = seeds[b], seeds[a] })
+	return seeds
+}
+
+// runRound reports for each of ids whether all gateways deny it. It calls onFound, concurrently, as soon as a gateway has one.
+func (search *searcher) runRound(ctx context.Context, holder uint64, seeds []string, ids []uint64, onFound func(index int, gateway *ovgatev1.GatewayAddress)) (denied []bool) {
+	search.timeout = max(search.timeout, queryTimeout)
+	denied = make([]bool, len(ids))
+	query := frame.SessionQuery{Holder: model.IncarnationID(holder)}
+	if count := len(search.responders); count > 0 {
+		seeds = append([]string{search.responders[rand.N(count)]}, seeds...)
+	}
+	list := search.fetchAnyList(ctx, query, seeds)
+	var (
+		group      sync.WaitGroup
+		mutex      sync.Mutex
+		isComplete = list != nil
+		isHeld     = make([]bool, len(ids))
+		terms      = make([]uint32, len(ids))
+		responders = map[string]bool{}
+	)
+	for _, gateway := range list.getGateways() {
+		group.Go(func() {
+			isAnswered := search.queryGateway(ctx, query, gateway.Endpoint, ids, func(firstIndex int, answer *ovgatev1.SessionAnswer) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responders[gateway.Endpoint] = true
+				isComplete = isComplete && answer.Witness == gateway.Incarnation && answer.GatewayDigest == list.digest
+				for offset, trace := range answer.Traces {
+					if index := firstIndex + offset; trace == frame.TraceHeld {
+						isHeld[index] = true
+						onFound(index, &ovgatev1.GatewayAddress{Incarnation: answer.Witness, Endpoint: gateway.Endpoint})
+					} else {
+						terms[index] = max(terms[index], trace)
+					}
+				}
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			isComplete = isComplete && isAnswered
+		})
+	}
+	group.Wait()
+
+	search.responders = slices.Collect(maps.Keys(responders))
+	if !isComplete {
+		search.timeout = min(2*search.timeout, attemptTimeout)
+	}
+	for index, id := range ids {
+		denied[index] = isComplete && !isHeld[index] && terms[index] <= search.terms[id]
+		search.recordTerm(id, terms[index])
+	}
+	return denied
+}
+
+// recordTerm takes a term that the session had reached before the next round.
+func (search *searcher) recordTerm(id uint64, term uint32) {
+	if term <= search.terms[id] {
+		return
+	}
+	if search.terms == nil {
+		search.terms = map[uint64]uint32{}
+	}
+	search.terms[id] = term
+}
+
+func (list *gatewayList) getGateways() []*ovgatev1.GatewayAddress {
+	if list == nil {
+		return nil
+	}
+	return list.gateways
+}
+
+// fetchAnyList returns the first list with a gateway, or else an empty one, or nil. It asks seedCount of the seeds
+// at once, and a further one after each failure and each queryInterval.
+func (search *searcher) fetchAnyList(ctx context.Context, query frame.SessionQuery, seeds []string) (emptyList *gatewayList) {
+	ctx, cancel := context.WithTimeout(ctx, search.timeout)
+	defer cancel()
+	results, pendingCount := make(chan *gatewayList, len(seeds)), 0
+	askSeeds := func(count int) {
+		for ; count > 0 && len(seeds) > 0; count, seeds = count-1, seeds[1:] {
+			pendingCount++
+			go func(endpoint string) { results <- search.monitor.fetchList(ctx, query, endpoint) }(seeds[0])
+		}
+	}
+	askSeeds(seedCount)
+	for ticks := time.Tick(queryInterval); pendingCount > 0; {
+		select {
+		case list := <-results:
+			if len(list.getGateways()) > 0 {
+				return list
+			}
+			if pendingCount--; list != nil {
+				emptyList = list
+			}
+			askSeeds(1)
+		case <-ticks:
+			if emptyList != nil && len(seeds) == 0 {
+				return emptyList
+			}
+			askSeeds(seedCount)
+		}
+	}
+	return emptyList
+}
+
+// fetchList returns nil unless the node at endpoint gives a whole list.
+func (monitor *monitor) fetchList(ctx context.Context, query frame.SessionQuery, endpoint string) *gatewayList {
+	for list := (&gatewayList{}); ; query.GatewayIndex = uint16(len(list.gateways)) {
+		answer := monitor.exchangeSessionQuery(ctx, query, endpoint)
+		switch {
+		case answer == nil, list.gateways != nil && answer.GatewayDigest != list.digest:
+			return nil
+		case len(answer.Gateways) == 0 && (answer.GatewayCount > 0 || !answer.KnowsHolder):
+			return nil
+		}
+		list.digest, list.gateways = answer.GatewayDigest, append(list.gateways, answer.Gateways...)
+		if len(list.gateways) >= int(answer.GatewayCount) {
+			return list
+		}
+	}
+}
+
+// queryGateway reports whether endpoint has answered for all of ids. onAnswer gets the traces from ids[firstIndex] on.
+func (search *searcher) queryGateway(ctx context.Context, query frame.SessionQuery, endpoint string, ids []uint64, onAnswer func(firstIndex int, answer *ovgatev1.SessionAnswer)) bool {
+	ctx, fail := context.WithCancel(ctx)
+	defer fail()
+	var group sync.WaitGroup
+	slots := make(chan struct{}, maxPendingQueryCount)
+	for firstIndex := 0; firstIndex < len(ids) && ctx.Err() == nil; firstIndex += frame.MaxQueriedSessionCount {
+		batch, batchIndex := query, firstIndex
+		batch.SessionIDs = ids[firstIndex:min(firstIndex+frame.MaxQueriedSessionCount, len(ids))]
+		slots <- struct{}{}
+		group.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, search.timeout)
+			defer cancel()
+			if answer := search.monitor.exchangeSessionQuery(ctx, batch, endpoint); len(answer.GetTraces()) == len(batch.SessionIDs) {
+				onAnswer(batchIndex, answer)
+			} else {
+				fail()
+			}
+		})
+	}
+	group.Wait()
+	return ctx.Err() == nil
+}
+
+// exchangeSessionQuery returns nil if no answer arrives before the end of ctx. It sends a datagram, and also uses
+// TCP if that fails or has no answer within recoveryDelay. Behind a proxy it uses only TCP.
+func (monitor *monitor) exchangeSessionQuery(ctx context.Context, sessionQuery frame.SessionQuery, endpoint string) *ovgatev1.SessionAnswer {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	encoded := sessionQuery.Encode()
+	if monitor.isProxied(endpoint) {
+		return monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded)
+	}
+	answers := make(chan *ovgatev1.SessionAnswer, 2)
+	go func() {
+		answers <- monitor.sendSessionQuery(ctx, query{transportDatagram, endpoint}, frame.PadQuery(encoded))
+	}()
+	pendingCount := 2
+	select {
+	case answer := <-answers:
+		if pendingCount--; answer != nil {
+			return answer
+		}
+	case <-time.After(recoveryDelay):
+	}
+	go func() { answers <- monitor.sendSessionQuery(ctx, query{transportStream, endpoint}, encoded) }()
+	for range pendingCount {
+		if answer := <-answers; answer != nil {
+			return answer
+		}
+	}
+	return nil
+}
+
+// sendSessionQuery returns the answer, or nil after any error.
+func (monitor *monitor) sendSessionQuery(ctx context.Context, query query, encoded []byte) (answer *ovgatev1.SessionAnswer) {
+	socket, closeSocket, err := monitor.dialQuerySocket(ctx, query)
+	if err != nil {
+		return nil
+	}
+	defer closeSocket()
+	if _, err = socket.Write(encoded); err != nil {
+		return nil
+	}
+	if query.transport == transportStream {
+		answer, err = frame.ReadSessionAnswer(socket)
+	} else {
+		var count int
+		datagram := make([]byte, frame.QuerySize)
+		if count, err = socket.Read(datagram); err == nil {
+			answer, err = frame.ParseSessionAnswer(datagram[:count])
+		}
+	}
+	if err != nil {
+		return nil
+	}
+	return answer
+}

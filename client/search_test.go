@@ -1,0 +1,117 @@
+package client
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ovgate/ovgate/internal/protocol/frame"
+)
+
+func TestSearchFindsTheSessionOfALostGateway(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 4)
+	fleet.gateways[1].trace.Store(3)
+	fleet.gateways[3].trace.Store(frame.TraceHeld)
+	fleet.gateways[0].issueVerdict(true)
+	fleet.leg.reset()
+	fleet.gateways[3].adoptSession()
+}
+
+func TestRetirementWaitsForEveryGatewayAndWarns(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 3)
+	fleet.gateways[2].isMute.Store(true)
+	fleet.gateways[0].issueVerdict(true)
+	fleet.leg.reset()
+	if line := receive(t, fleet.warnings); !strings.Contains(line, "a gateway that has taken over") {
+		t.Fatalf("logged %q, expected the warning of a search", line)
+	}
+	check(t, fleet.conn.Err())
+	fleet.gateways[2].isMute.Store(false)
+	receive(t, fleet.conn.Done())
+	expectCode(t, fleet.conn.Err(), CodeConnectionReset)
+}
+
+func TestCrashDoesNotWaitForAnUnreachableGateway(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 3)
+	fleet.gateways[2].isMute.Store(true)
+	fleet.gateways[0].issueVerdict(false)
+	fleet.leg.reset()
+	receive(t, fleet.conn.Done())
+	expectCode(t, fleet.conn.Err(), CodeGatewayLost)
+}
+
+// The destination answers before the transfer, and the source after it.
+func TestSearchFindsASessionThatMovesDuringARound(t *testing.T) {
+	t.Parallel()
+	for name, sourceExits := range map[string]bool{"tombstone": false, "exit": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := newFakeFleet(t, 3)
+			source, destination, denied := fleet.gateways[1], fleet.gateways[2], make(chan struct{})
+			isFirst := true
+			destination.onTrace.Store(new(func() {
+				if !isFirst {
+					destination.trace.Store(frame.TraceHeld)
+					return
+				}
+				isFirst = false
+				close(denied)
+			}))
+			source.onTrace.Store(new(sync.OnceFunc(func() {
+				select {
+				case <-denied:
+				case <-t.Context().Done():
+				}
+				if source.trace.Store(3); sourceExits {
+					source.issueVerdict(true)
+				}
+			})))
+			fleet.gateways[0].issueVerdict(true)
+			fleet.leg.reset()
+			destination.adoptSession()
+		})
+	}
+}
+
+func TestLossOfAHolder(t *testing.T) {
+	const reset = time.Minute
+	afterReset := silence{cause: causeReset, heardAt: reset, start: reset, addedAt: reset, canReattach: true}
+	afterSleep := silence{heardAt: time.Second, start: reset, addedAt: reset, canReattach: true}
+	for name, test := range map[string]struct {
+		silence             silence
+		isRefused, isDenied bool
+		evidence            evidence
+		expected            action
+		expectedDelay       time.Duration
+	}{
+		"killed process":                  {afterReset, true, true, evidence{missedAt: reset + 1}, actionResetRefused, queryInterval},
+		"firewall before one gateway":     {afterReset, true, true, evidence{witnessedAt: reset + time.Second}, actionWait, time.Minute},
+		"no witness":                      {afterReset, true, false, evidence{}, actionResetRefused, refusalTimeout},
+		"refusal after a silence":         {afterSleep, true, true, evidence{missedAt: reset + 1}, actionWait, time.Minute},
+		"crash, and a silent gateway":     {afterReset, false, false, evidence{isDead: true}, actionResetDead, shortSearchTimeout},
+		"the same after a sleep":          {afterSleep, false, false, evidence{isDead: true}, actionResetDead, longSearchTimeout},
+		"retirement and a silent gateway": {afterSleep, true, false, evidence{isDead: true, isRetired: true}, actionWait, time.Minute},
+	} {
+		state, options, elapsed := test.silence, Options{}.withDefaults(), time.Duration(0)
+		var actual action
+		for ; elapsed < time.Minute; elapsed += queryInterval {
+			now := reset + elapsed
+			if test.isRefused {
+				state.recordRefusal(now, now, false)
+			}
+			if actual = state.decideAction(now, test.evidence, &options); actual != actionWait {
+				break
+			}
+			if state.isSearchDue(now) && test.isDenied {
+				state.search.startedAt, state.search.deniedAt = now, now
+			}
+		}
+		if actual != test.expected || elapsed != test.expectedDelay {
+			t.Errorf("%s: action %d after %v, expected %d after %v", name, actual, elapsed, test.expected, test.expectedDelay)
+		}
+	}
+}
