@@ -32,7 +32,7 @@ func (checker *checker) checkAssignments() {
 			checker.addCount(countAssignmentsWithoutCoverage, 1, session, reason)
 		}
 		for _, fault := range checker.Faults {
-			if fault.Type == workload.FaultGatewayDrain && fault.Gateway == session.attempt.Gateway && session.getAssignmentTime() > fault.Start {
+			if fault.drainsGateway() && fault.Gateway == session.attempt.Gateway && session.getAssignmentTime() > fault.Start && session.openTime < cmp.Or(fault.UndrainTime, never) {
 				checker.addCount(countAssignmentsToDrainingGateway, 1, session, fmt.Sprintf("the drain was acknowledged at %.3f s", checker.toSeconds(fault.Start)))
 				break
 			}
@@ -111,6 +111,10 @@ func (checker *checker) wasTargetRunning(session *session) bool {
 		}
 	}
 	return hasRunningVM
+}
+
+func (fault Fault) drainsGateway() bool {
+	return fault.Type == workload.FaultGatewayDrain || fault.Type == workload.FaultGatewayTransferDrain
 }
 
 func (fault Fault) endsCoverage() bool {

@@ -76,6 +76,8 @@ func Check(input Input) (*Report, error) {
 	checker.measurePauses()
 	checker.measureStalls()
 	checker.measureRecoveries()
+	checker.measureGaps()
+	checker.checkEvacuations()
 	checker.measureFrames()
 	checker.summarizeClocks()
 	checker.addRunnerFigures()
@@ -135,6 +137,7 @@ func (checker *checker) indexInput() error {
 		})
 	}
 	checker.indexPartitions()
+	checker.indexTransfers()
 	return nil
 }
 
@@ -173,6 +176,12 @@ func (checker *checker) describeSession(session *session) string {
 	}
 	description := fmt.Sprintf("session %s (ID %s, %s to VM %s %s through %s, opened at %.3f s, close scheduled at %.3f s",
 		session.id, attempt.ProductID, kind, session.vm.Name, session.vm.ID, attempt.Gateway, checker.toSeconds(session.openTime), checker.toSeconds(attempt.CloseTime))
+	for _, transfer := range session.transfers {
+		description += fmt.Sprintf("; moved to %s at %.3f s", transfer.Successor, checker.toSeconds(transfer.Time))
+	}
+	for _, faultTime := range session.interruptionTimes {
+		description += fmt.Sprintf("; client fault at %.3f s", checker.toSeconds(faultTime))
+	}
 	for side, state := range session.sides {
 		if state.endTime == never {
 			description += fmt.Sprintf("; %s did not end", record.Side(side))

@@ -27,6 +27,7 @@ type Input struct {
 	HostOutages      []HostOutage
 	// Assignments are all attempts that the gateways accepted.
 	Assignments []Assignment
+	Transfers   []Transfer
 	// AddressLeases adds to the uses of ingress addresses that the sessions' records show.
 	AddressLeases []AddressLease
 
@@ -85,10 +86,15 @@ type Fault struct {
 	Hosts   []string // For FaultHostPartition.
 	// ScheduledTime identifies a fault in which several machines take part. It is 0 for the others.
 	ScheduledTime int64
-	// Start is just before the action. For a drain, it is the time of the acknowledgment.
-	Start int64
-	// End is the beginning of a gateway's restart, the time after SIGCONT, or the end of the fault's duration.
+	// RequestTime is just before the action. So is Start, except for a drain, where it is the time of the acknowledgment.
+	RequestTime, Start int64
+	// End is the beginning of a gateway's restart, the time after SIGCONT, the time at which a gateway
+	// that transfers its sessions is empty, or the end of the fault's duration.
 	End int64
+	// UndrainTime precedes the request that ends a drain. It is 0 if there is none.
+	UndrainTime int64
+	// ReadyGateways are those that take part in a rebalancing.
+	ReadyGateways []string
 }
 
 // FailedMigration is a migration that was aborted against the schedule, lost its VM or did not end.
@@ -113,6 +119,15 @@ type Assignment struct {
 	ClientEndpoint string
 	Tenant, Target string
 	// Time is at most 1 ms before the gateway accepted the attempt.
+	Time int64
+}
+
+// Transfer is a gateway's audit record of a session's move.
+type Transfer struct {
+	SessionID string
+	Successor string
+	// Term identifies the move among those of the session.
+	Term int
 	Time int64
 }
 

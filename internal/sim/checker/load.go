@@ -49,6 +49,9 @@ type session struct {
 	accept        *record.Accept
 	acceptTime    int64
 	sides         [2]sessionSide
+	// interruptionTimes are those of the client faults that hit the session.
+	interruptionTimes []int64
+	transfers         []Transfer // In order.
 
 	vm *vmHistory // nil for a failed attempt
 	outcome
@@ -199,6 +202,8 @@ func (loader *fileLoader) VisitEvent(event record.Event) error {
 		session.machine = loader.machine
 	case record.EventAccept:
 		session.accept, session.acceptTime = event.Accept, event.Time
+	case record.EventInterrupted:
+		session.interruptionTimes = append(session.interruptionTimes, event.Time)
 	case record.EventFINSent:
 		side.finSentTime, side.finMachine = event.Time, loader.machine
 	case record.EventFINReceived:

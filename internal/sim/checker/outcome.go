@@ -51,7 +51,7 @@ func (checker *checker) getFreezeDuration(fault Fault) time.Duration {
 func (checker *checker) findGatewayFault(session *session, resetTime, lastTime int64) int {
 	return slices.IndexFunc(checker.Faults, func(fault Fault) bool {
 		wasOpen := (session.openTime < fault.End || session.getAssignmentTime() < fault.Start) && fault.Start <= min(resetTime, lastTime)
-		if fault.Gateway != session.attempt.Gateway || !fault.stopsGateway() || !wasOpen {
+		if !fault.stopsGateway() || !wasOpen || !session.isHitBy(fault, resetTime) {
 			return false
 		}
 		if fault.Type != workload.FaultGatewayFreeze {

@@ -90,6 +90,8 @@ func (report *Report) writeDetails(table io.Writer) {
 	}
 	writeDistribution(table, "connect in ramp-up", report.RampUpConnect)
 	writeDistribution(table, "reconnect", report.Reconnect)
+	writeDistribution(table, "gap of a transfer", report.TransferGap)
+	writeDistribution(table, "gap of a client fault", report.ReattachGap)
 	writeDistribution(table, "attempts' wait for CPU time", report.AttemptCPUWait)
 	writeDistribution(table, "recovery from a partition, client to guest", report.RecoveryToGuest)
 	writeDistribution(table, "recovery from a partition, guest to client", report.RecoveryToClient)
@@ -117,6 +119,11 @@ func (report *Report) writeDetails(table io.Writer) {
 			fmt.Fprintf(table, "%s of %s at %.1f s ended %d sessions: reset within %s ms at clients and %s ms at guests, reconnected within %s ms\n",
 				fault.Type, fault.Gateway, fault.AtS, fault.SessionCount, fault.ClientResetMaxMs, fault.GuestResetMaxMs, fault.ReconnectMaxMs)
 		}
+		if fault.DrainMs > 0 {
+			fmt.Fprintf(table, "%s of %s at %.1f s moved %d sessions: empty after %s ms\n", fault.Type, fault.Gateway, fault.AtS, fault.TransferCount, fault.DrainMs)
+		} else if fault.Type == workload.FaultGatewayRebalance {
+			fmt.Fprintf(table, "%s at %.1f s moved %d sessions in %.1f s\n", fault.Type, fault.AtS, fault.TransferCount, fault.EndS-fault.AtS)
+		}
 	}
 	fmt.Fprintln(table)
 	for _, name := range slices.Sorted(maps.Keys(report.Resources)) {
@@ -130,6 +137,8 @@ func (report *Report) writeLimits(table io.Writer) {
 	}
 	fmt.Fprintf(table, "reset_max_ms\t%s\nvm_loss_reset_max_ms\t%s\npause_delay_max_ms\t%s\n", report.ResetMaxMs, report.VMLossResetMaxMs, report.PauseDelayMaxMs)
 	fmt.Fprintf(table, "bulk_catch_up_max_ms\t%s\nconnect_p99_ms\t%s\nreconnect_max_ms\t%s\n", report.BulkCatchUpMaxMs, report.ConnectP99Ms, report.ReconnectMaxMs)
+	fmt.Fprintf(table, "drain_max_ms\t%s\ntransfer_gap_p99_ms\t%s\ntransfer_gap_max_ms\t%s\nreattach_gap_max_ms\t%s\n",
+		report.DrainMaxMs, report.TransferGapP99Ms, report.TransferGapMaxMs, report.ReattachGapMaxMs)
 	fmt.Fprintf(table, "gateway_memory_per_session_max_kib\t%.1f\n\n", report.GatewayMemoryPerSessionMaxKiB)
 	fmt.Fprintln(table, "phase\tmigrations\tsamples\ttruncated\tdropped\ttypical_stall_ms\tstall_p50_ms\tstall_p99_ms\tstall_max_ms\tunaffected_latency_p99_ms\trefusal_fraction")
 	for _, phase := range report.Phases {

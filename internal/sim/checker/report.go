@@ -53,6 +53,10 @@ type Report struct {
 	BulkCatchUpMaxMs              Milliseconds `json:"bulk_catch_up_max_ms"`
 	ConnectP99Ms                  Milliseconds `json:"connect_p99_ms"`
 	ReconnectMaxMs                Milliseconds `json:"reconnect_max_ms"`
+	DrainMaxMs                    Milliseconds `json:"drain_max_ms"`
+	TransferGapP99Ms              Milliseconds `json:"transfer_gap_p99_ms"`
+	TransferGapMaxMs              Milliseconds `json:"transfer_gap_max_ms"`
+	ReattachGapMaxMs              Milliseconds `json:"reattach_gap_max_ms"`
 	GatewayMemoryPerSessionMaxKiB float64      `json:"gateway_memory_per_session_max_kib"`
 
 	// ExpectedSampleCount is derived from the session log and includes the dropped samples.
@@ -69,6 +73,8 @@ type Report struct {
 	Connect            Distribution   `json:"connect"` // In the phases without faults.
 	RampUpConnect      Distribution   `json:"ramp_up_connect"`
 	Reconnect          Distribution   `json:"reconnect"`
+	TransferGap        Distribution   `json:"transfer_gap"`
+	ReattachGap        Distribution   `json:"reattach_gap"`
 	Traffic            Totals         `json:"traffic"`
 	FailedAttempts     map[string]int `json:"failed_attempts"` // By error code.
 	// AttemptCPUWait is the time for which the steps of an attempt waited for a processor.
@@ -89,7 +95,8 @@ type Report struct {
 	// Examples holds the first cases of each count and error code, and the worst of each maximum.
 	Examples map[string][]string `json:"examples"`
 
-	samples []Sample // In descending order.
+	samples    []Sample // In descending order.
+	drainCount int
 }
 
 // Totals counts the traffic of the whole run that was delivered, in both directions.
@@ -97,6 +104,7 @@ type Totals struct {
 	AttemptCount         int   `json:"attempt_count"`
 	SessionCount         int   `json:"session_count"`
 	OpenAfterRampUpCount int   `json:"open_after_ramp_up_count"`
+	TransferCount        int   `json:"transfer_count"`
 	MessageCount         int64 `json:"message_count"`
 	FrameCount           int64 `json:"frame_count"`
 	ByteCount            int64 `json:"byte_count"`
@@ -135,7 +143,7 @@ type PhaseReport struct {
 	WorstSamples []Sample `json:"worst_samples"`
 }
 
-// FaultReport describes a fault and the sessions that it ended at a gateway.
+// FaultReport describes a fault and the sessions that it ended at a gateway, or moved.
 type FaultReport struct {
 	Type             workload.FaultType `json:"type"`
 	Gateway          string             `json:"gateway,omitempty"`
@@ -146,6 +154,8 @@ type FaultReport struct {
 	GuestResetMaxMs  Milliseconds       `json:"guest_reset_max_ms,omitempty"`
 	ReconnectMaxMs   Milliseconds       `json:"reconnect_max_ms,omitempty"`
 	ReconnectCounts  map[string]int     `json:"reconnects_by_gateway,omitempty"`
+	TransferCount    int                `json:"transfer_count,omitempty"`
+	DrainMs          Milliseconds       `json:"drain_ms,omitempty"`
 }
 
 // Sample is one stall sample with its circumstances.
@@ -241,6 +251,14 @@ func (report *Report) applyLimits(definition *workload.Workload) {
 	report.checkDuration("connect_p99_ms", report.ConnectP99Ms, expected.ConnectP99Ms, never)
 	report.requireSamples("connect_p99_ms", report.Connect.Count, expected.ConnectP99Ms)
 	report.checkDuration("reconnect_max_ms", report.ReconnectMaxMs, expected.ReconnectMaxMs, never)
+	report.checkDuration("drain_max_ms", report.DrainMaxMs, expected.DrainMaxMs, never)
+	report.requireSamples("drain_max_ms", report.drainCount, expected.DrainMaxMs)
+	report.checkDuration("transfer_gap_p99_ms", report.TransferGapP99Ms, expected.TransferGapP99Ms, promisedMaxStall)
+	report.requireSamples("transfer_gap_p99_ms", report.TransferGap.Count, expected.TransferGapP99Ms)
+	report.checkDuration("transfer_gap_max_ms", report.TransferGapMaxMs, expected.TransferGapMaxMs, promisedMaxStall)
+	report.requireSamples("transfer_gap_max_ms", report.TransferGap.Count, expected.TransferGapMaxMs)
+	report.checkDuration("reattach_gap_max_ms", report.ReattachGapMaxMs, expected.ReattachGapMaxMs, never)
+	report.requireSamples("reattach_gap_max_ms", report.ReattachGap.Count, expected.ReattachGapMaxMs)
 	report.checkNumber("gateway_memory_per_session_max_kib", report.GatewayMemoryPerSessionMaxKiB, expected.GatewayMemoryPerSessionMaxKiB)
 	for _, limits := range expected.Phases {
 		index := slices.IndexFunc(report.Phases, func(phase PhaseReport) bool { return phase.Phase == limits.Phase })

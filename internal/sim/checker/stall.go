@@ -17,10 +17,11 @@ const (
 	worstSampleCount = 20
 )
 
-// window selects the frames of one pause's samples.
+// window selects the frames of one pause's samples, or of a gap.
 type window struct {
-	pause *Pause
-	end   int64 // Exclusive bound of the scheduled times.
+	pause *Pause // nil for a gap
+	start int64  // The pause's resume time.
+	end   int64  // Exclusive bound of the scheduled times.
 	// truncationTime is the session's.
 	truncationTime int64
 }
@@ -34,7 +35,7 @@ func (window window) getWaitEnd(frame *frame) int64 {
 }
 
 func (window window) contains(frame *frame) bool {
-	return frame.scheduledTime < window.end && frame.deliveryTime > window.pause.ResumeTime || frame.pauseTag == uint32(window.pause.Index)+1
+	return frame.scheduledTime < window.end && frame.deliveryTime > window.start || window.pause != nil && frame.pauseTag == uint32(window.pause.Index)+1
 }
 
 // sample is the stall of one direction of one session after one pause.
@@ -76,17 +77,22 @@ func (checker *checker) measureStalls() {
 	checker.summarizeSamples(samples)
 }
 
+// getExcludedTime returns the times that count as no stall of session.
+func (checker *checker) getExcludedTime(session *session) intervalSet {
+	if freezes := session.collectHolderIntervals(checker.freezes); len(freezes)+len(session.vm.partitions) > 0 {
+		return newIntervalSet(session.vm.blackouts, freezes, session.vm.partitions)
+	}
+	return session.vm.blackouts
+}
+
 func (checker *checker) appendSamples(samples []sample, session *session, isBulk bool) []sample {
 	// Earlier blackouts and the pause's own end before every interval that is measured.
-	excluded := session.vm.blackouts
-	if freezes := checker.freezes[session.attempt.Gateway]; len(freezes)+len(session.vm.partitions) > 0 {
-		excluded = newIntervalSet(excluded, freezes, session.vm.partitions)
-	}
+	excluded := checker.getExcludedTime(session)
 	for index, pause := range session.vm.pauses {
 		if session.openTime > pause.ResumeTime || session.endTime < pause.PauseTime {
 			continue
 		}
-		window := window{pause: pause, end: pause.ResumeTime + int64(windowDuration), truncationTime: session.truncationTime}
+		window := window{pause: pause, start: pause.ResumeTime, end: pause.ResumeTime + int64(windowDuration), truncationTime: session.truncationTime}
 		if index+1 < len(session.vm.pauses) {
 			window.end = min(window.end, session.vm.pauses[index+1].PauseTime)
 		}
@@ -128,7 +134,7 @@ func (sample *sample) measureWindow(frames []frame, window window, excluded inte
 			continue
 		}
 		frame.isInWindow = true
-		start, end := max(frame.scheduledTime, window.pause.ResumeTime), window.getWaitEnd(frame)
+		start, end := max(frame.scheduledTime, window.start), window.getWaitEnd(frame)
 		if end != frame.deliveryTime {
 			sample.isTruncated = true
 		}
@@ -253,7 +259,7 @@ func (checker *checker) describeSample(sample sample) Sample {
 	description := Sample{
 		StallMs: toMilliseconds(sample.stall), Phase: checker.report.Phases[sample.phase].Phase,
 		Direction: sample.sender.String() + "_to_" + sample.sender.Peer().String(),
-		Session:   session.id.String(), SessionID: session.attempt.ProductID, Kind: kind, Gateway: session.attempt.Gateway,
+		Session:   session.id.String(), SessionID: session.attempt.ProductID, Kind: kind, Gateway: session.getHolder(pause.ResumeTime),
 		VM: session.vm.Name, VMID: session.vm.ID, Hot: session.vm.Hot,
 		Pause: pause.Index, Source: pause.Source, Destination: pause.Destination, Aborted: pause.Aborted, ProbeMode: pause.Mode,
 		ResumeS: checker.toSeconds(pause.ResumeTime), BlackoutMs: toMilliseconds(pause.ResumeTime - pause.PauseTime),
@@ -276,7 +282,7 @@ func (checker *checker) measureFrames() {
 		}
 		report.Traffic.SessionCount++
 		_, class := checker.getKind(session)
-		failures := checker.failures[session.attempt.Gateway]
+		failures := session.collectHolderIntervals(checker.failures)
 		for _, side := range session.sides {
 			for _, frame := range side.frames {
 				if frame.deliveryTime == never {

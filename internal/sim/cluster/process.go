@@ -181,6 +181,12 @@ func (c *Cluster) Kill(names ...string) error {
 	return errors.Join(err, killProcesses(records))
 }
 
+// Terminate sends SIGTERM to all processes of the named nodes, and returns when they have exited.
+func (c *Cluster) Terminate(ctx context.Context, names ...string) error {
+	records, err := c.listRecords(names, true)
+	return errors.Join(err, stopProcesses(ctx, records, syscall.SIGTERM))
+}
+
 // listRecords returns the running processes of the named nodes.
 func (c *Cluster) listRecords(names []string, expectExit bool) ([]processRecord, error) {
 	processes, err := c.listProcesses(names)
@@ -199,12 +205,16 @@ func (c *Cluster) listRecords(names []string, expectExit bool) ([]processRecord,
 	return records, err
 }
 
-func killProcesses(records []processRecord) (err error) {
-	for _, record := range records {
-		err = errors.Join(err, record.sendSignal(syscall.SIGKILL))
-	}
+func killProcesses(records []processRecord) error {
 	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
 	defer cancel()
+	return stopProcesses(ctx, records, syscall.SIGKILL)
+}
+
+func stopProcesses(ctx context.Context, records []processRecord, signal syscall.Signal) (err error) {
+	for _, record := range records {
+		err = errors.Join(err, record.sendSignal(signal))
+	}
 	for _, record := range records {
 		err = cmp.Or(err, record.waitForExit(ctx))
 	}

@@ -85,8 +85,9 @@ type EventType string
 
 // The event types. Each side of an open session ends with exactly one of the last six.
 const (
-	EventAttempt      EventType = "attempt" // A dial returned; see Attempt.
-	EventAccept       EventType = "accept"  // A guest read the opening frame; see Accept.
+	EventAttempt      EventType = "attempt"     // A dial returned; see Attempt.
+	EventAccept       EventType = "accept"      // A guest read the opening frame; see Accept.
+	EventInterrupted  EventType = "interrupted" // A client fault hit the session's sockets.
 	EventFINSent      EventType = "fin_sent"
 	EventFINReceived  EventType = "fin_received"
 	EventClosed       EventType = "closed"       // Both directions ended with a FIN.

@@ -3,6 +3,7 @@ package runner
 import (
 	"log/slog"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -11,23 +12,39 @@ import (
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 )
 
-// readAssignments returns the attempts that this machine's gateways have accepted. It needs their
-// audit records, because a client sees the same errors for a refusal and for a later failure.
-func (r *run) readAssignments() (assignments []checker.Assignment, err error) {
+// readAuditRecords returns the attempts that this machine's gateways have accepted, and their transfers. A client
+// sees the same errors for a refusal and for a later failure, and learns of a transfer only when it is reachable.
+func (r *run) readAuditRecords() (assignments []checker.Assignment, transfers []checker.Transfer, err error) {
 	for _, name := range r.cluster.LocalNames(cluster.RoleGateway) {
 		processes, err := r.cluster.Processes(name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, process := range processes {
 			log, err := os.ReadFile(process.LogFile)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			assignments = appendAssignments(assignments, name, string(log))
+			text := string(log)
+			assignments, transfers = appendAssignments(assignments, name, text), appendTransfers(transfers, name, text)
 		}
 	}
-	return assignments, nil
+	return assignments, transfers, nil
+}
+
+func appendTransfers(transfers []checker.Transfer, gateway, log string) []checker.Transfer {
+	for line := range strings.Lines(log) {
+		successor := gateway
+		if event := getLogField(line, "event"); event == "session_transfer" {
+			successor = getLogField(line, "successor")
+		} else if event != "session_adopt" {
+			continue
+		}
+		if term, err := strconv.Atoi(getLogField(line, "term")); err == nil && successor != "" {
+			transfers = append(transfers, checker.Transfer{SessionID: getLogField(line, "session"), Successor: successor, Term: term, Time: getLogTime(line)})
+		}
+	}
+	return transfers
 }
 
 func appendAssignments(assignments []checker.Assignment, gateway, log string) []checker.Assignment {

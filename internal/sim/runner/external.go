@@ -68,6 +68,7 @@ func (external ExternalFaults) addFaults(input *checker.Input, machines []topolo
 			return fmt.Errorf("faults[%d].machines: %w", index, err)
 		}
 		converted := checker.Fault{Type: fault.Type, Hosts: hosts, Start: int64(fault.StartUnixS * float64(time.Second)), End: int64(fault.EndUnixS * float64(time.Second))}
+		converted.RequestTime = converted.Start
 		if slices.Contains(gatewayFaultTypes, fault.Type) {
 			converted.Gateway = cluster.GatewayName(fault.Gateway)
 		}

@@ -43,7 +43,7 @@ type layout struct {
 
 // prepareLayout checks that this machine can run definition, and applies its descriptor limit.
 func prepareLayout(definition *workload.Workload, machineCount int) (result layout, err error) {
-	if err := cmp.Or(checkFaultSupport(definition.Faults), checkPublicationSupport(definition, machineCount)); err != nil {
+	if err := cmp.Or(checkFaultSupport(definition.Faults), checkTransferSupport(definition.Faults, machineCount), checkPublicationSupport(definition, machineCount)); err != nil {
 		return result, err
 	}
 	if result.memoryBytes, err = usage.ReadMachineMemoryBytes(); err != nil {
@@ -119,6 +119,8 @@ func computeGatewayProcessCount(definition *workload.Workload, sessionCapacity i
 			case atS < scheduled.AtS || atS >= scheduled.AtS+getCapacityEffectS(scheduled):
 			case scheduled.Type == workload.FaultConnectionBurst:
 				sessionCount += scheduled.SessionCount
+			case scheduled.Type == workload.FaultGatewayRollingReboot:
+				unavailable[workload.NoIndex] = true
 			default:
 				unavailable[scheduled.Gateway] = true
 			}
@@ -144,7 +146,10 @@ func getCapacityEffectS(scheduled workload.Fault) float64 {
 		}
 	case workload.FaultGatewayControlPartition:
 		return scheduled.DurationS
-	case workload.FaultGatewayDrain:
+	case workload.FaultGatewayTransferDrain:
+		return cmp.Or(scheduled.DurationS, math.Inf(1))
+	// The time until a terminated gateway exits is not known.
+	case workload.FaultGatewayDrain, workload.FaultGatewayTerminate, workload.FaultGatewayRollingReboot:
 		return math.Inf(1)
 	case workload.FaultConnectionBurst:
 		switch lifetime := scheduled.LifetimeS; lifetime.Type {

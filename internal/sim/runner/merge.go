@@ -104,6 +104,7 @@ func mergeInput(merged *checker.Input, other checker.Input) {
 	merged.FailedMigrations = append(merged.FailedMigrations, other.FailedMigrations...)
 	merged.HostOutages = append(merged.HostOutages, other.HostOutages...)
 	merged.Assignments = append(merged.Assignments, other.Assignments...)
+	merged.Transfers = append(merged.Transfers, other.Transfers...)
 	for _, fault := range other.Faults {
 		merged.Faults = mergeFault(merged.Faults, fault)
 	}

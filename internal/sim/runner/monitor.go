@@ -151,6 +151,10 @@ func (m *monitor) sampleLeases(ctx context.Context) {
 	defer m.mutex.Unlock()
 	m.peakAddressCount = max(m.peakAddressCount, len(response.GetLeases()))
 	for _, lease := range response.GetLeases() {
+		// The store has lost that lease, and only sessions retain its address.
+		if lease.Incarnation == "" {
+			continue
+		}
 		address, addressErr := netip.ParseAddr(lease.Address)
 		incarnation, incarnationErr := strconv.ParseUint(lease.Incarnation, 16, 64)
 		m.err = cmp.Or(m.err, addressErr, incarnationErr)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
-	"github.com/ovgate/ovgate/internal/sim/checker"
 	"github.com/ovgate/ovgate/internal/sim/cluster"
 	"github.com/ovgate/ovgate/internal/sim/monotime"
 	"github.com/ovgate/ovgate/internal/sim/traffic"
@@ -19,6 +18,7 @@ import (
 // singleGatewayFaultTypes need no action on any machine but the gateway's.
 var singleGatewayFaultTypes = []workload.FaultType{
 	workload.FaultGatewayKill, workload.FaultGatewayMachineLoss, workload.FaultGatewayFreeze, workload.FaultGatewayDrain,
+	workload.FaultGatewayTransferDrain, workload.FaultGatewayTerminate,
 }
 
 // startNodeFaults starts a task for each fault that needs no decision by the scheduler.
@@ -32,6 +32,12 @@ func (r *run) startNodeFaults(ctx context.Context) {
 		workload.FaultControlPlaneOutage:      r.stopControlPlane,
 		workload.FaultNetworkChange:           r.changeNetwork,
 		workload.FaultConnectionBurst:         r.recordBurst,
+		workload.FaultGatewayTransferDrain:    r.evacuateGateway,
+		workload.FaultGatewayRebalance:        r.rebalanceGateways,
+		workload.FaultGatewayTerminate:        r.terminateGateway,
+		workload.FaultGatewayRollingReboot:    r.rebootGateways,
+		workload.FaultClientAddressChange:     r.interruptClients,
+		workload.FaultClientConnectionReset:   r.interruptClients,
 	}
 	for index, fault := range r.workload.Faults {
 		inject, found := injectors[fault.Type]
@@ -56,11 +62,9 @@ func (r *run) startNodeFaults(ctx context.Context) {
 // beginFault records that fault starts now, and lasts to the end of the run unless end is called.
 // It also returns the time at which the fault's duration_s elapses.
 func (r *run) beginFault(fault workload.Fault, gateway string) (deadline int64, end func()) {
-	startTime := monotime.Now()
-	setEnd := r.history.addFault(checker.Fault{
-		Type: fault.Type, Gateway: gateway, ScheduledTime: r.getInstant(workload.Seconds(fault.AtS)), Start: startTime, End: max(r.timeline.End, startTime),
-	})
-	return startTime + int64(workload.Seconds(fault.DurationS)), func() { setEnd(monotime.Now()) }
+	recorded := r.describeFault(fault, gateway)
+	setEnd := r.history.addFault(recorded)
+	return recorded.Start + int64(workload.Seconds(fault.DurationS)), func() { setEnd(monotime.Now()) }
 }
 
 func (r *run) killNodes(names ...string) error {
@@ -108,15 +112,20 @@ func (r *run) freezeGateway(ctx context.Context, fault workload.Fault) error {
 
 func (r *run) drainGateway(ctx context.Context, fault workload.Fault) error {
 	name := cluster.GatewayName(fault.Gateway)
-	if _, err := callAdmin(ctx, drainTimeout, r.cluster.Admin().DrainGateway, &ovgatev1.DrainGatewayRequest{Name: name}); err != nil {
-		if ctx.Err() != nil {
-			r.addViolation("goal: the drain of %s was not acknowledged before the end of the run: %v", name, err)
-		}
+	if err := r.requestDrain(ctx, &ovgatev1.DrainGatewayRequest{Name: name}); err != nil {
 		return err
 	}
 	_, end := r.beginFault(fault, name)
 	end()
 	return nil
+}
+
+func (r *run) requestDrain(ctx context.Context, request *ovgatev1.DrainGatewayRequest) error {
+	_, err := callAdmin(ctx, drainTimeout, r.cluster.Admin().DrainGateway, request)
+	if err != nil && ctx.Err() != nil {
+		r.addViolation("goal: the drain of %s was not acknowledged before the end of the run: %v", request.Name, err)
+	}
+	return err
 }
 
 func (r *run) partitionGateway(ctx context.Context, fault workload.Fault) error {

@@ -16,6 +16,9 @@ func checkPublicationSupport(definition *workload.Workload, machineCount int) er
 	if definition.HasPublishedKind() && (machineCount > 1 || os.Geteuid() != 0) {
 		return &unsupportedError{"sessions.kinds[].ingress_type", "published needs root and a single machine"}
 	}
+	if definition.HasPublishedKind() && definition.ClientNetwork.RoundTripMs > 0 {
+		return &unsupportedError{"client_network.round_trip_ms", "it cannot delay the sessions of published services"}
+	}
 	return nil
 }
 

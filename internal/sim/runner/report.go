@@ -45,7 +45,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 	if err != nil {
 		return checker.Input{}, fmt.Errorf("sample the resource use: %w", err)
 	}
-	assignments, err := r.readAssignments()
+	assignments, transfers, err := r.readAuditRecords()
 	if err != nil {
 		return checker.Input{}, fmt.Errorf("read the gateways' audit records: %w", err)
 	}
@@ -56,7 +56,7 @@ func (r *run) buildCheckerInput(final finalState) (checker.Input, error) {
 		Workload: r.workload, Machines: []checker.Machine{{RecordDirectory: r.setup.RecordDirectory}}, Timeline: r.timeline,
 		Pauses: history.pauses, Faults: history.faults, AddressLeases: r.monitor.leases, Violations: history.violations,
 		LeakedSessions: final.gatewaySessionCount + final.guestConnectionCount, LeakedAddresses: final.leakedAddressCount,
-		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Resources: figures,
+		FailedMigrations: history.failedMigrations, HostOutages: history.hostOutages, Assignments: assignments, Transfers: transfers, Resources: figures,
 	}
 	if sessionCount := r.workload.Sessions.ConcurrentCount; sessionCount > 0 {
 		growthBytes := r.monitor.peakMemory.getTotalBytes() - r.monitor.baselineMemory.getTotalBytes()

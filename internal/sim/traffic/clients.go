@@ -48,6 +48,9 @@ type ClientsConfig struct {
 	// A count of 0 means 1. With an index of -1 there is no worker.
 	MachineIndex, MachineCount int
 	Public                     PublicNetwork
+	// RoundTrip is added between the clients and the fleet. InterruptSessions needs IsInterruptible.
+	RoundTrip       time.Duration
+	IsInterruptible bool
 }
 
 // Progress summarizes the clients' state.
@@ -232,6 +235,11 @@ func (clients *Clients) StartBurst(burst Burst) {
 	clients.nextBurstSlot += burst.SessionCount
 	clients.mutex.Unlock()
 	clients.broadcastCommand(command{Burst: &burstNotice{Burst: burst, FirstSlot: firstSlot}})
+}
+
+// InterruptSessions applies a client fault to a fraction of the open sessions, other than published ones.
+func (clients *Clients) InterruptSessions(faultType workload.FaultType, fraction float64) {
+	clients.broadcastCommand(command{Interruption: &interruptionNotice{Type: faultType, Fraction: fraction}})
 }
 
 // NotifyPause schedules the clients' probes in a blackout. Call it no later than pauseTime.

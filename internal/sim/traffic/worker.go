@@ -43,11 +43,12 @@ type worker struct {
 	failedAttemptCount atomic.Int64
 	resetCount         atomic.Int64
 
-	mutex      sync.Mutex
-	sessions   map[model.VMID]map[*clientSession]struct{}
-	changedVMs map[model.VMID]int // Session counts that getStatus has not returned yet.
-	openCount  int
-	hasExpired bool
+	mutex             sync.Mutex
+	sessions          map[model.VMID]map[*clientSession]struct{}
+	changedVMs        map[model.VMID]int // Session counts that getStatus has not returned yet.
+	openCount         int
+	hasExpired        bool
+	interruptionCount uint64
 }
 
 func newWorker(config workerConfig, environment *environment, dial dialFunction) *worker {
@@ -74,6 +75,25 @@ func (worker *worker) applyCommand(next command) {
 		worker.directory.removeVM(next.Removal.Index, next.Removal.WillBeReplaced)
 	case next.Replacement != nil:
 		worker.directory.replaceVM(next.Replacement.Index, next.Replacement.VM, next.Replacement.Token)
+	case next.Interruption != nil:
+		worker.interruptSessions(*next.Interruption)
+	}
+}
+
+// interruptSessions selects sessions by the seed, their ID and the number of earlier interruptions.
+func (worker *worker) interruptSessions(notice interruptionNotice) {
+	worker.mutex.Lock()
+	defer worker.mutex.Unlock()
+	worker.interruptionCount++
+	for _, sessions := range worker.sessions {
+		for session := range sessions {
+			id := session.endpoint.Opening.Session
+			state := generator(deriveKey(worker.Seed+worker.interruptionCount, id, record.Guest, usageLifetimes))
+			if connection, ok := session.connection.(interruptibleConnection); ok && state.getRandom().Float64() < notice.Fraction {
+				worker.records.WriteEvent(record.Event{Type: record.EventInterrupted, Session: id, Side: record.Client, Time: monotime.Now()})
+				connection.network.interruptSockets(notice.Type)
+			}
+		}
 	}
 }
 

@@ -15,6 +15,12 @@ const (
 	FaultVMDeleteReuse           FaultType = "vm_delete_reuse"
 	FaultNetworkChange           FaultType = "network_change"
 	FaultConnectionBurst         FaultType = "connection_burst"
+	FaultGatewayTransferDrain    FaultType = "gateway_transfer_drain"
+	FaultGatewayRebalance        FaultType = "gateway_rebalance"
+	FaultGatewayTerminate        FaultType = "gateway_terminate"
+	FaultGatewayRollingReboot    FaultType = "gateway_rolling_reboot"
+	FaultClientAddressChange     FaultType = "client_address_change"
+	FaultClientConnectionReset   FaultType = "client_connection_reset"
 )
 
 // OutageMode says how the control nodes become unavailable.
@@ -61,7 +67,13 @@ type Fault struct {
 	Kind               string       `yaml:"kind"`
 	SessionCount       int          `yaml:"session_count"`
 	LifetimeS          Distribution `yaml:"lifetime_s"` // The kind's lifetime if absent.
+	Fraction           Fraction     `yaml:"fraction"`   // Of the open sessions.
 	NetworkChange      `yaml:",inline"`
+}
+
+// InterruptsClients reports whether the fault acts on the clients' sockets.
+func (fault Fault) InterruptsClients() bool {
+	return fault.Type == FaultClientAddressChange || fault.Type == FaultClientConnectionReset
 }
 
 // NetworkChange holds the Network fields that a network_change fault overrides.
@@ -104,6 +116,12 @@ var faultParameters = map[FaultType]struct{ required, optional []string }{
 	FaultOldHostLoss:             {nil, []string{"delay_after_resume_ms", "restart_after_s"}},
 	FaultVMDeleteReuse:           {[]string{"vm_count", "new_owner", "placement"}, []string{"reuse_delay_ms"}},
 	FaultConnectionBurst:         {[]string{"kind", "session_count", "duration_s"}, []string{"lifetime_s"}},
+	FaultGatewayTransferDrain:    {[]string{"gateway"}, []string{"duration_s"}},
+	FaultGatewayRebalance:        {nil, nil},
+	FaultGatewayTerminate:        {[]string{"gateway"}, []string{"restart_after_s"}},
+	FaultGatewayRollingReboot:    {[]string{"restart_after_s"}, nil},
+	FaultClientAddressChange:     {[]string{"fraction"}, nil},
+	FaultClientConnectionReset:   {[]string{"fraction"}, nil},
 	FaultNetworkChange: {[]string{"duration_s"}, []string{
 		"one_way_delay_ms", "jitter_ms", "loss_fraction", "duplicate_fraction", "reorder_fraction", "reorder_delay_ms", "mtu_bytes",
 	}},

@@ -32,6 +32,7 @@ type Workload struct {
 	Probes          Probes          `yaml:"probes"`
 	LocationUpdates LocationUpdates `yaml:"location_updates"`
 	Network         Network         `yaml:"network"`
+	ClientNetwork   ClientNetwork   `yaml:"client_network"`
 	Faults          []Fault         `yaml:"faults"`
 	Expected        Expected        `yaml:"expected"`
 }
@@ -363,6 +364,11 @@ type Network struct {
 	MTUBytes          int      `yaml:"mtu_bytes"`
 }
 
+// ClientNetwork lies between the clients and all brokers and gateways.
+type ClientNetwork struct {
+	RoundTripMs float64 `yaml:"round_trip_ms"`
+}
+
 // Expected holds the limits of a run.
 type Expected struct {
 	Counts                        ExpectedCounts  `yaml:"counts"`
@@ -372,6 +378,10 @@ type Expected struct {
 	BulkCatchUpMaxMs              *float64        `yaml:"bulk_catch_up_max_ms"`
 	ConnectP99Ms                  *float64        `yaml:"connect_p99_ms"`
 	ReconnectMaxMs                *float64        `yaml:"reconnect_max_ms"`
+	DrainMaxMs                    *float64        `yaml:"drain_max_ms"`
+	TransferGapP99Ms              *float64        `yaml:"transfer_gap_p99_ms"`
+	TransferGapMaxMs              *float64        `yaml:"transfer_gap_max_ms"`
+	ReattachGapMaxMs              *float64        `yaml:"reattach_gap_max_ms"`
 	GatewayMemoryPerSessionMaxKiB *float64        `yaml:"gateway_memory_per_session_max_kib"`
 	Phases                        []ExpectedPhase `yaml:"phases"`
 }

@@ -239,6 +239,10 @@ func (v *validator) checkFaults() {
 			v.requireRange(field+"vm_count", fault.VMCount, 1, v.Fleet.VMCount-len(v.Skew.HotVMs))
 			requireOneOf(v, field+"new_owner", fault.NewOwner, OwnerSameOverlay, OwnerOtherTenant)
 			requireOneOf(v, field+"placement", fault.Placement, PlacementSameHost, PlacementPreviousHost, PlacementRandom)
+		case FaultClientAddressChange, FaultClientConnectionReset:
+			v.requirePositive(field+"fraction", fault.Fraction)
+		case FaultGatewayTransferDrain:
+			v.requireValid(fault.DurationS > 0 || !v.document.Has(field+"duration_s"), field+"duration_s", "value is 0, expected a positive number")
 		case FaultConnectionBurst:
 			v.requireValid(v.Sessions.FindKind(fault.Kind) >= 0, field+"kind", "sessions.kinds has no kind %q", fault.Kind)
 		}
