@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,10 +32,22 @@ func (collector stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(collector, descriptions)
 }
 
+// isRecentlyLost reports whether a gateway whose lease is not released has crashed, and recently so. Transferred
+// sessions can retain a lease for weeks.
+func isRecentlyLost(gateway *ovgatev1.StoredGateway, quarantine time.Duration) bool {
+	// The verdict was verified before it was stored.
+	verdict := &ovgatev1.Verdict{}
+	if proto.Unmarshal(gateway.Verdict.Payload, verdict) != nil || verdict.Retired {
+		return false
+	}
+	return directory.MayStillRelay(gateway) || verdict.IssuedUnix == 0 || time.Since(time.Unix(verdict.IssuedUnix, 0)) < quarantine+time.Minute
+}
+
 func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	var recordCounts, coverageCounts map[string]int
 	var lostCount, misplacedCount int
-	leaseCounts := map[string]int{"held": 0, "quarantine": 0}
+	leaseCounts := map[string]int{"held": 0, "retained": 0, "quarantine": 0}
+	retainers := collector.listRetainers()
 	gatewayCounts := map[string]int{"starting": 0, "ready": 0, "draining": 0, "drained": 0, "unavailable": 0}
 	collector.mirror.Read(func(state *directory.State) {
 		recordCounts = map[string]int{
@@ -45,9 +58,12 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 			if gateway.Verdict == nil {
 				leaseCounts["held"]++
 			} else if !gateway.Released {
-				leaseCounts["quarantine"]++
-				// The verdict was verified before it was stored.
-				if verdict := (&ovgatev1.Verdict{}); proto.Unmarshal(gateway.Verdict.Payload, verdict) == nil && !verdict.Retired {
+				leaseState := "quarantine"
+				if address, _ := netip.ParseAddr(gateway.Registration.IngressAddress); retainers[address] != nil {
+					leaseState = "retained"
+				}
+				leaseCounts[leaseState]++
+				if isRecentlyLost(gateway, collector.config.IngressQuarantine) {
 					lostCount++
 				}
 			}

@@ -46,6 +46,7 @@ type Session struct {
 	Port           int    `json:"port"`
 	Gateway        string `json:"gateway"`
 	MigrationCount int    `json:"migration_count"`
+	TransferCount  int    `json:"transfer_count"`
 }
 
 // ListNodes returns one row for each process.

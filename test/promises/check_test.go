@@ -22,6 +22,7 @@ type checker struct {
 	guests map[uint64]guestRecord
 	// guestStalls holds the states of each session's stalled guest socket, one on each line.
 	guestStalls map[uint64]string
+	transfers   map[string][]transferRecord
 
 	caseCounts map[string]int
 	violations map[string][]string
@@ -32,6 +33,7 @@ func checkHistory(h *history) *checker {
 		history: h, pauses: map[string][]span{}, residences: map[string][]residenceRecord{}, removals: map[string]span{},
 		guests: map[uint64]guestRecord{}, guestStalls: map[uint64]string{}, caseCounts: map[string]int{}, violations: map[string][]string{},
 	}
+	c.transfers = indexTransfers(h.Transfers)
 	for _, pause := range h.Pauses {
 		c.pauses[pause.VM] = append(c.pauses[pause.VM], pause.Pause)
 	}
@@ -85,8 +87,8 @@ func (c *checker) expect(rule string, holds bool, format string, arguments ...an
 
 // report fails the test for each violated rule, and for each of requiredRules that had no case.
 func (c *checker) report(t *testing.T, requiredRules ...string) {
-	t.Logf("%s: %d sessions, %d migrations, %d removed VMs, %d faults, %d ticket requests, %d API calls",
-		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.Faults), len(c.Offers), len(c.Calls))
+	t.Logf("%s: %d sessions, %d migrations, %d removed VMs, %d transferred sessions, %d faults, %d ticket requests, %d API calls",
+		c.Run.getDuration().Round(time.Second), len(c.Sessions), len(c.Pauses), len(c.Removals), len(c.transfers), len(c.Faults), len(c.Offers), len(c.Calls))
 	t.Logf("%d sessions began without a broker, and %d of separate users had heartbeat datagrams",
 		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
@@ -148,7 +150,9 @@ func (c *checker) mayReside(vm string, interval span, nodes ...string) bool {
 // findLosses returns the faults up to end in which the incarnation of s counts as crashed.
 func (c *checker) findLosses(s sessionRecord, end time.Time) []faultRecord {
 	interval := span{s.Dial.Start, end}
-	losses := slices.DeleteFunc(c.findFaults(s.Gateway, interval, gatewayLosses...), func(loss faultRecord) bool { return s.Dial.Start.After(loss.Inner.End) })
+	losses := slices.DeleteFunc(c.findFaults("", interval, gatewayLosses...), func(loss faultRecord) bool {
+		return s.Dial.Start.After(loss.Inner.End) || !slices.Contains(c.listPossibleHolders(s, loss), loss.Node)
+	})
 	// The losing side may learn the verdict only with the first heartbeat after the partition.
 	for _, fault := range c.findFaults("", interval.shift(-deliveryAllowance, 0), networkPartition) {
 		if fault.Sides.IsOnLosingSide(s.Gateway) {

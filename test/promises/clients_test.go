@@ -98,7 +98,10 @@ func drawIdlePlan(random *rand.Rand) sessionPlan {
 // newDelayedClient returns a client that waits for delay before each connection to a gateway.
 func (r *run) newDelayedClient(delay time.Duration) *client.Client {
 	return r.newSessionClient(func(ctx context.Context, _ string) error {
-		sleepFor(ctx, delay)
+		// Only the dial of a new session has a trace. A transfer has no ticket to hold.
+		if !r.hasTransfers || httptrace.ContextClientTrace(ctx) != nil {
+			sleepFor(ctx, delay)
+		}
 		return nil
 	})
 }
@@ -118,6 +121,9 @@ func (r *run) newSessionClient(allowConnection func(ctx context.Context, host st
 		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
 		if err == nil && isGateway {
 			r.connectTimes.Store(connection.LocalAddr().String()+address, start)
+		}
+		if err == nil && r.hasTransfers && r.gatewayAddresses[host] {
+			r.clientSockets.Store(connection, nil)
 		}
 		return connection, err
 	}})
@@ -183,7 +189,7 @@ func (r *run) runSession(ctx context.Context, dial func(context.Context, client.
 	}
 	record.HasSkippedBroker = !hasAskedBroker.Load()
 	info := connection.Info()
-	record.Gateway, record.Incarnation = info.Gateway, info.Incarnation
+	record.Gateway, record.Incarnation, record.GatewaySessionID = info.Gateway, info.Incarnation, info.SessionID
 	record.IngressAddress, _, _ = strings.Cut(info.IngressEndpoint, ":")
 	if connectTime, found := r.connectTimes.LoadAndDelete(connection.LocalAddr().String() + connection.RemoteAddr().String()); found {
 		record.ConnectTime = connectTime.(time.Time)

@@ -26,6 +26,8 @@ const (
 	gatewayDrain         = "gateway-drain"
 	gatewayProbedDrain   = "gateway-probed-drain"
 	gatewayDeadlineDrain = "gateway-deadline-drain"
+	gatewayTransferDrain = "gateway-transfer-drain"
+	gatewayTermination   = "gateway-termination"
 	hostKill             = "host-kill"
 	hostFreeze           = "host-freeze"
 	hostCut              = "host-cut-from-gateways"
@@ -47,6 +49,9 @@ const (
 	networkSmallMTU      = "network-small-mtu"
 	networkDelay         = "network-delay"
 	networkPartition     = "network-partition"
+	networkRebalancing   = "network-rebalancing"
+	networkClientReset   = "network-client-reset"
+	networkClientAddress = "network-client-address"
 )
 
 // injectFunc applies a fault to the node of record, and returns the function that ends it.
@@ -94,7 +99,13 @@ func getFault(kind string) fault {
 		{kind: gatewayDrain, duration: 4 * time.Second, inject: newDrain(), finish: probeAdmission},
 		// This one waits for tickets, so it cannot replace a drain that begins during a control-plane outage.
 		{kind: gatewayProbedDrain, duration: 4 * time.Second, inject: drainGatewayWithProbes, finish: probeAdmission},
-		{kind: gatewayDeadlineDrain, duration: 2 * time.Second, inject: newDrain("--deadline", "2s", "--wait"), finish: probeAdmission},
+		{kind: gatewayDeadlineDrain, duration: 2 * time.Second, inject: newDrain("--deadline", "2s", "--transfer=false", "--wait"), finish: probeAdmission},
+		{kind: gatewayTransferDrain, duration: time.Second, inject: newDrain("--transfer", "--wait"), finish: probeAdmission},
+		{kind: gatewayTermination, endsProcess: true, inject: terminateGateway, finish: waitForGateway},
+		{kind: networkRebalancing, inject: rebalanceGateways},
+		{kind: networkClientReset, duration: time.Second, inject: newClientFault(resetSocket)},
+		// A client notices the silence within this duration.
+		{kind: networkClientAddress, duration: 3 * time.Second, inject: newClientFault(dropSocketInput)},
 		{kind: hostKill, duration: time.Second, endsProcess: true, inject: killHost},
 		{kind: hostFreeze, duration: 2 * time.Second, inject: freezeNode},
 		{kind: hostCut, duration: 4 * time.Second, inject: newCut("gateways")},

@@ -60,6 +60,7 @@ type sessionRecord struct {
 	ConnectTime time.Time
 	// Gateway is empty if the client library's Dial failed.
 	Gateway, IngressAddress  string
+	GatewaySessionID         string
 	Incarnation              uint64
 	SentBytes, ReceivedBytes int
 	// FinTime is when the client called CloseWrite, if it did.
@@ -166,6 +167,7 @@ type history struct {
 	Residences  []residenceRecord
 	Removals    []removalRecord
 	Faults      []faultRecord
+	Transfers   []transferRecord
 	Offers      []offerRecord
 	Admissions  []admissionRecord
 	Revocations []revocationRecord

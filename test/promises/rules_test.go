@@ -60,7 +60,7 @@ const (
 
 var (
 	gatewayLosses  = []string{gatewayKill, gatewayRestart, gatewayFreeze, gatewayMachineLoss, gatewayIsolation}
-	gatewayDrains  = []string{gatewayDrain, gatewayProbedDrain, gatewayDeadlineDrain}
+	gatewayDrains  = []string{gatewayDrain, gatewayProbedDrain, gatewayDeadlineDrain, gatewayTransferDrain}
 	hostOutages    = []string{hostFreeze, hostCut, hostAgentRestart, hostAgentStop, hostAgentFreeze}
 	storeReversals = []string{controlRestore, controlRollback, controlDataLoss}
 	controlOutages = append([]string{controlOutage, controlStaleStart}, storeReversals...)
@@ -112,10 +112,17 @@ func (c *checker) checkSession(s sessionRecord) {
 	c.checkEnds(s)
 	c.checkStalls(s, losses)
 	for _, loss := range losses {
-		if s.Dial.End.Before(loss.Inner.Start) {
+		switch holders := c.listPossibleHolders(s, loss); {
+		case !s.Dial.End.Before(loss.Inner.Start) || len(holders) > 1:
+		case holders[0] == s.Gateway:
 			c.checkResets(s, loss, ruleClientReset)
+		default:
+			moved := s
+			moved.Gateway = holders[0]
+			c.checkResets(moved, loss, ruleNewHolder)
 		}
 	}
+	c.checkFormerHolders(s, losses)
 	c.checkDrains(s)
 }
 
@@ -139,8 +146,9 @@ func (c *checker) checkDrains(s sessionRecord) {
 		if drain.Inner.contains(span{s.ConnectTime, s.Dial.End}) && !c.mayBeUndone(drain, s.Dial.End) {
 			c.expect(ruleDrain, s.Gateway != drain.Node, "%s; it connected during the drain %s", s, drain.Inner)
 		}
-		if drain.Kind == gatewayDeadlineDrain && drain.Node == s.Gateway && s.Dial.End.Before(drain.Inner.Start) {
-			c.expect(ruleDrainWait, s.EndTime.Before(drain.Inner.Start.Add(deliveryAllowance)), "%s; %s", s, drain)
+		holders := c.listHolders(s, span{drain.Outer.Start, drain.Inner.Start})
+		if (drain.Kind == gatewayDeadlineDrain || drain.Kind == gatewayTransferDrain) && slices.Contains(holders, drain.Node) && s.Dial.End.Before(drain.Inner.Start) {
+			c.expect(ruleDrainWait, holders[len(holders)-1] != drain.Node || s.EndTime.Before(drain.Inner.Start.Add(deliveryAllowance)), "%s; %s", s, drain)
 		}
 	}
 }
@@ -278,7 +286,7 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 		}
 		return cut.Sides.Separates(host, s.Gateway)
 	})
-	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss)) {
+	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss, networkClientAddress)) {
 		outages = append(outages, fault.Outer)
 	}
 	outages = sortSpans(outages)

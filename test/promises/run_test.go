@@ -55,6 +55,8 @@ type scenario struct {
 	hasStandaloneAgents bool
 	// hasUsers adds the clients of users_test.go, unless the services are published.
 	hasUsers bool
+	// hasTransfers records the sessions' moves, and lets faults reach the clients' sockets.
+	hasTransfers bool
 	// keepsVMs disables the random deletions.
 	keepsVMs bool
 	// hasGuestFaults makes one guest change its MAC address, and another lose a socket.
@@ -93,10 +95,10 @@ type run struct {
 
 	// hostMutex keeps the creation and deletion of VMs apart from host faults, during which the
 	// hypervisor stand-in cannot be asked.
-	hostMutex                sync.RWMutex
-	connectTimes             sync.Map
-	lastSessionID, lastValue atomic.Uint64
-	breakpoint               atomic.Pointer[breakpoint]
+	hostMutex                   sync.RWMutex
+	connectTimes, clientSockets sync.Map
+	lastSessionID, lastValue    atomic.Uint64
+	breakpoint                  atomic.Pointer[breakpoint]
 	// hasExpiredDeadline is set from the end of a drain's wait until its undrain.
 	hasExpiredDeadline atomic.Bool
 	drainProbes        sync.WaitGroup
@@ -139,6 +141,9 @@ func recordHistory(t *testing.T, s scenario) *history {
 		t.FailNow()
 	}
 	r.runWorkload()
+	if s.hasTransfers {
+		r.recordTransfers()
+	}
 	if s.historyFile != "" {
 		r.reportError(replaceDirectory(strings.TrimSuffix(s.historyFile, ".json")+"-logs", filepath.Join(r.cluster.Directory, "logs")))
 	}

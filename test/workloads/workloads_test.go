@@ -37,3 +37,5 @@ func TestEveryFault(t *testing.T) {
 	testenv.RequireRoot(t)
 	requirePass(t, "every-fault.yaml")
 }
+
+func TestMobility(t *testing.T) { requirePass(t, "mobility.yaml") }

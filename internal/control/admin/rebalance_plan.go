@@ -15,6 +15,8 @@ type gatewayLoad struct {
 	canAdopt                             bool
 	// obstacle says why the other sessions cannot move.
 	obstacle string
+	// change is the part of sessionCount that the plan has added and no quota covers yet.
+	change int
 }
 
 func compareShares(a, b *gatewayLoad) int {
@@ -28,32 +30,52 @@ func needsTransfer(source, successor *gatewayLoad) bool {
 		(successor.sessionCount+1)*source.capacity < source.sessionCount*successor.capacity
 }
 
-// planRebalancing returns the number of sessions to move, by source and successor, and applies them to loads. Each
-// step lowers the highest share and raises the lowest, so no shorter plan brings the two as close together.
-func planRebalancing(loads []*gatewayLoad) map[model.IncarnationID]map[uint64]uint32 {
-	quotas, hasAdopted := map[model.IncarnationID]map[uint64]uint32{}, map[*gatewayLoad]bool{}
+// evenOutLoads changes the session counts of loads. Each step lowers the highest share and raises the
+// lowest, so no fewer steps bring the two as close together.
+func evenOutLoads(loads []*gatewayLoad) {
 	for {
 		var source, successor *gatewayLoad
 		for _, load := range loads {
-			if load.movableCount > 0 && !hasAdopted[load] && (source == nil || compareShares(load, source) > 0) {
+			if load.movableCount > 0 && (source == nil || compareShares(load, source) > 0) {
 				source = load
 			}
-			if load.canAdopt && quotas[load.incarnation] == nil && (successor == nil || compareShares(load, successor) < 0) {
+			if load.canAdopt && (successor == nil || compareShares(load, successor) < 0) {
 				successor = load
 			}
 		}
 		if source == nil || successor == nil || !needsTransfer(source, successor) {
-			return quotas
+			return
 		}
-		if quotas[source.incarnation] == nil {
-			quotas[source.incarnation] = map[uint64]uint32{}
-		}
-		quotas[source.incarnation][uint64(successor.incarnation)]++
-		source.sessionCount--
-		source.movableCount--
-		successor.sessionCount++
-		hasAdopted[successor] = true
+		source.addSessions(-1)
+		successor.addSessions(1)
 	}
+}
+
+func (load *gatewayLoad) addSessions(count int) {
+	load.sessionCount += count
+	load.movableCount += count
+	load.change += count
+}
+
+// planRebalancing evens out loads, and returns the number of sessions to move for that, by source and successor.
+func planRebalancing(loads []*gatewayLoad) map[model.IncarnationID]map[uint64]uint32 {
+	evenOutLoads(loads)
+	quotas := map[model.IncarnationID]map[uint64]uint32{}
+	for _, source := range loads {
+		for _, successor := range loads {
+			count := min(-source.change, successor.change)
+			if count <= 0 {
+				continue
+			}
+			if quotas[source.incarnation] == nil {
+				quotas[source.incarnation] = map[uint64]uint32{}
+			}
+			quotas[source.incarnation][uint64(successor.incarnation)] = uint32(count)
+			source.change += count
+			successor.change -= count
+		}
+	}
+	return quotas
 }
 
 // findOverfullGateways returns the gateways that would give up more sessions if any could move.

@@ -1,4 +1,4 @@
-// Package demo shows verified sessions surviving migrations, and being reset when their gateway dies.
+// Package demo shows verified sessions surviving migrations, a lost connection and a drain, and being reset when their gateway dies.
 package demo
 
 import (
@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -62,6 +64,9 @@ type demo struct {
 	// sessions holds the open sessions.
 	sessions []*session
 
+	mutex   sync.Mutex
+	sockets []*net.TCPConn
+
 	worstStall, clientResetTime, guestResetTime time.Duration
 	verifiedBytes                               int
 }
@@ -82,7 +87,7 @@ func Run(ctx context.Context, directory string, config cluster.Config, output io
 	if err != nil {
 		return err
 	}
-	if d.client, err = client.New(clientConfig, client.Options{}); err != nil {
+	if d.client, err = client.New(clientConfig, client.Options{DialContext: d.dialSocket}); err != nil {
 		return err
 	}
 	defer d.client.Close()
@@ -91,12 +96,12 @@ func Run(ctx context.Context, directory string, config cluster.Config, output io
 			session.abort()
 		}
 	}()
-	for _, step := range []func(context.Context) error{d.openSessions, d.migrateVMs, d.killGateway, d.closeSessions} {
+	for _, step := range []func(context.Context) error{d.openSessions, d.migrateVMs, d.resetConnections, d.drainGateway, d.killGateway, d.closeSessions} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	fmt.Fprintf(output, "\nVerified %d echoed bytes: 0 wrong bytes, 0 sessions lost to a migration.\n", d.verifiedBytes)
+	fmt.Fprintf(output, "\nVerified %d echoed bytes: 0 wrong bytes, 0 sessions lost to a migration, a lost connection or a drain.\n", d.verifiedBytes)
 	fmt.Fprintf(output, "Worst stall after a resume: %s (limit %s). Reset time after the gateway kill: %s (limit %s).\n",
 		formatDuration(d.worstStall), stallLimit, formatDuration(max(d.clientResetTime, d.guestResetTime)), resetLimit)
 	if d.worstStall > stallLimit || max(d.clientResetTime, d.guestResetTime) > resetLimit {
@@ -153,7 +158,7 @@ func (d *demo) migrateVMs(ctx context.Context) error {
 			if session.vmName != vm.Name {
 				continue
 			}
-			stall, err := session.measureStall(ctx, migration.ResumeTime)
+			stall, err := session.measureStall(ctx, migration.ResumeTime, migration.ResumeTime)
 			if err != nil {
 				return fmt.Errorf("session to VM %q after its migration: %w", vm.Name, err)
 			}
@@ -168,8 +173,12 @@ func (d *demo) migrateVMs(ctx context.Context) error {
 }
 
 func (d *demo) killGateway(ctx context.Context) error {
-	gateway := d.sessions[0].connection.Info().Gateway
-	isAffected := func(session *session) bool { return session.connection.Info().Gateway == gateway }
+	holders, err := d.listHolders(ctx)
+	if err != nil {
+		return err
+	}
+	gateway := holders[d.sessions[0].getID()]
+	isAffected := func(session *session) bool { return holders[session.getID()] == gateway }
 	affected := slices.DeleteFunc(slices.Clone(d.sessions), func(session *session) bool { return !isAffected(session) })
 	fmt.Fprintf(d.output, "\nKilling %s, which carries %d of the sessions.\n", gateway, len(affected))
 	killTime := monotime.Now()

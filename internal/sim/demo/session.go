@@ -61,6 +61,8 @@ func startSession(connection *client.Conn, vmName string) *session {
 	return s
 }
 
+func (s *session) getID() string { return s.connection.Info().SessionID }
+
 func (s *session) getScheduledTime(index int) int64 {
 	return s.startTime + int64(index)*int64(messageInterval)
 }
@@ -105,9 +107,9 @@ func (s *session) getEchoTimes() []int64 {
 func (s *session) getVerifiedBytes() int { return len(s.getEchoTimes()) * messageSize }
 
 // measureStall returns the longest wait for an echo, counted from the later of the message's
-// scheduled time and resumeTime, among the messages due until observationTime after the resume.
-func (s *session) measureStall(ctx context.Context, resumeTime int64) (time.Duration, error) {
-	count := int((resumeTime+int64(observationTime)-s.startTime)/int64(messageInterval)) + 1
+// scheduled time and resumeTime, among the messages due until observationTime after endTime.
+func (s *session) measureStall(ctx context.Context, resumeTime, endTime int64) (time.Duration, error) {
+	count := int((endTime+int64(observationTime)-s.startTime)/int64(messageInterval)) + 1
 	for len(s.getEchoTimes()) < count {
 		select {
 		case <-s.done:

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/sim/fault"
 	"github.com/ovgate/ovgate/internal/sim/workload"
 	"github.com/ovgate/ovgate/internal/util/wait"
 )
@@ -74,25 +75,11 @@ func (network *userNetwork) interruptSockets(faultType workload.FaultType) {
 		// Either call fails only for a connection that has ended.
 		if faultType == workload.FaultClientAddressChange {
 			socket.isCutOff.Store(true)
-			_ = socket.control(dropAllInput)
+			_ = socket.control(fault.DropAllInput)
 		} else if socket.isStream {
-			_ = socket.control(resetConnection)
+			_ = socket.control(fault.ResetConnection)
 		}
 	}
-}
-
-// dropAllInput keeps the kernel from receiving, and thus from acknowledging, any packet of the socket.
-func dropAllInput(descriptor int) error {
-	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}})
-}
-
-// resetConnection connects to AF_UNSPEC, which sends a RST and makes the socket's next call fail with ECONNRESET.
-func resetConnection(descriptor int) error {
-	address := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(descriptor), uintptr(unsafe.Pointer(&address)), unsafe.Sizeof(address)); errno != 0 {
-		return errno
-	}
-	return nil
 }
 
 // delayedWrite closes the socket if data is nil.
