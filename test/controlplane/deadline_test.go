@@ -17,7 +17,7 @@ func TestCutOffGatewayPostponesItsDeadline(t *testing.T) {
 		t.Run(fmt.Sprint("canceled=", isCanceled), func(t *testing.T) {
 			test := startWebTest(t)
 			session := test.OpenEchoSession("web", "gateway-0")
-			test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String())
+			test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String(), "--transfer=false")
 			test.RunSim("fault", "partition", "gateway-0", "controls")
 			if isCanceled {
 				test.requireRefusal("is stored, but the gateway has not confirmed it", "gateway", "undrain", "gateway-0")
@@ -38,7 +38,7 @@ func TestCutOffGatewayPostponesItsDeadline(t *testing.T) {
 func TestRestoreEnforcesNoDeadlineThatItUndoes(t *testing.T) {
 	test := startWebTest(t)
 	session, rollBack := test.OpenEchoSession("web", "gateway-0"), test.takeBackup()
-	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=14s")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=14s", "--transfer=false")
 	test.RunSim("node", "kill", "controls")
 	time.Sleep(14 * time.Second)
 	// A store without the drain is in contact with the gateway for up to 1 s before it cancels the drain.
@@ -50,7 +50,7 @@ func TestRestoreEnforcesNoDeadlineThatItUndoes(t *testing.T) {
 func TestRepeatedDrainKeepsItsDeadline(t *testing.T) {
 	test := startWebTest(t)
 	test.OpenEchoSession("web", "gateway-0")
-	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=5s")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=5s", "--transfer=false")
 	test.RunOvgate("gateway", "drain", "gateway-0")
 	test.waitForState("gateway-0", "drained")
 }

@@ -10,7 +10,7 @@ import (
 // The second drain is stored before the gateway can report the undrain that the old disk lacks.
 func TestDrainRevivesNoCanceledDeadline(t *testing.T) {
 	test := startWebTest(t)
-	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s", "--transfer=false")
 	rollBack := test.copyDisk()
 	test.RunOvgate("gateway", "undrain", "gateway-0")
 	session := test.OpenEchoSession("web", "gateway-0")
@@ -29,7 +29,7 @@ func TestDrainRevivesNoCanceledDeadline(t *testing.T) {
 func TestUndrainNeedsConfirmationOnlyAfterADeadline(t *testing.T) {
 	test := startWebTest(t)
 	test.RunOvgate("gateway", "drain", "gateway-0")
-	test.RunOvgate("gateway", "drain", "gateway-1", "--deadline=1h")
+	test.RunOvgate("gateway", "drain", "gateway-1", "--deadline=1h", "--transfer=false")
 	test.RunSim("fault", "partition", "gateways", "controls")
 	// Each second undrain follows one that its gateway has not confirmed.
 	for range 2 {

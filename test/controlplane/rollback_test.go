@@ -93,7 +93,7 @@ func TestCanceledDeadlineResetsNoSessionAfterARollback(t *testing.T) {
 		for _, deadline := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(source, "/", deadline), func(t *testing.T) {
 				test := startWebTest(t)
-				test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String())
+				test.RunOvgate("gateway", "drain", "gateway-0", "--deadline", deadline.String(), "--transfer=false")
 				deadlineTime := time.Now().Add(deadline)
 				rollBack := saveStore(test)
 				test.RunOvgate("gateway", "undrain", "gateway-0")
@@ -102,7 +102,7 @@ func TestCanceledDeadlineResetsNoSessionAfterARollback(t *testing.T) {
 				time.Sleep(max(time.Until(deadlineTime), 3*time.Second))
 				harness.RequireEcho(t, session)
 
-				test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s")
+				test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s", "--transfer=false")
 				test.waitForState("gateway-0", "drained")
 			})
 		}
@@ -112,7 +112,7 @@ func TestCanceledDeadlineResetsNoSessionAfterARollback(t *testing.T) {
 func TestRestoreUndoesALaterDrain(t *testing.T) {
 	test := startWebTest(t)
 	rollBack := test.takeBackup()
-	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=1h")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=1h", "--transfer=false")
 	rollBack()
 	test.waitForState("gateway-0", "ready")
 	test.OpenEchoSession("web", "gateway-0")
@@ -133,7 +133,7 @@ func TestOldDiskKeepsLaterDrainsAndAcceptsNewOnes(t *testing.T) {
 	test.waitForState("gateway-1", "drained")
 
 	test.OpenEchoSession("web", "gateway-0")
-	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s")
+	test.RunOvgate("gateway", "drain", "gateway-0", "--deadline=0s", "--transfer=false")
 	test.RunOvgate("gateway", "undrain", "gateway-1")
 	test.waitForState("gateway-0", "drained")
 	test.OpenEchoSession("web", "gateway-1")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +50,6 @@ func TestRollbackKeepsTheAddressOfATransferredSession(t *testing.T) {
 		isSuccessorCutOff bool
 	}{"backup": {webTest.takeBackup, false}, "disk": {webTest.copyDisk, false}, "disk_and_partition": {webTest.copyDisk, true}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			if rollback.isSuccessorCutOff {
 				testenv.RequireRoot(t)
 			}
@@ -80,10 +80,9 @@ func TestRollbackKeepsTheAddressOfATransferredSession(t *testing.T) {
 // A gateway forgets a revocation after a minute, unless another gateway may still lack it.
 func TestTransferEscapesNoRevocation(t *testing.T) {
 	testenv.RequireRoot(t)
-	t.Parallel()
 	test := startWebTest(t)
 	secret := test.RunOvgate("token", "create", "--tenant=demo", "--user=alice")
-	dialer := test.NewClient(client.Options{}).WithToken(secret[:len(secret)-1])
+	dialer := test.NewClient(client.Options{}).WithToken(strings.TrimSpace(secret))
 	test.RunOvgate("gateway", "drain", "gateway-1")
 	session, err := dialer.Dial(t.Context(), client.Target{Name: "web", Port: harness.EchoPort})
 	requireSuccess(t, err)

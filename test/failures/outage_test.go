@@ -52,7 +52,7 @@ func TestClientLearnsOfADrainDuringAnOutage(t *testing.T) {
 			bed := startTestbed(t)
 			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
 			start := bed.disconnectClient()
-			bed.runAdminCommand("gateway", "drain", victim, "--deadline", "2s", "--wait")
+			bed.runAdminCommand("gateway", "drain", victim, "--deadline", "2s", "--transfer=false", "--wait")
 			if gatewayExits {
 				sendSignal(t, bed.daemons[victim].Process.Pid, syscall.SIGTERM)
 			}
@@ -70,7 +70,7 @@ func TestClientLearnsOfADrainDuringAShortOutage(t *testing.T) {
 			bed := startTestbed(t)
 			sessions := bed.guest.OpenEachState(bed.newClient(client.Options{}), victim)
 			bed.disconnectClient()
-			bed.runAdminCommand(append([]string{"gateway", "drain", victim, "--deadline", "100ms"}, flags...)...)
+			bed.runAdminCommand(append([]string{"gateway", "drain", victim, "--deadline", "100ms", "--transfer=false"}, flags...)...)
 			time.Sleep(1600 * time.Millisecond)
 			duplex.RequireClientResets(t, sessions, client.CodeConnectionReset, bed.reconnectClient(), harness.IOTimeout)
 		})
