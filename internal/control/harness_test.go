@@ -264,11 +264,19 @@ func (gateway *testGateway) applyLocation(location model.Location) {
 }
 
 func (cluster *testCluster) startGateway(name string) *testGateway {
+	return cluster.startGatewayWithService(name, nil)
+}
+
+// startGatewayWithService starts a gateway that adopts sessions and answers with service, unless that is nil.
+func (cluster *testCluster) startGatewayWithService(name string, service ovgatev1connect.GatewayServiceHandler) *testGateway {
 	t := cluster.t
 	listener, err := net.Listen("tcp", storetest.ReserveAddress(t))
 	requireSuccess(t, err)
 	gateway := &testGateway{testNode: cluster.newNode(ovgatev1.Role_ROLE_GATEWAY, name, listener.Addr().String()), locations: map[model.VMID]model.Location{}}
 	gateway.registration.ClientEndpoint, gateway.registration.DataPorts = listener.Addr().String(), []uint32{1}
+	if gateway.registration.AdoptsSessions = service != nil; service == nil {
+		service = gateway
+	}
 	gateway.session = &ovgatev1.Session{Id: model.IncarnationID(gateway.registration.Incarnation).String(), Tenant: "red", Gateway: name}
 	gateway.signed, err = gateway.RegisterGateway(t.Context(), gateway.registration)
 	requireSuccess(t, err)
@@ -295,7 +303,7 @@ func (cluster *testCluster) startGateway(name string) *testGateway {
 			}
 		},
 	}, nil)
-	_, handler := ovgatev1connect.NewGatewayServiceHandler(gateway)
+	_, handler := ovgatev1connect.NewGatewayServiceHandler(service)
 	server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
 	var group sync.WaitGroup
 	group.Go(func() { reporter.Run(t.Context()) })

@@ -1,0 +1,35 @@
+# The operator's side of transfers
+
+## Ending access
+
+`--deadline` used to be the way to end a gateway's sessions, and now moves them. `--transfer=false` keeps the old meaning. The flag is optional in the API, so that `drain --wait` can follow a running transfer without canceling it, as it already keeps a deadline. A control node of 19bcf43 drops the unknown field and would report success, so the response repeats it and the command checks that.
+
+The deadline's resets are spread over up to 10 s. Unchanged, they would have hit sessions that were next in line for a transfer. They now take only those that cannot move, and the rest at the deadline itself.
+
+## Rebalancing
+
+"Shares differ by at most a tenth" has two readings. As a difference of fractions, 1,900 sessions on one gateway of 20,000 and none on another are balanced, and the command would do nothing in most fleets. As a ratio it does what an operator expects after a reboot, and implies the other reading. We took the ratio.
+
+The plan moves one session at a time from the highest share to the lowest. After m steps no other m moves give a lower maximum or a higher minimum, and a test compares it with every distribution over three gateways. The first version forbade a gateway to be both source and successor. With unequal capacities its result was no fixed point: `[2 19 3 1 0]` became `[6 5 4 2 8]`, and a second run moved one more. The plan now runs freely, and the quotas are its net changes.
+
+| Option | Judgment |
+| --- | --- |
+| A stored target for each gateway | It outlives its reason, and needs an order against drains and restores. |
+| A plan from the reports | They are up to 0.5 s old, so a second call would repeat the first one's moves. |
+| A call to each gateway for its count, then quotas in its memory (chosen) | It needs the control plane only at the start. Quotas end after 5 s without progress. |
+
+## Listings and deletions
+
+The design listed a session on both gateways until its commit is acknowledged. That is not enough: the successor answers, the session moves, and then the source answers. A transfer takes milliseconds, and listing 18,750 sessions far longer.
+
+| Option | Judgment |
+| --- | --- |
+| The source keeps listing it for some seconds | After SIGTERM it exits. |
+| List everything twice | Doubles the cost of every listing. |
+| Ask again where a counter of arrivals has changed (chosen) | One small call more to each gateway. It stops after three rounds, so a session that moves in each of them can still be missed. |
+
+Deletions are repeated by the control node instead of forwarded by the gateways. A successor's stored copy cannot confirm a deletion, since its transfer may still be canceled.
+
+## Revocations
+
+A gateway forgot a token's revocation after a minute without sessions. A gateway that was cut off for longer could then hand it a session of that token and exit, and the store would drop the revocation as delivered. Refusing transfers from a gateway with an old feed would have broken them during partitions. Each report's response now says how far the slowest gateway's feed lags, and the minute counts from there.
