@@ -331,6 +331,7 @@ func TestSessionWithoutATransferIsResetWithoutAQuery(t *testing.T) {
 
 // restartWithStaleRecord transfers the session, and then starts an agent whose file names the first gateway, which retires.
 func (path *transferPath) restartWithStaleRecord() {
+	path.second.mesh.AddStoredAddress(path.claim.Connection.Gateway)
 	path.restartAgent(nil)
 	path.exchangeBytes()
 	requireSuccess(path.t, path.agent.Close())
@@ -459,4 +460,16 @@ func TestFencingMessagesFitTheMTUOfControlMessages(t *testing.T) {
 			t.Errorf("%T has %d bytes, expected at most %d", message.Body, size, maxSize)
 		}
 	}
+}
+
+// A restart leaves a gap in the record, so the agent asks every possible holder. This one never answers.
+func TestSilentGatewayWithoutTransfersDelaysNoReset(t *testing.T) {
+	runForGuests(t, func(path *transferPath) {
+		path.restartAgent(nil)
+		path.exchangeBytes()
+		path.holder.Store(nil)
+		path.agent.handleSnapshot()
+		requireSuccess(path.t, path.agent.mesh.AddVerdict(path.first.verdict))
+		path.expectReset()
+	})
 }

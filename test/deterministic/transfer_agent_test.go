@@ -8,6 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 
+	sessiontransfer "github.com/ovgate/ovgate/internal/gateway/transfer"
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -70,7 +71,12 @@ func (e transferEvidence) ListAdopters() (adopters []model.IncarnationID) {
 	return adopters
 }
 
-func (e transferEvidence) ListPossibleHolders([4]byte) []model.IncarnationID { return e.ListAdopters() }
+func (e transferEvidence) ListPossibleHolders(address [4]byte) []model.IncarnationID {
+	return slices.DeleteFunc(e.ListAdopters(), func(id model.IncarnationID) bool {
+		gateway := e.findAdopter(id)
+		return gateway.ingressAddress != address && !gateway.storedAddresses.MayContain(address)
+	})
+}
 
 func (e transferEvidence) ListClaimants(address [4]byte) []model.IncarnationID {
 	return slices.DeleteFunc(e.ListAdopters(), func(id model.IncarnationID) bool { return !slices.Contains(e.vm.agent.claimants[address], id) })
@@ -198,7 +204,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 	switch {
 	case result.Outcome == model.ClaimSuperseded:
 		s.totals.supersededClaims++
-		s.require(claim.Term < session.lastTerm, "the last term %d of session %d is refused", claim.Term, session.id)
+		s.require(claim.Term < session.lastTerm || session.isOrphaned, "the last term %d of session %d is refused", claim.Term, session.id)
 	case result.Outcome != model.ClaimGranted:
 	case socket == session:
 		s.require(claim.Term >= session.term || session.isAbandoned, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
@@ -244,7 +250,7 @@ func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferr
 	switch leg := gateway.findLeg(key); {
 	case flags.Contains(header.TCPFlagSyn):
 		vm.table.TrackSYN(key, sequence)
-		if leg != nil && leg.session == session && leg.state == legOpening {
+		if leg != nil && leg.session == session && leg.isOpening {
 			s.acceptConnection(session)
 		}
 	case socket != session:
@@ -311,17 +317,17 @@ func (s *transferSimulation) sendFromGuest(session *transferredSession, flags he
 }
 
 func (s *transferSimulation) hasHeld(gateway *adopter, session *transferredSession) bool {
-	leg := gateway.findLeg(session.key)
-	return leg != nil && leg.session == session && leg.state == legTombstone && leg.term < session.term && !session.isAbandoned
+	return gateway.getState(session) == sessiontransfer.Tombstone && gateway != session.holder && !session.isAbandoned
 }
 
 func (s *transferSimulation) resetSession(session *transferredSession) {
 	if s.vm.sockets[session.key] != session {
 		return
 	}
-	if holder, leg := s.findLegOf(session, legActive, legFrozen, legClaiming); holder != nil {
-		isAwaited := leg.term == session.term || slices.Contains(leg.askedAgents, s.vm.agent)
-		s.require(!isAwaited, "session %d is reset, although incarnation %d has it at term %d", session.id, holder.id, leg.term)
+	if holder := s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen); holder != nil && !holder.findLeg(session.key).isOpening {
+		term := holder.getTerm(session)
+		isAwaited := term == session.term || slices.Contains(holder.findLeg(session.key).askedAgents, s.vm.agent)
+		s.require(!isAwaited, "session %d is reset, although incarnation %d has it at term %d", session.id, holder.id, term)
 	}
 	s.totals.agentResets++
 	s.closeSocket(session)

@@ -6,6 +6,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	sessiontransfer "github.com/ovgate/ovgate/internal/gateway/transfer"
 	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 )
@@ -16,34 +17,15 @@ const (
 	transferPortCount = 3
 )
 
-type legState uint8
-
-const (
-	legOpening legState = iota
-	legActive
-	// legFrozen has been sent to a successor, and may become active again.
-	legFrozen
-	// legCommitted belongs to the successor, whose grant is not yet known.
-	legCommitted
-	// legStored awaits the commit.
-	legStored
-	legClaiming
-	legTombstone
-	// legResetting is a tombstone whose session nobody holds.
-	legResetting
-)
-
+// transferLeg is what an event loop has of a session, besides its record in the transfer.Table.
 type transferLeg struct {
-	session *transferredSession
-	state   legState
-	term    model.Term
-	// peer is the other end of the transfer numbered attempt.
-	peer    *adopter
-	attempt int
-	// hadTombstone is set if the leg is a tombstone again after an aborted transfer.
-	hadTombstone bool
-	// grantedAt is the location at which the leg needs no claim.
-	grantedAt vmLocation
+	session   *transferredSession
+	isOpening bool
+	// isSuspended lasts from an adoption or an orphan's reset until the first grant.
+	isSuspended bool
+	// holder and attempt are those of the last store.
+	holder  *adopter
+	attempt uint64
 	// askedAgents holds the agents that a claim of this term has reached.
 	askedAgents []*fencingAgent
 }
@@ -53,14 +35,27 @@ type vmLocation struct {
 	epoch model.Epoch
 }
 
+// adopter is the owner of a transfer.Table, and implements its transfer.Effects.
 type adopter struct {
 	*process
-	ingressAddress [4]byte
-	legs           []*transferLeg
-	location       vmLocation
-	storedAttempts map[int]bool
-	isDraining     bool
-	verdictAt      time.Duration
+	simulation      *transferSimulation
+	table           *sessiontransfer.Table
+	ingressAddress  [4]byte
+	storedAddresses model.AddressFilter
+	// legs includes the tombstones.
+	legs         []*transferLeg
+	lastAttempts map[*transferredSession]uint64
+	location     vmLocation
+	isDraining   bool
+	verdictAt    time.Duration
+}
+
+func (session *transferredSession) getKey() sessiontransfer.Key {
+	return sessiontransfer.Key{Connection: sessiontransfer.Connection{ConnectionKey: session.key}, Session: session.id}
+}
+
+func (session *transferredSession) describe(term model.Term) sessiontransfer.Session {
+	return sessiontransfer.Session{Key: session.getKey(), Term: term, HasGuest: true, InitialSequence: session.initialSequence}
 }
 
 func (gateway *adopter) findLeg(key model.ConnectionKey) *transferLeg {
@@ -70,8 +65,22 @@ func (gateway *adopter) findLeg(key model.ConnectionKey) *transferLeg {
 	return nil
 }
 
-func (gateway *adopter) removeLeg(removed *transferLeg) {
-	gateway.legs = slices.DeleteFunc(gateway.legs, func(leg *transferLeg) bool { return leg == removed })
+// getState returns transfer.Held for a leg without a record, and transfer.Unknown without a leg.
+func (gateway *adopter) getState(session *transferredSession) sessiontransfer.State {
+	if leg := gateway.findLeg(session.key); leg == nil || leg.session != session {
+		return sessiontransfer.Unknown
+	}
+	return max(gateway.table.GetState(session.getKey()), sessiontransfer.Held)
+}
+
+func (gateway *adopter) getTerm(session *transferredSession) model.Term {
+	_, term := gateway.table.GetHolder(session.getKey())
+	return max(term, model.FirstTerm)
+}
+
+func (gateway *adopter) removeLeg(session *transferredSession) {
+	gateway.legs = slices.DeleteFunc(gateway.legs, func(leg *transferLeg) bool { return leg.session == session })
+	gateway.table.Release(session.getKey())
 }
 
 func (s *transferSimulation) listLiveAdopters() (live []*adopter) {
@@ -83,19 +92,14 @@ func (s *transferSimulation) listLiveAdopters() (live []*adopter) {
 	return live
 }
 
-// findLegOf returns a live gateway's leg of session in one of states.
-func (s *transferSimulation) findLegOf(session *transferredSession, states ...legState) (*adopter, *transferLeg) {
+// findGatewayOf returns a live gateway that has session in one of states.
+func (s *transferSimulation) findGatewayOf(session *transferredSession, states ...sessiontransfer.State) *adopter {
 	for _, gateway := range s.listLiveAdopters() {
-		if leg := gateway.findLeg(session.key); leg != nil && leg.session == session && slices.Contains(states, leg.state) {
-			return gateway, leg
+		if slices.Contains(states, gateway.getState(session)) {
+			return gateway
 		}
 	}
-	return nil, nil
-}
-
-func (s *transferSimulation) findLiveHolder(session *transferredSession) *adopter {
-	holder, _ := s.findLegOf(session, legOpening, legActive, legFrozen, legCommitted, legStored, legClaiming)
-	return holder
+	return nil
 }
 
 // startAdopter leases the lowest address that no gateway has or retains, and whose last gateway's packets have arrived.
@@ -107,198 +111,219 @@ func (s *transferSimulation) startAdopter(m *machine) {
 	}) {
 		address[3]++
 	}
-	s.adopters = append(s.adopters, &adopter{process: s.newProcess(m), ingressAddress: address, location: s.vm.getLocation(), storedAttempts: map[int]bool{}})
+	gateway := &adopter{process: s.newProcess(m), simulation: s, ingressAddress: address, location: s.vm.getLocation(), lastAttempts: map[*transferredSession]uint64{}}
+	gateway.table = sessiontransfer.NewTable(sessiontransfer.Config{Effects: gateway, Now: func() time.Duration { return s.now }, ClaimTimeout: time.Minute})
+	s.adopters = append(s.adopters, gateway)
 }
 
 func (s *transferSimulation) runAdopter(gateway *adopter) {
+	gateway.table.RunTimers()
 	if s.drawEvent(500*time.Millisecond) && !gateway.isDraining {
 		s.openSession(gateway)
 	}
 	if len(gateway.legs) > 0 && s.drawEvent(200*time.Millisecond) {
-		switch leg := drawElement(s.simulation, gateway.legs); {
-		case leg.state == legActive && s.random.IntN(8) == 0:
-			s.sendSegment(gateway, leg.session, header.TCPFlagRst)
-			gateway.removeLeg(leg)
-			leg.session.isAbandoned = true
-			// The guest's own timeout ends a connection whose RST is lost.
-			s.schedule(3*time.Second, func() { s.closeSocket(leg.session) })
-		case leg.state == legActive:
-			s.freezeLeg(gateway, leg)
-		case leg.state == legFrozen && s.random.IntN(4) == 0:
-			leg.state = legActive
+		switch leg := drawElement(s.simulation, gateway.legs); gateway.getState(leg.session) {
+		case sessiontransfer.Held:
+			s.endOrFreezeSession(gateway, leg)
+		case sessiontransfer.Frozen:
+			gateway.table.Cancel(leg.session.getKey())
 		}
 	}
 	if s.now%repetitionInterval == 0 {
 		location := s.vm.getLocation()
-		s.send(location.agent.process, gateway.process, func() {
-			if location.epoch > gateway.location.epoch || location.epoch == gateway.location.epoch && location.agent.id > gateway.location.agent.id {
-				gateway.location = location
-			}
-		})
+		s.send(location.agent.process, gateway.process, func() { gateway.applyLocation(location) })
 		for _, leg := range slices.Clone(gateway.legs) {
-			s.repeatMessages(gateway, leg)
+			s.repeatSegments(gateway, leg)
 		}
 	}
 	gateway.isDraining = gateway.isDraining || s.drawEvent(15*time.Second)
-	if gateway.isDraining && !slices.ContainsFunc(gateway.legs, func(leg *transferLeg) bool { return leg.state != legTombstone }) {
+	holdsUpDrain := func(leg *transferLeg) bool { return gateway.getState(leg.session) < sessiontransfer.Tombstone }
+	if gateway.isDraining && !slices.ContainsFunc(gateway.legs, holdsUpDrain) {
 		s.endAdopter(gateway, 0)
 	} else if s.drawEvent(15 * time.Second) {
 		s.endAdopter(gateway, s.drawDuration(requiredSilence))
 	}
 }
 
+func (gateway *adopter) applyLocation(location vmLocation) {
+	if location.epoch > gateway.location.epoch || location.epoch == gateway.location.epoch && location.agent.id > gateway.location.agent.id {
+		gateway.location = location
+		for _, leg := range gateway.legs {
+			gateway.table.Reclaim(leg.session.getKey())
+		}
+	}
+}
+
 func (s *transferSimulation) openSession(gateway *adopter) {
 	key := model.ConnectionKey{Gateway: gateway.ingressAddress, GatewayPort: uint16(s.random.IntN(transferPortCount))}
-	if gateway.findLeg(key) == nil {
+	if _, isReserved := gateway.table.FindSession(sessiontransfer.Connection{ConnectionKey: key}); !isReserved && !gateway.HasLeg(sessiontransfer.Connection{ConnectionKey: key}) {
 		id := model.SessionID(len(s.sessions) + 1)
 		session := &transferredSession{id: id, key: key, initialSequence: uint32(id), holder: gateway, term: model.FirstTerm, lastTerm: model.FirstTerm}
-		s.sessions, gateway.legs = append(s.sessions, session), append(gateway.legs, &transferLeg{session: session, term: model.FirstTerm})
+		s.sessions, gateway.legs = append(s.sessions, session), append(gateway.legs, &transferLeg{session: session, isOpening: true})
 	}
 }
 
-func (s *transferSimulation) freezeLeg(gateway *adopter, leg *transferLeg) {
-	if successor := drawElement(s.simulation, s.listLiveAdopters()); successor != gateway {
-		s.attemptCount++
-		leg.state, leg.peer, leg.attempt = legFrozen, successor, s.attemptCount
-		s.repeatMessages(gateway, leg)
+func (gateway *adopter) holdSession(session *transferredSession) {
+	if gateway.table.GetState(session.getKey()) == sessiontransfer.Unknown {
+		gateway.table.Hold(session.describe(model.FirstTerm))
 	}
 }
 
-func (s *transferSimulation) repeatMessages(gateway *adopter, leg *transferLeg) {
-	session, peer, attempt, term := leg.session, leg.peer, leg.attempt, leg.term
-	isPeerDead := peer != nil && gateway.verdicts[peer.id]
-	switch {
-	case leg.state == legOpening:
-		s.sendSegment(gateway, session, header.TCPFlagSyn)
-	case leg.state == legActive, leg.state == legClaiming, leg.state == legResetting:
-		s.repeatHolderMessages(gateway, leg)
-	case leg.state == legFrozen && (isPeerDead || s.isCalm):
-		leg.state = legActive
-	case leg.state == legFrozen:
-		s.send(gateway.process, peer.process, func() { s.storeLeg(peer, gateway, session, term, attempt) })
-	case leg.state == legStored && isPeerDead:
-		gateway.discardStoredLeg(leg)
-	case leg.state == legStored:
-		s.send(gateway.process, peer.process, func() { s.decideCommit(peer, gateway, session, attempt) })
-	case leg.state == legCommitted:
-		s.send(gateway.process, peer.process, func() {
-			if adopted := peer.findLeg(session.key); adopted == nil || adopted.state != legStored && adopted.state != legClaiming {
-				s.send(peer.process, gateway.process, func() { leg.finishCommit(attempt) })
+func (s *transferSimulation) endOrFreezeSession(gateway *adopter, leg *transferLeg) {
+	switch session, successor := leg.session, drawElement(s.simulation, s.listLiveAdopters()); {
+	case leg.isOpening:
+	case s.random.IntN(8) == 0 && !leg.isSuspended:
+		s.sendSegment(gateway, session, header.TCPFlagRst)
+		session.isAbandoned = true
+		gateway.removeLeg(session)
+		// The guest's own timeout ends a connection whose RST is lost.
+		s.schedule(3*time.Second, func() { s.closeSocket(session) })
+	case successor != gateway:
+		gateway.holdSession(session)
+		attempt, term, _ := gateway.table.Freeze(session.getKey(), successor.id)
+		gateway.lastAttempts[session] = attempt
+		isDelivered := false
+		s.send(gateway.process, successor.process, func() {
+			if !isDelivered {
+				isDelivered = true
+				successor.table.Store(gateway.id, attempt, session.describe(term), func() bool { return successor.acceptSession(session, gateway, attempt) })
 			}
 		})
-		if isPeerDead {
-			leg.finishCommit(attempt)
-		}
-	case s.findLiveHolder(session) != nil:
-		// A tombstone follows the session among the gateways.
-	case s.vm.sockets[session.key] != session:
-		gateway.removeLeg(leg)
-	case s.isCalm || s.random.IntN(10) == 0:
-		session.lastTerm, session.isAbandoned = session.lastTerm+1, true
-		*leg = transferLeg{session: session, state: legResetting, term: session.lastTerm}
 	}
 }
 
-func (leg *transferLeg) finishCommit(attempt int) {
-	if leg.state == legCommitted && leg.attempt == attempt {
-		leg.state = legTombstone
+func (gateway *adopter) acceptSession(session *transferredSession, holder *adopter, attempt uint64) bool {
+	if gateway.isDraining {
+		return false
 	}
+	gateway.legs = slices.DeleteFunc(gateway.legs, func(tombstone *transferLeg) bool { return tombstone.session == session })
+	gateway.legs = append(gateway.legs, &transferLeg{session: session, holder: holder, attempt: attempt})
+	gateway.storedAddresses |= model.NewAddressFilter(session.key.Gateway)
+	return true
 }
 
-// repeatHolderMessages claims after each resume and each restart of the agent.
-func (s *transferSimulation) repeatHolderMessages(gateway *adopter, leg *transferLeg) {
-	needsClaim := leg.term > model.FirstTerm && leg.grantedAt != gateway.location
-	switch {
-	case leg.state == legResetting && s.vm.sockets[leg.session.key] != leg.session:
-		gateway.removeLeg(leg)
-	case needsClaim:
-		s.sendClaim(gateway, leg, gateway.location)
-	case leg.state == legResetting:
+func (s *transferSimulation) repeatSegments(gateway *adopter, leg *transferLeg) {
+	switch session, state := leg.session, gateway.getState(leg.session); {
+	case leg.isOpening:
+		s.sendSegment(gateway, session, header.TCPFlagSyn)
+	case leg.isSuspended:
+	case state == sessiontransfer.Resetting && s.vm.sockets[session.key] != session:
+		gateway.removeLeg(session)
+	case state == sessiontransfer.Resetting:
 		s.totals.tombstoneResets++
-		s.sendSegment(gateway, leg.session, header.TCPFlagRst)
-	}
-	// Half of the sessions are idle, so that no packet repairs their records.
-	if leg.state == legActive && (s.isCalm || leg.session.id%2 == 0) {
-		s.sendSegment(gateway, leg.session, header.TCPFlagAck)
-	}
-}
-
-func (s *transferSimulation) storeLeg(successor, holder *adopter, session *transferredSession, term model.Term, attempt int) {
-	leg := successor.findLeg(session.key)
-	// A second copy could bring back a term that the successor has since passed on.
-	if successor.storedAttempts[attempt] || successor.isDraining || successor.verdicts[holder.id] || leg != nil && (leg.state != legTombstone || leg.session != session) {
-		return
-	}
-	successor.removeLeg(leg)
-	successor.storedAttempts[attempt] = true
-	next, _ := term.Next()
-	stored := &transferLeg{session: session, state: legStored, term: next, peer: holder, attempt: attempt, hadTombstone: leg != nil}
-	successor.legs = append(successor.legs, stored)
-	s.repeatMessages(successor, stored)
-}
-
-func (gateway *adopter) discardStoredLeg(leg *transferLeg) {
-	if leg.state = legTombstone; !leg.hadTombstone {
-		gateway.removeLeg(leg)
+		s.sendSegment(gateway, session, header.TCPFlagRst)
+	case state == sessiontransfer.Held && (s.isCalm || session.id%2 == 0):
+		// Half of the sessions are idle, so that no packet repairs their records.
+		s.sendSegment(gateway, session, header.TCPFlagAck)
 	}
 }
 
-// decideCommit takes the successor's report that it has stored the session. A commit is irrevocable.
-func (s *transferSimulation) decideCommit(holder, successor *adopter, session *transferredSession, attempt int) {
-	leg := holder.findLeg(session.key)
-	isCommitted := leg != nil && leg.peer == successor && leg.attempt == attempt && (leg.state == legFrozen || leg.state == legCommitted)
-	if isCommitted {
-		leg.state, session.lastTerm = legCommitted, max(session.lastTerm, leg.term+1)
-	}
-	s.send(holder.process, successor.process, func() {
-		switch stored := successor.findLeg(session.key); {
-		case stored == nil || stored.state != legStored || stored.peer != holder || stored.attempt != attempt:
-		case isCommitted:
-			stored.state = legClaiming
-			if holder.isAlive() && !s.isCalm && s.random.IntN(16) == 0 {
-				// The holder dies before the claim, and the successor is cut off from the hosts.
-				s.endAdopter(holder, 0)
-				s.network.isBlocked = func(from, to *machine) bool { return from == successor.machine && to.role == roleHost }
-			}
-			s.repeatMessages(successor, stored)
-		default:
-			successor.discardStoredLeg(stored)
+func (gateway *adopter) Send(peer model.IncarnationID, message sessiontransfer.Message) {
+	s := gateway.simulation
+	receiver := s.adopters[slices.IndexFunc(s.adopters, func(other *adopter) bool { return other.id == peer })]
+	s.send(gateway.process, receiver.process, func() {
+		// A stream ends with its sender's verdict.
+		if !receiver.verdicts[gateway.id] {
+			receiver.table.HandleMessage(gateway.id, message)
 		}
 	})
 }
 
-func (s *transferSimulation) sendClaim(gateway *adopter, leg *transferLeg, location vmLocation) {
-	session := leg.session
-	claim := model.SessionClaim{Connection: session.key, Session: session.id, Term: leg.term, InitialSequence: session.initialSequence}
+func (gateway *adopter) SendClaim(_ model.VMID, claim model.SessionClaim) {
+	gateway.simulation.sendClaim(gateway, claim, gateway.location)
+}
+
+func (gateway *adopter) HasLeg(connection sessiontransfer.Connection) bool {
+	leg := gateway.findLeg(connection.ConnectionKey)
+	return leg != nil && slices.Contains([]sessiontransfer.State{sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Resetting}, gateway.getState(leg.session))
+}
+
+func (gateway *adopter) HasVerdict(id model.IncarnationID) bool { return gateway.verdicts[id] }
+
+func (gateway *adopter) ListAdopters() (adopters []model.IncarnationID) {
+	for _, other := range gateway.simulation.adopters {
+		if other != gateway && !gateway.verdicts[other.id] {
+			adopters = append(adopters, other.id)
+		}
+	}
+	return adopters
+}
+
+func (gateway *adopter) HandleEvent(key sessiontransfer.Key, event sessiontransfer.Event) {
+	s := gateway.simulation
+	session := s.sessions[key.Session-1]
+	switch leg := gateway.findLeg(session.key); event {
+	case sessiontransfer.EventCommitted:
+		session.lastTerm = max(session.lastTerm, gateway.getTerm(session))
+	case sessiontransfer.EventAdopted:
+		*leg = transferLeg{session: session, isSuspended: true}
+		s.checkAdoption(gateway, session)
+	case sessiontransfer.EventDiscarded:
+		isCommitted := leg.holder.isAlive() && leg.holder.getState(session) == sessiontransfer.Committed && leg.holder.lastAttempts[session] == leg.attempt
+		s.require(!isCommitted, "incarnation %d discards session %d, which a live gateway has committed to it", gateway.id, session.id)
+	case sessiontransfer.EventGranted:
+		if leg.isSuspended && gateway.getState(session) == sessiontransfer.Held {
+			s.totals.transfers++
+		}
+		leg.isSuspended = false
+	case sessiontransfer.EventSuperseded:
+		s.require(session.isAbandoned, "the holder of session %d, incarnation %d, is superseded", session.id, gateway.id)
+	case sessiontransfer.EventClaimTimeout:
+		s.require(false, "incarnation %d has had no answer to its claim of session %d", gateway.id, session.id)
+	case sessiontransfer.EventOrphaned:
+		s.require(s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "incarnation %d resets session %d, which a live gateway holds", gateway.id, session.id)
+		*leg = transferLeg{session: session, isSuspended: true}
+		session.isAbandoned, session.isOrphaned = true, true
+	case sessiontransfer.EventConnectionEnded:
+		gateway.removeLeg(session)
+	case sessiontransfer.EventRemoved:
+		isOrigin := session.key.Gateway == gateway.ingressAddress
+		gateway.removeLeg(session)
+		s.require(!isOrigin || s.vm.sockets[session.key] != session || s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen) == nil,
+			"incarnation %d frees the port of session %d, which a live gateway holds", gateway.id, session.id)
+	}
+}
+
+func (s *transferSimulation) checkAdoption(successor *adopter, session *transferredSession) {
+	for _, other := range s.listLiveAdopters() {
+		state := other.getState(session)
+		s.require(other == successor || state != sessiontransfer.Held && state != sessiontransfer.Frozen, "incarnations %d and %d both hold session %d", other.id, successor.id, session.id)
+	}
+	if holder := s.findGatewayOf(session, sessiontransfer.Committed); holder != nil && !s.isCalm && s.random.IntN(16) == 0 {
+		// The holder dies before the claim, and the successor is cut off from the hosts.
+		s.endAdopter(holder, 0)
+		s.network.isBlocked = func(from, to *machine) bool { return from == successor.machine && to.role == roleHost }
+	}
+}
+
+func (s *transferSimulation) sendClaim(gateway *adopter, claim model.SessionClaim, location vmLocation) {
+	session := s.sessions[claim.Session-1]
+	leg := gateway.findLeg(session.key)
+	session.lastTerm = max(session.lastTerm, claim.Term)
 	s.send(gateway.process, location.agent.process, func() {
-		leg.askedAgents = append(leg.askedAgents, location.agent)
+		if claim.Term == gateway.getTerm(session) {
+			leg.askedAgents = append(leg.askedAgents, location.agent)
+		}
 		result := s.applyClaim(location, gateway, session, claim)
 		s.send(location.agent.process, gateway.process, func() {
-			switch {
-			case leg.term != claim.Term:
-			case result.Outcome == model.ClaimGranted:
-				if leg.grantedAt = location; leg.state == legClaiming {
-					leg.state = legActive
-					s.totals.transfers++
-				}
-			case result.Outcome == model.ClaimSuperseded && leg.state == legResetting:
-				leg.state = legTombstone
-			case result.Outcome == model.ClaimEnded && (leg.state == legClaiming || leg.state == legActive):
-				gateway.removeLeg(leg)
+			if location == gateway.location {
+				gateway.table.HandleClaimResult(model.VMID{}, result)
 			}
 		})
 	})
 }
 
-// answerQuery claims, denies or ignores each connection.
 func (s *transferSimulation) answerQuery(gateway *adopter, location vmLocation, query conntrack.Query) {
 	denial := conntrack.Query{Gateway: gateway.id, Round: query.Round}
 	for _, key := range query.Connections {
-		switch leg := gateway.findLeg(key); {
-		case leg == nil || leg.state == legTombstone || leg.state == legOpening:
+		if leg := gateway.findLeg(key); leg != nil && !leg.isOpening {
+			gateway.holdSession(leg.session)
+		}
+		switch answer, claim := gateway.table.AnswerQuery(sessiontransfer.Connection{ConnectionKey: key}); answer {
+		case sessiontransfer.AnswerDenial:
 			denial.Connections = append(denial.Connections, key)
-		case leg.state == legActive || leg.state == legClaiming || leg.state == legResetting:
-			s.sendClaim(gateway, leg, location)
+		case sessiontransfer.AnswerClaim:
+			s.sendClaim(gateway, claim, location)
 		}
 	}
 	s.send(gateway.process, location.agent.process, func() {
@@ -309,16 +334,18 @@ func (s *transferSimulation) answerQuery(gateway *adopter, location vmLocation, 
 	})
 }
 
-// receiveGuestSegment answers as a closed port does if the gateway has no leg with the key.
+// receiveGuestSegment answers as a closed port does if the gateway has neither a leg nor a reservation for the key.
 func (s *transferSimulation) receiveGuestSegment(gateway *adopter, session *transferredSession, flags header.TCPFlags) {
-	switch leg := gateway.findLeg(session.key); {
+	leg, state := gateway.findLeg(session.key), gateway.getState(session)
+	_, isReserved := gateway.table.FindSession(sessiontransfer.Connection{ConnectionKey: session.key})
+	switch {
 	case flags.Contains(header.TCPFlagRst):
-		if leg != nil && leg.session == session && leg.state == legActive {
-			gateway.removeLeg(leg)
+		if state == sessiontransfer.Held && !leg.isOpening {
+			gateway.removeLeg(session)
 		}
-	case leg == nil || leg.session != session:
+	case state == sessiontransfer.Held:
+		leg.isOpening, session.answeredAt = false, s.now
+	case !isReserved || state == sessiontransfer.Unknown && gateway.HasLeg(sessiontransfer.Connection{ConnectionKey: session.key}):
 		s.sendSegment(gateway, session, header.TCPFlagRst)
-	case leg.state == legOpening || leg.state == legActive:
-		leg.state, session.answeredAt = legActive, s.now
 	}
 }

@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	sessiontransfer "github.com/ovgate/ovgate/internal/gateway/transfer"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
 // One VM's sessions move between gateways. conntrack.Table makes the agents' decisions in transfer_agent_test.go,
-// and transfer_gateway_test.go is a model of the gateways. The invariants:
+// and transfer.Table those of the gateways in transfer_gateway_test.go. The invariants:
 //
+//   - At most one live gateway holds a session, and a successor discards none that a live gateway has committed.
+//   - While a live gateway holds a session, no tombstone resets it, and its first gateway keeps its port.
 //   - After a grant, the guest receives no packet of an earlier holder. The one exception is a late packet of the
 //     gateway that has the address, at an agent that has lost the record: it cannot tell that from any other session's.
 //   - No earlier term is granted, and no claim takes a later connection on the same ports.
@@ -31,6 +34,8 @@ type transferredSession struct {
 	lastTerm model.Term
 	// isAbandoned is set once its holder has closed it or a tombstone has found no holder. Several tombstones may then claim the session.
 	isAbandoned bool
+	// isOrphaned is set once a tombstone has found no holder. It may then claim the term of a dead holder, or of another tombstone.
+	isOrphaned bool
 	// hasRecord lasts from a grant until an agent starts without a handoff.
 	hasRecord bool
 	// acceptedBy is the attachment that has seen the guest's SYN-ACK.
@@ -46,11 +51,10 @@ type transferCounts struct {
 type transferSimulation struct {
 	*simulation
 	// adopters and agents hold every incarnation that has existed.
-	adopters     []*adopter
-	agents       []*fencingAgent
-	vm           transferVM
-	sessions     []*transferredSession
-	attemptCount int
+	adopters []*adopter
+	agents   []*fencingAgent
+	vm       transferVM
+	sessions []*transferredSession
 	// isCalm stops new sessions, transfers and faults.
 	isCalm bool
 	totals *transferCounts
@@ -80,6 +84,9 @@ func (s *transferSimulation) spreadVerdicts() {
 		for _, m := range s.machines {
 			if m.process != nil && !m.process.verdicts[gateway.id] && s.random.IntN(3) == 0 {
 				m.process.verdicts[gateway.id] = true
+				if index := slices.IndexFunc(s.adopters, func(other *adopter) bool { return other.process == m.process }); index >= 0 {
+					s.adopters[index].table.HandleVerdict(gateway.id)
+				}
 			}
 		}
 	}
@@ -129,7 +136,7 @@ func (s *transferSimulation) checkTransferConvergence() {
 		if s.vm.sockets[session.key] != session {
 			continue
 		}
-		if holder := s.findLiveHolder(session); holder != nil {
+		if holder := s.findGatewayOf(session, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed, sessiontransfer.Stored); holder != nil {
 			s.require(s.now-session.answeredAt < time.Second, "session %d of %s has had no answer since %s", session.id, holder.name, session.answeredAt)
 			continue
 		}
