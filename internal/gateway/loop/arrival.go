@@ -142,6 +142,8 @@ func (s *relay) continueStoredSession() {
 	if leg := s.guest; leg != nil {
 		h.leg, leg.holding = leg, h
 		loop.addLeg(leg, &h.target, h.tenant)
+	} else {
+		s.RecordSummary() // A session that has its result does not call it again.
 	}
 	loop.config.Attachments.removeStored(s, s.machine.CanReattach())
 	loop.transfers.ReportTransfer(TransferAdopted, holder, s.buildSummary(), nil)
