@@ -210,6 +210,7 @@ func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, s
 		s.require(claim.Term >= session.term || session.isAbandoned, "session %d returns from term %d to %d", session.id, session.term, claim.Term)
 		session.holder, session.term, session.hasRecord = gateway, claim.Term, true
 	case socket != nil:
+		s.require(!session.isOrphaned || s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen) == nil, "the reset of session %d takes the connection of live session %d", session.id, socket.id)
 		s.require(socket.acceptedBy != vm.attachmentIndex && !socket.hasRecord, "a claim of session %d takes the connection of session %d", session.id, socket.id)
 	}
 	return result
@@ -244,7 +245,8 @@ func (s *transferSimulation) deliverSegment(gateway *adopter, session *transferr
 		return
 	}
 	if socket != nil && !socket.isAbandoned && (socket.hasRecord || isForeign && socket == session) {
-		s.require(gateway == socket.holder, "the guest receives %q of incarnation %d on session %d, which incarnation %d holds", flags, gateway.id, socket.id, socket.holder.id)
+		isLost := flags == header.TCPFlagRst && s.findGatewayOf(socket, sessiontransfer.Held, sessiontransfer.Frozen, sessiontransfer.Committed) == nil
+		s.require(gateway == socket.holder || isLost, "the guest receives %q of incarnation %d on session %d, which incarnation %d holds", flags, gateway.id, socket.id, socket.holder.id)
 	}
 	vm.table.TrackInbound(key, gateway.id, flags)
 	switch leg := gateway.findLeg(key); {

@@ -112,7 +112,7 @@ func (s *transferSimulation) startAdopter(m *machine) {
 		address[3]++
 	}
 	gateway := &adopter{process: s.newProcess(m), simulation: s, ingressAddress: address, location: s.vm.getLocation(), lastAttempts: map[*transferredSession]uint64{}}
-	gateway.table = sessiontransfer.NewTable(sessiontransfer.Config{Effects: gateway, Now: func() time.Duration { return s.now }, ClaimTimeout: time.Minute})
+	gateway.table = sessiontransfer.NewTable(sessiontransfer.Config{Effects: gateway, Address: address, Now: func() time.Duration { return s.now }, ClaimTimeout: time.Minute})
 	s.adopters = append(s.adopters, gateway)
 }
 
@@ -207,11 +207,12 @@ func (s *transferSimulation) repeatSegments(gateway *adopter, leg *transferLeg) 
 	case leg.isOpening:
 		s.sendSegment(gateway, session, header.TCPFlagSyn)
 	case leg.isSuspended:
-	case state == sessiontransfer.Resetting && s.vm.sockets[session.key] != session:
+	case state == sessiontransfer.Resetting && s.vm.sockets[session.key] == nil:
 		gateway.removeLeg(session)
 	case state == sessiontransfer.Resetting:
+		// The RST has the numbers of whichever socket answers the tickle ACK.
 		s.totals.tombstoneResets++
-		s.sendSegment(gateway, session, header.TCPFlagRst)
+		s.sendSegment(gateway, s.vm.sockets[session.key], header.TCPFlagRst)
 	case state == sessiontransfer.Held && (s.isCalm || session.id%2 == 0):
 		// Half of the sessions are idle, so that no packet repairs their records.
 		s.sendSegment(gateway, session, header.TCPFlagAck)

@@ -35,21 +35,23 @@ const (
 	TransferStepKind_TRANSFER_STEP_KIND_MOVED       TransferStepKind = 7
 	TransferStepKind_TRANSFER_STEP_KIND_ABSENT      TransferStepKind = 8
 	TransferStepKind_TRANSFER_STEP_KIND_REPLACED    TransferStepKind = 9
+	TransferStepKind_TRANSFER_STEP_KIND_RESERVED    TransferStepKind = 10
 )
 
 // Enum value maps for TransferStepKind.
 var (
 	TransferStepKind_name = map[int32]string{
-		0: "TRANSFER_STEP_KIND_UNSPECIFIED",
-		1: "TRANSFER_STEP_KIND_STORED",
-		2: "TRANSFER_STEP_KIND_REFUSED",
-		3: "TRANSFER_STEP_KIND_COMMIT",
-		4: "TRANSFER_STEP_KIND_CANCEL",
-		5: "TRANSFER_STEP_KIND_INQUIRY",
-		6: "TRANSFER_STEP_KIND_HELD",
-		7: "TRANSFER_STEP_KIND_MOVED",
-		8: "TRANSFER_STEP_KIND_ABSENT",
-		9: "TRANSFER_STEP_KIND_REPLACED",
+		0:  "TRANSFER_STEP_KIND_UNSPECIFIED",
+		1:  "TRANSFER_STEP_KIND_STORED",
+		2:  "TRANSFER_STEP_KIND_REFUSED",
+		3:  "TRANSFER_STEP_KIND_COMMIT",
+		4:  "TRANSFER_STEP_KIND_CANCEL",
+		5:  "TRANSFER_STEP_KIND_INQUIRY",
+		6:  "TRANSFER_STEP_KIND_HELD",
+		7:  "TRANSFER_STEP_KIND_MOVED",
+		8:  "TRANSFER_STEP_KIND_ABSENT",
+		9:  "TRANSFER_STEP_KIND_REPLACED",
+		10: "TRANSFER_STEP_KIND_RESERVED",
 	}
 	TransferStepKind_value = map[string]int32{
 		"TRANSFER_STEP_KIND_UNSPECIFIED": 0,
@@ -62,6 +64,7 @@ var (
 		"TRANSFER_STEP_KIND_MOVED":       7,
 		"TRANSFER_STEP_KIND_ABSENT":      8,
 		"TRANSFER_STEP_KIND_REPLACED":    9,
+		"TRANSFER_STEP_KIND_RESERVED":    10,
 	}
 )
 
@@ -2124,7 +2127,7 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x14is_last_segment_full\x18\t \x01(\bR\x11isLastSegmentFull\x12'\n" +
 	"\x10is_last_run_long\x18\n" +
 	" \x01(\bR\risLastRunLong\x12\"\n" +
-	"\rhas_sent_bulk\x18\v \x01(\bR\vhasSentBulk*\xce\x02\n" +
+	"\rhas_sent_bulk\x18\v \x01(\bR\vhasSentBulk*\xef\x02\n" +
 	"\x10TransferStepKind\x12\"\n" +
 	"\x1eTRANSFER_STEP_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSFER_STEP_KIND_STORED\x10\x01\x12\x1e\n" +
@@ -2135,7 +2138,9 @@ const file_ovgate_v1_transfer_proto_rawDesc = "" +
 	"\x17TRANSFER_STEP_KIND_HELD\x10\x06\x12\x1c\n" +
 	"\x18TRANSFER_STEP_KIND_MOVED\x10\a\x12\x1d\n" +
 	"\x19TRANSFER_STEP_KIND_ABSENT\x10\b\x12\x1f\n" +
-	"\x1bTRANSFER_STEP_KIND_REPLACED\x10\tB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
+	"\x1bTRANSFER_STEP_KIND_REPLACED\x10\t\x12\x1f\n" +
+	"\x1bTRANSFER_STEP_KIND_RESERVED\x10\n" +
+	"B1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
 var (
 	file_ovgate_v1_transfer_proto_rawDescOnce sync.Once

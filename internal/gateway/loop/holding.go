@@ -87,7 +87,9 @@ type transfers struct {
 
 func newTransfers(loop *Loop) *transfers {
 	all := &transfers{Fleet: loop.config.Fleet, loop: loop, holdings: map[transfer.Key]*holding{}, claims: map[model.VMID][]model.SessionClaim{}}
-	all.table = transfer.NewTable(transfer.Config{Effects: all, Now: func() time.Duration { return loop.now }, ClaimTimeout: loop.config.HostTimeout})
+	all.table = transfer.NewTable(transfer.Config{
+		Effects: all, Address: loop.config.IngressAddress.As4(), Now: func() time.Duration { return loop.now }, ClaimTimeout: loop.config.HostTimeout,
+	})
 	return all
 }
 

@@ -20,8 +20,10 @@ const (
 	// KindMoved names the Holder that the sender's tombstone follows.
 	KindMoved
 	KindAbsent
-	// KindReplaced means that a later session has the connection.
+	// KindReplaced means that a later session has the connection, or may get it.
 	KindReplaced
+	// KindReserved is KindMoved from the gateway that has the session's address. That one resets the guest if necessary.
+	KindReserved
 )
 
 // Message goes from one Table to that of another gateway.
@@ -29,7 +31,7 @@ type Message struct {
 	Kind    MessageKind
 	Key     Key
 	Attempt uint64
-	// Holder and Term are set in KindHeld, where Holder is 0, and in KindMoved.
+	// Holder and Term are set in KindHeld, where Holder is 0, in KindMoved and KindReserved, and in the KindInquiry of a search.
 	Holder model.IncarnationID
 	Term   model.Term
 }
@@ -135,10 +137,14 @@ func (table *Table) HandleMessage(sender model.IncarnationID, message Message) {
 	case KindCommit, KindInquiry:
 		if message.Kind == KindCommit && isIn(Stored) {
 			r.adopt()
-		} else {
-			table.answerInquiry(asked, message.Key)
+			return
 		}
-	case KindHeld, KindMoved, KindAbsent, KindReplaced:
+		// The sender of a search may wait for this gateway's reset, which must not wait for inquiryInterval.
+		if r != nil && r.state == Tombstone && message.Term > r.Term {
+			r.follow(message.Holder, message.Term)
+		}
+		table.answerInquiry(asked, message.Key)
+	case KindHeld, KindMoved, KindAbsent, KindReplaced, KindReserved:
 		if isIn(Committed) || isIn(Tombstone) {
 			r.handleHolderAnswer(message)
 		} else if r != nil && r.state == Searching && r.current.attempt == message.Attempt {
@@ -168,15 +174,20 @@ func (r *record) confirmTerm() {
 }
 
 func (table *Table) answerInquiry(asked exchange, key Key) {
+	isOrigin := key.Gateway == table.Address
 	switch r := table.records[key]; {
 	case r == nil:
 		kind := KindAbsent
-		if table.isReplaced(key) {
+		if isOrigin || table.isReplaced(key) {
 			kind = KindReplaced
 		}
 		table.Effects.Send(asked.peer, Message{Kind: kind, Key: key, Attempt: asked.attempt})
 	case r.state == Tombstone || r.state == Searching:
-		r.reply(asked, Message{Kind: KindMoved, Holder: r.current.peer, Term: r.Term})
+		kind := KindMoved
+		if isOrigin {
+			kind = KindReserved
+		}
+		r.reply(asked, Message{Kind: kind, Holder: r.current.peer, Term: r.Term})
 	case r.state != Stored && r.state != Committed && !r.isUngranted:
 		r.reply(asked, Message{Kind: KindHeld, Term: r.Term})
 	}

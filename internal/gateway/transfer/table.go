@@ -126,6 +126,8 @@ type Effects interface {
 // Config describes a Table.
 type Config struct {
 	Effects Effects
+	// Address is the gateway's own ingress address.
+	Address [4]byte
 	// Now returns a monotonic and positive time.
 	Now func() time.Duration
 	// ClaimTimeout bounds the wait for a grant. Each Reclaim restarts it.

@@ -38,7 +38,7 @@ func (r *record) handleHolderAnswer(message Message) {
 	switch {
 	case message.Kind == KindAbsent || message.Kind == KindReplaced:
 		r.remove()
-	case message.Kind == KindMoved && message.Term > r.Term:
+	case message.Kind != KindHeld && message.Term > r.Term:
 		r.follow(message.Holder, message.Term)
 	default:
 		r.Term = max(r.Term, message.Term)
@@ -57,7 +57,7 @@ func (r *record) continueSearch() {
 	}
 	r.scheduleTimer(repeatInterval)
 	for _, gateway := range r.search.awaited {
-		r.reply(exchange{gateway, r.current.attempt}, Message{Kind: KindInquiry})
+		r.reply(exchange{gateway, r.current.attempt}, Message{Kind: KindInquiry, Holder: r.current.peer, Term: r.Term})
 	}
 	if len(r.search.awaited) == 0 {
 		r.resetAbove(r.Term)
@@ -70,8 +70,10 @@ func (r *record) handleSearchAnswer(sender model.IncarnationID, message Message)
 		r.remove()
 	case message.Kind == KindHeld:
 		r.follow(sender, max(r.Term, message.Term))
-	case message.Kind == KindMoved && message.Term > r.Term:
+	case message.Term > r.Term:
 		r.follow(message.Holder, message.Term)
+	case message.Kind == KindReserved:
+		// The sender may reuse the port after its own reset, and a late claim from here could take that connection.
 	default:
 		r.search.awaited = slices.DeleteFunc(r.search.awaited, func(gateway model.IncarnationID) bool { return gateway == sender })
 		if len(r.search.awaited) == 0 {
