@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
@@ -99,6 +100,9 @@ func (inc *incarnation) ReportTransfer(result loop.TransferResult, peer model.In
 		inc.refusalLog.Do(func() { slog.Warn("transfer refused", "holder", peer, "error", cause) })
 	}
 }
+
+// ReportHandshake implements loop.Fleet.
+func (inc *incarnation) ReportHandshake(delay time.Duration) { inc.planner.addHandshake(delay) }
 
 func auditTransfer(event string, s *ovgatev1.Session, transferCount uint32, peerRole, peerName string) {
 	slog.Info("audit", "event", event, "session", s.Id, "tenant", s.Tenant, "user", s.User, "vm", s.Vm, "port", s.Port, "client", s.ClientEndpoint, "ingress", s.IngressEndpoint,

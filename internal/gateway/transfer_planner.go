@@ -16,9 +16,6 @@ const (
 	// capacityInterval separates the queries to the other gateways, whose answers count for capacityLifetime.
 	capacityInterval = 250 * time.Millisecond
 	capacityLifetime = time.Second
-	// maxPendingTransferCount bounds the transfers between their selection and their commit. Most of that time
-	// is a client's handshake with the successor, so slow handshakes slow the transfers down.
-	maxPendingTransferCount = 1024
 	// transferGracePeriod is the time after a new plan or a commit for which more transfers are expected.
 	transferGracePeriod = 3 * time.Second
 )
@@ -52,6 +49,7 @@ type transferPlanner struct {
 	// pendingCounts holds the uncommitted transfers to each successor, and pendingCount their sum.
 	pendingCounts map[model.IncarnationID]int
 	pendingCount  int
+	window        transferWindow
 	// leavingCount is the number of committed sessions that the gate still counts.
 	leavingCount           int
 	plannedAt, committedAt time.Duration
@@ -69,6 +67,9 @@ func newTransferPlanner() *transferPlanner {
 func (planner *transferPlanner) setPlan(reason string, plan transferPlan, now time.Duration) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
+	if len(planner.plans) == 0 {
+		planner.window = transferWindow{}
+	}
 	plan.quotas = maps.Clone(plan.quotas)
 	planner.plans[reason], planner.plannedAt, planner.lacksSuccessor = plan, now, false
 	planner.changed.Notify()
@@ -114,7 +115,7 @@ func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capac
 func (planner *transferPlanner) selectSuccessor(host string, sessionCount int, now time.Duration) (successor model.IncarnationID, isLast bool) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
-	if planner.pendingCount >= maxPendingTransferCount {
+	if planner.pendingCount >= planner.window.getSize() {
 		return 0, true
 	}
 	isLast = true
@@ -156,6 +157,12 @@ func (planner *transferPlanner) drawCandidate(quotas map[model.IncarnationID]int
 		}
 	}
 	return drawn, hasAny
+}
+
+func (planner *transferPlanner) addHandshake(delay time.Duration) {
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	planner.window.addHandshake(delay, planner.pendingCount)
 }
 
 // finishTransfer follows each successor from selectSuccessor.

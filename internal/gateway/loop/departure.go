@@ -20,6 +20,8 @@ import (
 const (
 	// prepareTimeout bounds the wait for the client's Ready frame.
 	prepareTimeout = 2 * time.Second
+	// prepareRoundTripCount covers the two frames, and the TCP and TLS handshakes with the successor.
+	prepareRoundTripCount = 3
 	// redirectLinger is the time that a client has to follow a Redirect frame. Like a session's own delay before it detaches
 	// a silent client, it ends before a middlebox's late RST could count as the client's death.
 	redirectLinger = 3 * time.Second
@@ -146,6 +148,10 @@ func (s *relay) OnClientReady(successor model.IncarnationID) {
 	if t := s.transit; t != nil && t.phase == phasePreparing && t.peer == successor {
 		t.phase = phaseReady
 		s.loop.transfers.ready = append(s.loop.transfers.ready, s)
+		// A client that has no connection, or does not acknowledge the frame, says nothing about the load.
+		if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil && info.Retransmits == 0 {
+			s.loop.transfers.ReportHandshake(s.loop.now - (t.deadline - prepareTimeout) - prepareRoundTripCount*time.Duration(info.Min_rtt)*time.Microsecond)
+		}
 	}
 }
 

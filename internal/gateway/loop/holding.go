@@ -31,6 +31,8 @@ type Fleet interface {
 	AdmitTransfer(request *Request) error
 	// ReportTransfer is called once for each result of a SelectSuccessor, and once for each store. summary is nil for a refused store.
 	ReportTransfer(result TransferResult, peer model.IncarnationID, summary *ovgatev1.Session, cause error)
+	// ReportHandshake takes the time from a Prepare frame to its answer, without the client's round trips.
+	ReportHandshake(delay time.Duration)
 	// CountAddress adds delta to the number of records that have an ingress address.
 	CountAddress(address netip.Addr, delta int)
 }
