@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,7 @@ func (inc *incarnation) CountHostRoutes(_ context.Context, request *ovgatev1.Cou
 func (inc *incarnation) GetLoad(context.Context, *ovgatev1.GetLoadRequest) (*ovgatev1.GetLoadResponse, error) {
 	// Without pending transfers in the status, a later count includes their results.
 	transfers := inc.describeTransfers()
+	transfers.Blocker = cmp.Or(transfers.Blocker, inc.findOldNodes())
 	return &ovgatev1.GetLoadResponse{Incarnation: uint64(inc.id), SessionCount: uint32(inc.gate.getStatus().sessionCount), TransferStatus: transfers}, nil
 }
 

@@ -134,17 +134,13 @@ func TestNoTransferBesideAnOldControlNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	admin := fleet.NewControlClient("control-0", "")
-	waitForBlocker := func(expected string) {
-		t.Helper()
-		harness.WaitUntil(t, duplex.Timeout, func() error {
-			response, err := admin.ListGateways(t.Context(), &ovgatev1.ListGatewaysRequest{})
-			if err != nil || response.Gateways[0].TransferStatus.GetBlocker() != expected {
-				return errors.Join(err, fmt.Errorf("the gateways are %v, expected the blocker %q", response, expected))
-			}
-			return nil
-		})
-	}
-	waitForBlocker("old_control_node")
+	harness.WaitUntil(t, duplex.Timeout, func() error {
+		response, err := admin.RebalanceGateways(t.Context(), &ovgatev1.RebalanceGatewaysRequest{DryRun: true})
+		if !strings.Contains(strings.Join(response.GetObstacles(), ""), "until every control node is upgraded") {
+			return errors.Join(err, fmt.Errorf("the plan of a rebalancing is %v, expected the old control node as its obstacle", response))
+		}
+		return nil
+	})
 	if _, err := admin.DrainGateway(t.Context(), &ovgatev1.DrainGatewayRequest{Name: gateway, Transfer: new(true)}); err != nil {
 		t.Fatal(err)
 	}
