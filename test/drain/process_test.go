@@ -41,11 +41,12 @@ func waitForFirstProcessExit(t *testing.T, fleet *duplex.Fleet) {
 	})
 }
 
-// This is an upgrade in place.
+// This is an upgrade in place. A session of an old client cannot move, and keeps the old process running.
 func TestSIGTERMDrainsOneProcess(t *testing.T) {
 	t.Parallel()
+	release := harness.BuildRelease(t)
 	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "1")
-	oldSessions := fleet.OpenEachState(gateway)
+	oldSessions, immovable := fleet.OpenEachState(gateway), openOldClientSession(t, fleet, release)
 	fleet.RunSim("node", "start", gateway, "--process", "1")
 	fleet.WaitForStates(gateway, "ready", "ready")
 	terminateFirstProcess(t, fleet)
@@ -61,12 +62,15 @@ func TestSIGTERMDrainsOneProcess(t *testing.T) {
 	// An undrain concerns the operator's drain only.
 	fleet.RunOvgate("gateway", "undrain", gateway)
 	fleet.RunSim("vm", "migrate", "web")
+	fleet.RunSim("vm", "migrate", "echo")
 	duplex.RequireExchange(t, oldSessions...)
+	harness.RequireEcho(t, immovable)
 	fleet.WaitForStates(gateway, "draining", "ready")
 
-	duplex.RequireClose(t, oldSessions...)
+	immovable.Close()
 	waitForFirstProcessExit(t, fleet)
 	fleet.WaitForStates(gateway, "ready")
+	duplex.RequireClose(t, oldSessions...)
 	duplex.RequireExchange(t, newSessions...)
 	fleet.RunSim("node", "start", gateway)
 	fleet.WaitForStates(gateway, "ready", "ready")

@@ -32,6 +32,20 @@ func openThroughGateway(fleet *duplex.Fleet, dialer *client.Client, count int) (
 	return sessions
 }
 
+// openOldClientSession creates the VM "echo", and opens a session to it with the ovgate in the directory release.
+func openOldClientSession(t *testing.T, fleet *duplex.Fleet, release string) net.Conn {
+	t.Helper()
+	fleet.RunSim("vm", "create", "echo")
+	forward := fleet.NewCommand(filepath.Join(release, "ovgate"), "forward", "echo", fmt.Sprint("0:", harness.EchoPort))
+	session, err := net.Dial("tcp", strings.TrimPrefix(harness.StartProcess(t, forward), "listening on "))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { session.Close() })
+	harness.RequireEcho(t, session)
+	return session
+}
+
 // requireHolder expects that the listing has exactly sessions, each at holder after transferCount moves.
 func requireHolder(t *testing.T, fleet *duplex.Fleet, sessions []*duplex.Session, holder string, transferCount int) {
 	t.Helper()
@@ -89,15 +103,8 @@ func TestDeadlineResetsOnlyWhatCannotMove(t *testing.T) {
 	t.Parallel()
 	release := harness.BuildRelease(t)
 	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "2")
-	fleet.RunSim("vm", "create", "echo")
 	fleet.RunOvgate("gateway", "drain", otherGateway)
-	forward := fleet.NewCommand(filepath.Join(release, "ovgate"), "forward", "echo", fmt.Sprint("0:", harness.EchoPort))
-	oldSession, err := net.Dial("tcp", strings.TrimPrefix(harness.StartProcess(t, forward), "listening on "))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer oldSession.Close()
-	harness.RequireEcho(t, oldSession)
+	oldSession := openOldClientSession(t, fleet, release)
 	sessions := openThroughGateway(fleet, fleet.Dialer, 20)
 
 	wait := startDrainWait(t, fleet, "--transfer")
@@ -277,8 +284,9 @@ func TestAddressStaysLeasedForATransferredSession(t *testing.T) {
 	time.Sleep(2 * quarantine)
 	requireRetained()
 
+	// A reset leaves no connection in TIME_WAIT, which would retain the address for a minute.
 	start := time.Now()
-	duplex.RequireClose(t, session)
+	session.Client.Abort()
 	fleet.WaitForStates(gateway, "ready")
 	if delay, next := time.Since(start), fleet.Guest.OpenThrough(fleet.Dialer, gateway); getIngressAddress(next) != address || delay < quarantine {
 		t.Errorf("the new process had address %s after %s, expected %s after the quarantine of %s", getIngressAddress(next), delay, address, quarantine)

@@ -74,7 +74,10 @@ func (r *run) countLeaks(ctx context.Context) (state finalState, err error) {
 		state.gatewaySessionCount += int(gateway.SessionCount)
 	}
 	for _, lease := range leases.Leases {
-		hasOwner := slices.ContainsFunc(liveGateways, func(gateway *ovgatev1.Gateway) bool { return gateway.Incarnation == lease.Incarnation })
+		// A successor retains an address for the minute of a connection's TIME_WAIT too.
+		hasOwner := slices.ContainsFunc(liveGateways, func(gateway *ovgatev1.Gateway) bool {
+			return gateway.Incarnation == lease.Incarnation || slices.Contains(lease.RetainedBy, gateway.Name)
+		})
 		if !hasOwner && lease.ReusableAt == nil {
 			state.leakedAddressCount++
 		}
