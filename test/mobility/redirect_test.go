@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,14 +124,14 @@ func TestReturningClientFindsItsSessions(t *testing.T) {
 			names := []string{"gateway-0", "gateway-1", "gateway-2"}
 			fleet.RunSim(append([]string{"node", "start", "--process", "1"}, names...)...)
 			for _, name := range names {
-				fleet.RunSim("node", "stop", name, "--process", "0")
+				requireSuccess(t, syscall.Kill(fleet.GetNode(name).PID, syscall.SIGTERM))
 				fleet.WaitForStates(name, "ready")
 			}
 		},
 		"crash_after_the_transfer": func(_ *testing.T, fleet *duplex.Fleet) {
 			fleet.RunOvgate("gateway", "drain", "gateway-0", "--transfer", "--wait")
 			fleet.RunSim("node", "kill", "gateway-0")
-			fleet.WaitForStates("gateway-0")
+			fleet.WaitForStates("gateway-0", "dead")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
