@@ -236,3 +236,24 @@ func TestReleasedClientStaysOnItsDrainingGateway(t *testing.T) {
 	requireEcho("after\n")
 	requireSuccess(t, errors.Join(input.Close(), command.Wait()))
 }
+
+// A resumed TLS connection has the certificate of the lost gateway.
+func TestSessionFromAFallbackTicketReattachesAndMoves(t *testing.T) {
+	t.Parallel()
+	cluster, network := startFleet(t, 2), &network{t: t}
+	dialer := network.newClient(cluster)
+	lost := dialPort(t, dialer, harness.EchoPort)
+	lostGateway := lost.Info().Gateway
+	cluster.RunSim("node", "kill", lostGateway)
+	<-lost.Done()
+	conn := dialPort(t, dialer, harness.EchoPort)
+	holder := conn.Info().Gateway
+	if count := harness.SumMetric(t, cluster.GetNode(holder), "ovgate_gateway_resumed_handshakes_total"); count != 1 {
+		t.Fatalf("%s counts %v resumed handshakes, expected 1", holder, count)
+	}
+	network.breakConnections(resetBothEnds)
+	harness.RequireEcho(t, conn)
+	cluster.RunSim("node", "start", lostGateway)
+	retireGateway(t, cluster, holder)
+	harness.RequireEcho(t, conn)
+}
