@@ -86,8 +86,11 @@ func (table *Table) HandleClaimResult(vm model.VMID, result model.ClaimResult) {
 		}
 	case model.ClaimSuperseded:
 		r.handleSuperseded(result)
-	case model.ClaimEnded:
-		r.claimDeadline = 0
-		r.emit(EventConnectionEnded)
+	case model.ClaimEnded, model.ClaimConflict:
+		// An orphan's claims would keep the agent from resetting the later session after its holder's verdict.
+		if result.Outcome == model.ClaimEnded || r.state == Resetting {
+			r.claimDeadline = 0
+			r.emit(EventConnectionEnded)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func (table *Table) Store(holder model.IncarnationID, attempt uint64, session Se
 	}
 	previous := table.records[session.Key]
 	isVacant := previous == nil || previous.state >= Committed && previous.state <= Searching && previous.Term < session.Term
-	if !isVacant || session.HasGuest && table.isReplaced(session.Key) || table.Effects.HasVerdict(holder) || !accept() {
+	if !isVacant || session.HasGuest && table.isTaken(session.Key) || table.Effects.HasVerdict(holder) || !accept() {
 		table.Effects.Send(holder, Message{Kind: KindRefused, Key: session.Key, Attempt: attempt})
 		return
 	}
@@ -90,8 +90,8 @@ func (table *Table) Store(holder model.IncarnationID, attempt uint64, session Se
 	}
 }
 
-// isReplaced reports whether another session has the connection of key, which has no guest leg here.
-func (table *Table) isReplaced(key Key) bool {
+// isTaken reports whether another session reserves the connection of key, which has no guest leg here.
+func (table *Table) isTaken(key Key) bool {
 	other := table.connections[key.Connection]
 	return other != nil && other.Key != key || table.Effects.HasLeg(key.Connection)
 }
@@ -178,7 +178,8 @@ func (table *Table) answerInquiry(asked exchange, key Key) {
 	switch r := table.records[key]; {
 	case r == nil:
 		kind := KindAbsent
-		if isOrigin || table.isReplaced(key) {
+		// A tombstone may be that of an earlier session.
+		if other := table.connections[key.Connection]; isOrigin || other != nil && other.state < Tombstone {
 			kind = KindReplaced
 		}
 		table.Effects.Send(asked.peer, Message{Kind: kind, Key: key, Attempt: asked.attempt})

@@ -67,7 +67,7 @@ type Session struct {
 // State is a row of the table in the package's documentation.
 type State uint8
 
-// The states. A session that has never moved needs no record, and is Unknown.
+// The states. From Tombstone on, the gateway has no part in a session's bytes. A session that has never moved needs no record, and is Unknown.
 const (
 	Unknown State = iota
 	Held
