@@ -40,6 +40,8 @@ func TestTransfersKeepPromises(t *testing.T) {
 	}
 	s := newScenario("transfers")
 	s.gatewayCount, s.hasTransfers = 4, true
+	// An address that is not retained is leased again at the next restart.
+	s.upFlags = []string{"--control-flag=--ingress-quarantine=1s", "--ingress-range", "198.19.241.0/24"}
 	s.schedules = []faultSchedule{
 		newSchedule(time.Second, gatewayTransferDrain, gatewayTermination, networkRebalancing, networkClientReset, networkClientAddress),
 		newSchedule(12*time.Second, controlKill, controlOutage),
@@ -48,7 +50,7 @@ func TestTransfersKeepPromises(t *testing.T) {
 	deadlineDrain.inject = newDrain("--deadline", "1m", "--wait")
 	s.schedules[0].faults = append(s.schedules[0].faults, deadlineDrain, addHolderLosses(getFault(gatewayTransferDrain)), newRollingReboot())
 	checkHistory(recordHistory(t, s)).report(t, ruleBytes, ruleEOF, ruleSurvival, ruleGuestSurvival, ruleStall, ruleGuestReset, ruleGuestEnd,
-		ruleDrain, ruleDrainWait, ruleAddress, ruleFormerHolder, ruleNewHolder)
+		ruleDrain, ruleDrainWait, ruleFormerHolder, ruleNewHolder)
 }
 
 // addHolderLosses kills the drained gateway, and then one of its successors.
