@@ -122,7 +122,7 @@ func (c *checker) checkSession(s sessionRecord) {
 			c.checkResets(moved, loss, ruleNewHolder)
 		}
 	}
-	c.checkFormerHolders(s, losses)
+	c.checkFormerHolders(s, isExplained)
 	c.checkDrains(s)
 }
 

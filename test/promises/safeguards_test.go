@@ -35,11 +35,24 @@ var testNames = map[string]string{
 	"partitions": "TestPartitionsKeepPromises",
 	"restores":   "TestRestoredStoresKeepPromises",
 	"guests":     "TestGuestsKeepPromises",
+	"transfers":  "TestTransfersKeepPromises",
 }
 
 var drainCheckEdit = edit{"gateway/gate.go", "case g.status.isDraining():", "case g.status.isTerminating:"}
 
 var safeguards = map[string]safeguard{
+	"transfers_retention": {ruleAddress, []edit{
+		{"control/retention.go", "range gateway.Report.ForeignAddresses", "range gateway.Report.ForeignAddresses[:0]"},
+		{"gateway/foreign_addresses.go", "if lessee != nil && (", "if false && ("},
+	}},
+	// A successor ends its sessions at the verdict on their previous holder.
+	"transfers_former_holder": {ruleFormerHolder, []edit{{"gateway/transfer/table.go", "func (table *Table) HandleVerdict(gateway model.IncarnationID) {", `
+		func (table *Table) HandleVerdict(gateway model.IncarnationID) {
+			for _, r := range slices.Collect(maps.Values(table.records)) {
+				if r.state == Held && r.origin.peer == gateway && r.HasGuest {
+					r.emit(EventConnectionEnded)
+				}
+			}`}}},
 	// A host delivers by VNI and address.
 	"vm_id_check": {rulePackets, []edit{{"host/datapath/inbound.go", "batch.target = batch.plane.GetAttachment(batch.header.VM)", `
 		batch.target = nil

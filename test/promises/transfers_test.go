@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ovgate/ovgate/client"
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
 
 const (
@@ -53,22 +53,34 @@ func TestTransfersKeepPromises(t *testing.T) {
 		ruleDrain, ruleDrainWait, ruleFormerHolder, ruleNewHolder)
 }
 
-// addHolderLosses kills the drained gateway, and then one of its successors.
+// addHolderLosses kills the drained gateway, and then freezes one of its successors, whose clients need a verdict.
 func addHolderLosses(drain fault) fault {
 	drain.duration = 2 * transferUncertainty
 	drain.extend = func(r *run, random *rand.Rand, record *faultRecord) {
-		successor := record.Node
-		for successor == record.Node {
-			successor = r.drawNode(random, "gateway")
-		}
-		for _, node := range []string{record.Node, successor} {
-			loss := getFault(gatewayRestart)
+		injectLoss := func(kind, node string) {
+			loss := getFault(kind)
 			loss.prepare, loss.finish = func(_ *run, _ *rand.Rand, nested *faultRecord) { nested.Node = node }, nil
 			r.runFault(random, loss)
 		}
+		injectLoss(gatewayKill, record.Node)
+		injectLoss(gatewayFreeze, r.findBusiestSuccessor(record.Node))
 	}
 	drain.finish = waitForAllGateways
 	return drain
+}
+
+// findBusiestSuccessor returns the gateway other than drained that has the most transferred sessions.
+func (r *run) findBusiestSuccessor(drained string) string {
+	counts := map[string]int{}
+	r.retryUntilSuccess(func() error {
+		response, err := r.operator.Admin().ListSessions(r.t.Context(), &ovgatev1.ListSessionsRequest{})
+		for _, session := range response.GetSessions() {
+			counts[session.Gateway] += int(min(session.TransferCount, 1))
+		}
+		return err
+	})
+	others := slices.DeleteFunc(slices.Clone(r.nodeNames["gateway"]), func(name string) bool { return name == drained })
+	return slices.MaxFunc(others, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
 }
 
 // newRollingReboot terminates one gateway, and then each of the others.
@@ -188,11 +200,11 @@ func (c *checker) listPossibleHolders(s sessionRecord, fault faultRecord) []stri
 	return c.listHolders(s, span{fault.Outer.Start, fault.Inner.Start}.shift(-transferUncertainty, transferUncertainty))
 }
 
-// checkFormerHolders expects that s survives the loss of each gateway that it has left. losses are those of its holders.
-func (c *checker) checkFormerHolders(s sessionRecord, losses []faultRecord) {
+// checkFormerHolders expects that s survives the loss of each gateway that it has left. isExplained refers to its end.
+func (c *checker) checkFormerHolders(s sessionRecord, isExplained bool) {
 	for _, loss := range c.findFaults("", span{s.Dial.End, s.EndTime}, gatewayLosses...) {
 		if slices.Contains(c.listHolders(s, span{s.Dial.Start, loss.Outer.Start}), loss.Node) && !slices.Contains(c.listPossibleHolders(s, loss), loss.Node) {
-			c.expect(ruleFormerHolder, s.Result != string(client.CodeGatewayLost) || len(losses) > 0, "%s; %s; %+v", s, loss, c.transfers[s.GatewaySessionID])
+			c.expect(ruleFormerHolder, isExplained, "%s; %s; %+v", s, loss, c.transfers[s.GatewaySessionID])
 		}
 	}
 }
