@@ -62,7 +62,7 @@ func TestFailedLoopCreationReleasesEarlierLoops(t *testing.T) {
 	}
 
 	expected := len(listDescriptors())
-	if (&incarnation{process: p}).createLoops([]*tunnel.Socket{socket, unwatchable}, nil) == nil {
+	if (&incarnation{process: p, ingressAddress: netip.IPv4Unspecified()}).createLoops([]*tunnel.Socket{socket, unwatchable}, nil) == nil {
 		t.Fatal("the second loop was created without a socket")
 	}
 	if count := len(listDescriptors()); count != expected {

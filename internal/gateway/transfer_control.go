@@ -15,9 +15,6 @@ const (
 	// A gateway starts transferBatchSize transfers in each transferInterval, which leaves the successors and the clients time for the open sessions.
 	transferBatchSize = 32
 	transferInterval  = 10 * time.Millisecond
-	// retirementDelay follows the last commit. The hosts learn from the successor's heartbeats that they must
-	// ask it before a reset, and the retirement's verdict must not overtake those.
-	retirementDelay = time.Second
 )
 
 // The reasons for a transferPlan.

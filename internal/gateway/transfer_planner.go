@@ -95,12 +95,6 @@ func (planner *transferPlanner) isTransferring(now time.Duration) bool {
 	return len(planner.plans) > 0 && now-max(planner.plannedAt, planner.committedAt) < transferGracePeriod
 }
 
-func (planner *transferPlanner) mayRetire(now time.Duration) bool {
-	planner.mutex.Lock()
-	defer planner.mutex.Unlock()
-	return planner.committedAt == 0 || now-planner.committedAt >= retirementDelay
-}
-
 func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capacity *ovgatev1.TransferCapacity, now time.Duration) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()

@@ -101,7 +101,12 @@ func (evidence *resetEvidence) ListClaimants(address [4]byte) []model.Incarnatio
 	return claimants
 }
 
-func (evidence *resetEvidence) ListPossibleHolders(address [4]byte) []model.IncarnationID {
+// ListPossibleHolders leaves out silent gateways only after a crash, whose resets must not wait for them.
+// A gateway that has retired had no session left, so a connection that still names it has probably moved.
+func (evidence *resetEvidence) ListPossibleHolders(address [4]byte, previous model.IncarnationID) []model.IncarnationID {
+	if evidence.agent.mesh.HasRetired(previous) {
+		return evidence.ListAdopters()
+	}
 	holders, found := evidence.possibleHolders[address]
 	if !found {
 		holders = append(evidence.agent.mesh.ListPossibleHolders(address), evidence.ListClaimants(address)...)

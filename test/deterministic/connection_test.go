@@ -57,10 +57,12 @@ func (e agentEvidence) IsHeard(id model.IncarnationID) bool {
 func (e agentEvidence) IsAddressUnused(address [4]byte) bool { return e.findHolder(address) == nil }
 
 // These gateways adopt no sessions. transfer_test.go has some that do.
-func (agentEvidence) ListPossibleHolders([4]byte) []model.IncarnationID { return nil }
-func (agentEvidence) ListAdopters() []model.IncarnationID               { return nil }
-func (agentEvidence) ListClaimants([4]byte) []model.IncarnationID       { return nil }
-func (agentEvidence) HasCurrentFeed() bool                              { return true }
+func (agentEvidence) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
+	return nil
+}
+func (agentEvidence) ListAdopters() []model.IncarnationID         { return nil }
+func (agentEvidence) ListClaimants([4]byte) []model.IncarnationID { return nil }
+func (agentEvidence) HasCurrentFeed() bool                        { return true }
 
 func (s *simulation) findHolder(address [4]byte) *process {
 	if holder := s.store.lastHolders[netip.AddrFrom4(address).String()]; !s.hasAnyVerdict(holder) {

@@ -71,7 +71,7 @@ func (e transferEvidence) ListAdopters() (adopters []model.IncarnationID) {
 	return adopters
 }
 
-func (e transferEvidence) ListPossibleHolders(address [4]byte) []model.IncarnationID {
+func (e transferEvidence) ListPossibleHolders(address [4]byte, _ model.IncarnationID) []model.IncarnationID {
 	return slices.DeleteFunc(e.ListAdopters(), func(id model.IncarnationID) bool {
 		gateway := e.findAdopter(id)
 		return gateway.ingressAddress != address && !gateway.storedAddresses.MayContain(address)

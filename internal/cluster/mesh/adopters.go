@@ -53,3 +53,10 @@ func (mesh *Mesh) ListPossibleHolders(address [4]byte) []model.IncarnationID {
 		return !isAwaited && gateway.IngressAddress != netip.AddrFrom4(address) && !model.AddressFilter(gateway.storedAddresses.Load()).MayContain(address)
 	})
 }
+
+// HasRetired reports whether the verdict on the incarnation id is its own, from after its last session's end or transfer.
+func (mesh *Mesh) HasRetired(id model.IncarnationID) bool {
+	mesh.mutex.RLock()
+	defer mesh.mutex.RUnlock()
+	return mesh.verdicts[id] != nil && mesh.verdicts[id].isRetirement
+}

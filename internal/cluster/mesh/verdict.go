@@ -23,6 +23,7 @@ type storedVerdict struct {
 	// subject is the dead peer, if it was known, so that it can be told when it wakes up.
 	subject       *Peer
 	issuedUnix    int64
+	isRetirement  bool
 	learnedAt     time.Duration
 	repeatCount   int
 	nextBroadcast time.Duration
@@ -86,7 +87,7 @@ func (mesh *Mesh) applyVerdict(verdict *ovgatev1.Verdict, signed *ovgatev1.Signe
 	subject := mesh.peers.byIncarnation[incarnation]
 	isNew := mesh.verdicts[incarnation] == nil && (subject == nil || subject.Role == ovgatev1.Role_ROLE_GATEWAY)
 	if isNew {
-		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
+		mesh.verdicts[incarnation] = &storedVerdict{signed: signed, subject: subject, issuedUnix: verdict.IssuedUnix, isRetirement: verdict.Retired, learnedAt: now, repeatCount: repeatCount, nextBroadcast: now + liveness.PeerInterval}
 		if subject != nil {
 			mesh.removeLocked(subject)
 		}

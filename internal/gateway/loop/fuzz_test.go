@@ -48,6 +48,7 @@ func (*fuzzPeer) AcquireRoute(_ locator.UserSet, location model.Location) model.
 	return location
 }
 func (*fuzzPeer) ReleaseRoute(locator.UserSet, model.VMID)         {}
+func (*fuzzPeer) ReportTimeout(model.VMID)                         {}
 func (*fuzzPeer) ProbeEndpoint(netip.AddrPort, model.VMID)         {}
 func (*fuzzPeer) HandleControlMessage(int, netip.AddrPort, []byte) {}
 func (*fuzzPeer) IsChainEndpoint(model.VMID, netip.AddrPort) bool  { return false }

@@ -15,14 +15,16 @@ import (
 // deadGateways has a verdict on every incarnation.
 type deadGateways struct{}
 
-func (deadGateways) HasVerdict(model.IncarnationID) bool               { return true }
-func (deadGateways) IsHeard(model.IncarnationID) bool                  { return false }
-func (deadGateways) IsAddressUnused([4]byte) bool                      { return true }
-func (deadGateways) ListPossibleHolders([4]byte) []model.IncarnationID { return nil }
-func (deadGateways) ListAdopters() []model.IncarnationID               { return nil }
-func (deadGateways) ListClaimants([4]byte) []model.IncarnationID       { return nil }
-func (deadGateways) HasCurrentFeed() bool                              { return true }
-func (deadGateways) SendQueries()                                      {}
+func (deadGateways) HasVerdict(model.IncarnationID) bool { return true }
+func (deadGateways) IsHeard(model.IncarnationID) bool    { return false }
+func (deadGateways) IsAddressUnused([4]byte) bool        { return true }
+func (deadGateways) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
+	return nil
+}
+func (deadGateways) ListAdopters() []model.IncarnationID         { return nil }
+func (deadGateways) ListClaimants([4]byte) []model.IncarnationID { return nil }
+func (deadGateways) HasCurrentFeed() bool                        { return true }
+func (deadGateways) SendQueries()                                {}
 
 // tickledGuest has connections from a handoff, whose gateway is dead. It receives none of the agent's RSTs.
 type tickledGuest struct {

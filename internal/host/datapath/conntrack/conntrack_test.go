@@ -29,13 +29,15 @@ func newOpenTable() *Table {
 // firstIsDead has a verdict on incarnation 1.
 type firstIsDead struct{ isAddressUnused bool }
 
-func (firstIsDead) HasVerdict(incarnation model.IncarnationID) bool   { return incarnation == 1 }
-func (firstIsDead) IsHeard(model.IncarnationID) bool                  { return false }
-func (firstIsDead) ListPossibleHolders([4]byte) []model.IncarnationID { return nil }
-func (firstIsDead) ListAdopters() []model.IncarnationID               { return nil }
-func (firstIsDead) ListClaimants([4]byte) []model.IncarnationID       { return nil }
-func (firstIsDead) HasCurrentFeed() bool                              { return true }
-func (evidence firstIsDead) IsAddressUnused([4]byte) bool             { return evidence.isAddressUnused }
+func (firstIsDead) HasVerdict(incarnation model.IncarnationID) bool { return incarnation == 1 }
+func (firstIsDead) IsHeard(model.IncarnationID) bool                { return false }
+func (firstIsDead) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
+	return nil
+}
+func (firstIsDead) ListAdopters() []model.IncarnationID         { return nil }
+func (firstIsDead) ListClaimants([4]byte) []model.IncarnationID { return nil }
+func (firstIsDead) HasCurrentFeed() bool                        { return true }
+func (evidence firstIsDead) IsAddressUnused([4]byte) bool       { return evidence.isAddressUnused }
 
 func listTickles(table *Table) []Tickle {
 	tickles, _ := table.ListResets(firstIsDead{})

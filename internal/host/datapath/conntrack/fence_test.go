@@ -35,7 +35,9 @@ func (f *fencedTable) IsHeard(id model.IncarnationID) bool    { return id != 0 &
 func (f *fencedTable) IsAddressUnused([4]byte) bool           { return f.HasVerdict(gatewayA) }
 func (f *fencedTable) HasCurrentFeed() bool                   { return !f.lacksPeers }
 
-func (f *fencedTable) ListPossibleHolders([4]byte) []model.IncarnationID { return f.ListAdopters() }
+func (f *fencedTable) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
+	return f.ListAdopters()
+}
 
 func (f *fencedTable) ListAdopters() []model.IncarnationID {
 	return slices.DeleteFunc([]model.IncarnationID{gatewayA, gatewayB, gatewayC}, func(id model.IncarnationID) bool { return f.lacksPeers || f.HasVerdict(id) })

@@ -19,8 +19,8 @@ type AdoptionEvidence interface {
 	ListAdopters() []model.IncarnationID
 	// ListClaimants returns the gateways that have sent this agent a claim with address, whatever its outcome.
 	ListClaimants(address [4]byte) []model.IncarnationID
-	// ListPossibleHolders returns those, and the adopters that have or may have stored a session with address.
-	ListPossibleHolders(address [4]byte) []model.IncarnationID
+	// ListPossibleHolders returns those, and the adopters that may have a session with address from the dead gateway previous.
+	ListPossibleHolders(address [4]byte, previous model.IncarnationID) []model.IncarnationID
 	// HasCurrentFeed reports whether an empty result of ListAdopters shows that there is none.
 	HasCurrentFeed() bool
 }
@@ -82,7 +82,7 @@ func (table *Table) planInquiry(key Key, evidence Evidence) (kind inquiryKind, a
 		// The record lacks no grant, but a successor may be waiting for the VM's resume.
 		return kindVerdict, evidence.ListClaimants(key.Gateway)
 	}
-	return kindVerdict, evidence.ListPossibleHolders(key.Gateway)
+	return kindVerdict, evidence.ListPossibleHolders(key.Gateway, value.incarnation)
 }
 
 // isOrphan reports whether the entry's fence was denied, so that it names no gateway.

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
+	"github.com/ovgate/ovgate/internal/model"
+)
+
+type successorCounts = map[model.IncarnationID]int
+
+// commitTransfers returns the successors of a gateway with sessionCount sessions, whose VMs alternate between hosts a and b.
+func commitTransfers(plan transferPlan, capacities map[model.IncarnationID]*ovgatev1.TransferCapacity, sessionCount int) successorCounts {
+	const now = time.Minute
+	planner, counts := newTransferPlanner(), successorCounts{}
+	planner.setPlan("test", plan, now)
+	for gateway, capacity := range capacities {
+		planner.applyCapacity(gateway, capacity, now)
+	}
+	planner.applyCapacity(99, &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, now-2*capacityLifetime)
+	for index := range sessionCount {
+		if successor, _ := planner.selectSuccessor([]string{"a", "b"}[index%2], sessionCount, now); successor != 0 {
+			counts[successor]++
+			planner.finishTransfer(successor, true, now)
+		}
+	}
+	return counts
+}
+
+func TestPlannerSelectsSuccessors(t *testing.T) {
+	type capacities = map[model.IncarnationID]*ovgatev1.TransferCapacity
+	roomy := &ovgatev1.TransferCapacity{FreeSessionCount: 1000}
+	for name, test := range map[string]struct {
+		plan       transferPlan
+		capacities capacities
+		expected   successorCounts
+	}{
+		"capacity":    {transferPlan{}, capacities{1: {FreeSessionCount: 30}, 2: {}, 3: {FreeSessionCount: 5}}, successorCounts{1: 30, 3: 5}},
+		"silent host": {transferPlan{}, capacities{1: {FreeSessionCount: 1000, SilentHosts: []string{"z", "a"}}}, successorCounts{1: 50}},
+		"kept count":  {transferPlan{keptCount: 93}, capacities{1: roomy}, successorCounts{1: 7}},
+		"quotas":      {transferPlan{quotas: successorCounts{1: 3, 2: 4}}, capacities{1: roomy, 2: roomy, 3: roomy}, successorCounts{1: 3, 2: 4}},
+		"one host":    {transferPlan{selectsHost: func(name string) bool { return name == "b" }}, capacities{1: roomy}, successorCounts{1: 50}},
+	} {
+		if counts := commitTransfers(test.plan, test.capacities, 100); !maps.Equal(counts, test.expected) {
+			t.Errorf("%s: the successors get %v, expected %v", name, counts, test.expected)
+		}
+	}
+	// The bounds are more than 10 standard deviations away.
+	if counts := commitTransfers(transferPlan{}, capacities{1: {FreeSessionCount: 45000}, 2: {FreeSessionCount: 15000}}, 10000); counts[1] < 7000 || counts[1] > 8000 {
+		t.Errorf("the successors get %v, expected three quarters for the first", counts)
+	}
+}
+
+func TestTransferWindowFollowsTheHandshakes(t *testing.T) {
+	var window transferWindow
+	runRound := func(delay time.Duration) int {
+		for range window.getSize() {
+			window.addHandshake(delay, window.getSize())
+		}
+		return window.getSize()
+	}
+	// The clients are behind a proxy, which hides their round trips.
+	const baseDelay = 120 * time.Millisecond
+	sizes := [3]int{runRound(baseDelay), runRound(baseDelay + maxHandshakeQueueing), runRound(baseDelay + 2*maxHandshakeQueueing)}
+	if expected := [3]int{2 * minTransferWindow, 4 * minTransferWindow, 2 * minTransferWindow}; sizes != expected {
+		t.Errorf("the sizes are %v, expected %v", sizes, expected)
+	}
+}
