@@ -53,8 +53,8 @@ type transferPlanner struct {
 	// leavingCount is the number of committed sessions that the gate still counts.
 	leavingCount           int
 	plannedAt, committedAt time.Duration
-	// lacksSuccessor is set if the last session that a plan has selected could go nowhere.
-	lacksSuccessor bool
+	// lacksSuccessor is set if the last session that a plan has selected could go nowhere, and wasCanceled if the last transfer has failed.
+	lacksSuccessor, wasCanceled bool
 }
 
 func newTransferPlanner() *transferPlanner {
@@ -71,7 +71,7 @@ func (planner *transferPlanner) setPlan(reason string, plan transferPlan, now ti
 		planner.window = transferWindow{}
 	}
 	plan.quotas = maps.Clone(plan.quotas)
-	planner.plans[reason], planner.plannedAt, planner.lacksSuccessor = plan, now, false
+	planner.plans[reason], planner.plannedAt, planner.lacksSuccessor, planner.wasCanceled = plan, now, false, false
 	planner.changed.Notify()
 }
 
@@ -167,7 +167,7 @@ func (planner *transferPlanner) finishTransfer(successor model.IncarnationID, is
 	if planner.pendingCounts[successor]--; planner.pendingCounts[successor] == 0 {
 		delete(planner.pendingCounts, successor)
 	}
-	if !isCommitted {
+	if planner.wasCanceled = !isCommitted; !isCommitted {
 		return
 	}
 	planner.leavingCount++
@@ -199,5 +199,6 @@ func (planner *transferPlanner) getProgress(now time.Duration) (remainingQuota i
 		}
 	}
 	hasAnswers := now-planner.plannedAt > capacityInterval
-	return remainingQuota + planner.leavingCount, len(planner.plans) > 0 && planner.lacksSuccessor && hasAnswers
+	isRefused := planner.wasCanceled && now-max(planner.plannedAt, planner.committedAt) >= transferGracePeriod
+	return remainingQuota + planner.leavingCount, len(planner.plans) > 0 && (planner.lacksSuccessor && hasAnswers || isRefused)
 }

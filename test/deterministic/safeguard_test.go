@@ -17,8 +17,10 @@ import (
 var removesSafeguards = flag.Bool("safeguards", false, "run TestSimulationDetectsRemovedSafeguards, which builds the simulation once for each safeguard")
 
 const (
-	fencePath   = "host/datapath/conntrack/fence.go"
-	inquiryPath = "host/datapath/conntrack/inquiry.go"
+	fencePath     = "host/datapath/conntrack/fence.go"
+	inquiryPath   = "host/datapath/conntrack/inquiry.go"
+	exchangePath  = "gateway/transfer/exchange.go"
+	tombstonePath = "gateway/transfer/tombstone.go"
 )
 
 // safeguards maps a name to a file under internal/, the safeguard's text, and its replacement.
@@ -58,6 +60,12 @@ var safeguards = map[string][3]string{
 	"gap in the history":     {inquiryPath, "isFenced || value.hasFullHistory", "true"},
 	"waiting successor":      {inquiryPath, "evidence.ListClaimants(key.Gateway)", "nil"},
 	"denied fence":           {"host/datapath/conntrack/reset.go", "!value.isOrphan() && ", ""},
+	"irrevocable commit":     {exchangePath, "r != nil && r.state == Frozen {", "r != nil && (r.state == Frozen || r.state == Committed) {"},
+	"attempt of an answer":   {exchangePath, "r.state == state && r.current == asked", "r.state == state && r.current.peer == asked.peer"},
+	"tombstone's port":       {exchangePath, "r.reply(asked, Message{Kind: KindHeld, Term: r.Term})", "r.reply(asked, Message{Kind: KindAbsent})"},
+	"search before a reset":  {tombstonePath, "if len(r.search.awaited) == 0 {", "if true {"},
+	"first gateway's reset":  {exchangePath, "isOrigin := key.Gateway == table.Address", "isOrigin := false"},
+	"news of a search":       {exchangePath, "r.state == Tombstone && message.Term > r.Term", "false"},
 	"order of drains":        {"cluster/feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
 	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},
 	"restored deadline":      {"control/directory/restore.go", "Draining: drain.Draining, DecidedUnixUs:", "Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs:"},

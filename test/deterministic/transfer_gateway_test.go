@@ -125,7 +125,7 @@ func (s *transferSimulation) runAdopter(gateway *adopter) {
 		switch leg := drawElement(s.simulation, gateway.legs); gateway.getState(leg.session) {
 		case sessiontransfer.Held:
 			s.endOrFreezeSession(gateway, leg)
-		case sessiontransfer.Frozen:
+		case sessiontransfer.Frozen, sessiontransfer.Committed:
 			gateway.table.Cancel(leg.session.getKey())
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,16 +50,6 @@ func requireGateway(t *testing.T, sessions []*duplex.Session, expected string) {
 
 func countTransfers(t *testing.T, cluster *harness.Cluster, gateway, result string) int {
 	return int(harness.SumMetric(t, cluster.GetNode(gateway), "ovgate_gateway_transfers_total", `result="`+result+`"`))
-}
-
-// restartAgent kills the named host's agent, and replaces its state file unless stateFile is nil.
-func restartAgent(t *testing.T, cluster *harness.Cluster, host string, stateFile []byte) {
-	path := filepath.Join(cluster.GetNode(host).DataDirectory, "state")
-	cluster.RunSim("node", "kill", host)
-	if stateFile != nil {
-		requireSuccess(t, os.WriteFile(path, stateFile, 0o600))
-	}
-	cluster.RunSim("node", "start", host)
 }
 
 // echoUntil verifies an endless stream in both directions until ctx ends, and then its orderly end.
@@ -181,54 +172,82 @@ func TestOnlyAGatewayThatHearsTheHostAdopts(t *testing.T) {
 	duplex.RequireClose(t, sessions...)
 }
 
-// startStaleRecordFleet moves the sessions to gateway-1, and gives the agent a state file that names gateway-0.
-func startStaleRecordFleet(t *testing.T, move func(*duplex.Fleet)) (*duplex.Fleet, []*duplex.Session) {
-	fleet := startDuplexFleet(t, 2)
-	sessions, host := fleet.OpenEachState("gateway-0"), fleet.ListVMs()[0].Host
-	restartAgent(t, fleet.Cluster, host, nil)
-	duplex.RequireExchange(t, sessions...)
-	stateFile, err := os.ReadFile(filepath.Join(fleet.GetNode(host).DataDirectory, "state"))
-	requireSuccess(t, err)
-	move(fleet)
-	requireGateway(t, sessions, "gateway-1")
-	fleet.RunSim("fault", "partition", "gateway-1", host)
-	restartAgent(t, fleet.Cluster, host, stateFile)
-	return fleet, sessions
+// restartedFleet has sessions on gateway-0, and an agent that has restarted under their VM. Its records therefore have a gap.
+type restartedFleet struct {
+	*duplex.Fleet
+	t        *testing.T
+	sessions []*duplex.Session
+	host     string
+	// staleState is a state file that names gateway-0.
+	staleState []byte
 }
 
-func TestStaleRecordResetsNoMovedSession(t *testing.T) {
+func startRestartedFleet(t *testing.T, gatewayCount int) *restartedFleet {
+	fleet := &restartedFleet{t: t, Fleet: duplex.StartFleet(t, "--controls", "1", "--gateways", fmt.Sprint(gatewayCount), "--hosts", "2", "--standalone-agents")}
+	fleet.sessions, fleet.host = fleet.OpenEachState("gateway-0"), fleet.ListVMs()[0].Host
+	fleet.killAgent()
+	fleet.RunSim("node", "start", fleet.host)
+	duplex.RequireExchange(t, fleet.sessions...)
+	var err error
+	fleet.staleState, err = os.ReadFile(fleet.getStatePath())
+	requireSuccess(t, err)
+	return fleet
+}
+
+func (fleet *restartedFleet) getStatePath() string {
+	return filepath.Join(fleet.GetNode(fleet.host).DataDirectory, "state")
+}
+
+func (fleet *restartedFleet) killAgent() {
+	requireSuccess(fleet.t, syscall.Kill(fleet.GetNode(fleet.host).PID, syscall.SIGKILL))
+	harness.WaitUntil(fleet.t, harness.IOTimeout, func() error {
+		if pid := fleet.GetNode(fleet.host).PID; pid != 0 {
+			return fmt.Errorf("the agent still runs as process %d", pid)
+		}
+		return nil
+	})
+}
+
+func (fleet *restartedFleet) startAgent(state []byte) {
+	requireSuccess(fleet.t, os.WriteFile(fleet.getStatePath(), state, 0o600))
+	fleet.RunSim("node", "start", fleet.host)
+}
+
+func TestLostRecordsResetNoMovedSession(t *testing.T) {
 	t.Parallel()
-	fleet, sessions := startStaleRecordFleet(t, func(fleet *duplex.Fleet) { retireGateway(t, fleet.Cluster, "gateway-0") })
-	time.Sleep(crashResetLimit)
-	fleet.RunSim("fault", "heal")
-	duplex.RequireExchange(t, sessions...)
-	duplex.RequireClose(t, sessions...)
+	fleet := startRestartedFleet(t, 2)
+	retireGateway(t, fleet.Cluster, "gateway-0")
+	for _, state := range [][]byte{fleet.staleState, nil} {
+		fleet.killAgent()
+		fleet.startAgent(state)
+		// An agent resets a connection of a dead gateway in its first rounds.
+		time.Sleep(2 * time.Second)
+		requireGateway(t, fleet.sessions, "gateway-1")
+	}
+	duplex.RequireClose(t, fleet.sessions...)
 }
 
 func TestTombstoneResetsTheGuestDespiteAStaleRecord(t *testing.T) {
 	t.Parallel()
-	fleet, sessions := startStaleRecordFleet(t, func(fleet *duplex.Fleet) { moveSessions(fleet.Cluster, "gateway-0") })
-	for _, session := range sessions {
-		session.SendIfActive()
-	}
-	time.Sleep(time.Second)
-	duplex.RequireOpen(t, sessions...)
+	fleet := startRestartedFleet(t, 2)
+	moveSessions(fleet.Cluster, "gateway-0")
+	requireGateway(t, fleet.sessions, "gateway-1")
+	fleet.killAgent()
 	start := time.Now()
 	fleet.RunSim("node", "kill", "gateway-1")
-	duplex.RequireGuestResets(t, sessions, start, crashResetLimit)
+	fleet.startAgent(fleet.staleState)
+	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
 }
 
-// An agent's restart leaves a gap in its records, after which it asks the gateways that may have adopted a session.
-func TestSilentBystanderDelaysNoReset(t *testing.T) {
+// The second gateway is silent at the first one's verdict, and has its own only after crashResetLimit.
+func TestSecondCrashDelaysNoReset(t *testing.T) {
 	t.Parallel()
-	fleet := startDuplexFleet(t, 3)
-	sessions, host := fleet.OpenEachState("gateway-0"), fleet.ListVMs()[0].Host
-	fleet.RunSim("fault", "partition", "gateway-1", host)
-	restartAgent(t, fleet.Cluster, host, nil)
-	duplex.RequireExchange(t, sessions...)
+	fleet := startRestartedFleet(t, 3)
 	start := time.Now()
 	fleet.RunSim("node", "kill", "gateway-0")
-	duplex.RequireGuestResets(t, sessions, start, crashResetLimit)
+	time.Sleep(2300*time.Millisecond - time.Since(start))
+	fleet.RunSim("node", "kill", "gateway-1")
+	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
 }
 
 func TestReleasedNodesLoseNoSession(t *testing.T) {
@@ -248,8 +267,14 @@ func TestReleasedNodesLoseNoSession(t *testing.T) {
 	time.Sleep(time.Second)
 	requireGateway(t, sessions, "gateway-0")
 
-	restartAgent(t, fleet.Cluster, oldHost, nil)
-	retireGateway(t, fleet.Cluster, "gateway-0")
+	fleet.RunSim("node", "kill", oldHost)
+	fleet.RunSim("node", "start", oldHost)
+	harness.WaitUntil(t, exitTimeout, func() error {
+		if pid := fleet.GetNode("gateway-0").PID; pid != 0 {
+			return fmt.Errorf("gateway-0 still runs as process %d", pid)
+		}
+		return nil
+	})
 	requireGateway(t, sessions, "gateway-2")
 
 	// An agent that is rolled back drops the packets of a moved session.

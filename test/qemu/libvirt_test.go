@@ -46,6 +46,7 @@ func TestLibvirt(t *testing.T) {
 		{"bandwidth limits", s.testBandwidthLimits},
 		{"limited sessions", s.testLimitedSessions},
 		{"replugged interface", s.testRepluggedInterface},
+		{"gateways restart", s.testGatewayRestarts},
 		{"migrations without a control plane", func(t *testing.T) {
 			killProcess(t, s.controlPID)
 			s.testMigrations(t)
@@ -464,6 +465,20 @@ func (s *libvirtScenario) testStopWithoutControlPlane(t *testing.T) {
 	s.requireStopped(t)
 	s.current.runVirsh(t, "start", domainName)
 	s.requireNewRun(t)
+}
+
+// testGatewayRestarts moves every session to another gateway, the second time during a migration. So the later steps
+// carry sessions that have a session fence, which libvirt's migration leaves unverified.
+func (s *libvirtScenario) testGatewayRestarts(t *testing.T) {
+	s.waitForOffer(t)
+	endProcess(t, s.gatewayPIDs[0], syscall.SIGTERM)
+	s.startGateway(t, 0)
+	s.requireRecovery(t)
+	result := s.startSlowMigration(t, "--live", "--persistent")
+	endProcess(t, s.gatewayPIDs[1], syscall.SIGTERM)
+	s.completeSlowMigration(t, result)
+	s.requireRecovery(t)
+	s.startGateway(t, 1)
 }
 
 // testGatewayLoss checks promise P3 for an idle connection, of which the destination learns only from the source.

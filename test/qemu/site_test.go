@@ -179,10 +179,14 @@ func (s *site) createOverlay(t *testing.T) {
 
 func (s *site) startGateways(t *testing.T) {
 	for index := range s.gatewayPIDs {
-		name := fmt.Sprint("gateway-", index)
-		s.gatewayPIDs[index] = s.startDaemon(t, s.core, name, harness.GetBinary(t, "ovgated"), "gateway", "--credentials", "cluster/nodes/"+name, "--controls", controls,
-			"--listen", fmt.Sprintf("%s:%d", coreAddress, 7600+index), "--cluster-listen", fmt.Sprintf("%s:%d", coreAddress, 7500+10*index), "--loops", "1", "--metrics-listen", "127.0.0.1:0")
+		s.startGateway(t, index)
 	}
+}
+
+func (s *site) startGateway(t *testing.T, index int) {
+	name := fmt.Sprint("gateway-", index)
+	s.gatewayPIDs[index] = s.startDaemon(t, s.core, name, harness.GetBinary(t, "ovgated"), "gateway", "--credentials", "cluster/nodes/"+name, "--controls", controls,
+		"--listen", fmt.Sprintf("%s:%d", coreAddress, 7600+index), "--cluster-listen", fmt.Sprintf("%s:%d", coreAddress, 7500+10*index), "--loops", "1", "--metrics-listen", "127.0.0.1:0")
 }
 
 func (s *site) createNetwork(t *testing.T) {

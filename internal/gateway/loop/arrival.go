@@ -138,7 +138,7 @@ func (s *relay) discardStoredSession() {
 // continueStoredSession follows the commit.
 func (s *relay) continueStoredSession() {
 	loop, h, holder := s.loop, s.holding, s.transit.peer
-	s.transit, h.adoptedAt = nil, loop.now
+	s.transit, h.adoptedAt, h.retryDelay = nil, loop.now, 0
 	if leg := s.guest; leg != nil {
 		h.leg, leg.holding = leg, h
 		loop.addLeg(leg, &h.target, h.tenant)

@@ -25,8 +25,9 @@ const (
 	// redirectLinger is the time that a client has to follow a Redirect frame. Like a session's own delay before it detaches
 	// a silent client, it ends before a middlebox's late RST could count as the client's death.
 	redirectLinger = 3 * time.Second
-	// transferRetryDelay separates the attempts for one session.
-	transferRetryDelay = time.Second
+	// The delay between the attempts for one session doubles, since each costs its client a handshake.
+	minRetryDelay = time.Second
+	maxRetryDelay = 16 * time.Second
 	// A snapshot waits behind all earlier ones, and its session stands still meanwhile. So a loop freezes no
 	// further session while maxFrozenSize bytes await an answer, and at most maxFreezeCount in one iteration.
 	maxFrozenSize  = 1 << 20
@@ -246,9 +247,10 @@ func (s *relay) endFreeze() {
 }
 
 func (s *relay) thawLegs() {
-	loop, t := s.loop, s.transit
+	loop, t, h := s.loop, s.transit, s.holding
 	s.endFreeze()
-	s.transit, s.holding.retryAt = nil, loop.now+transferRetryDelay
+	h.retryDelay = min(max(2*h.retryDelay, minRetryDelay), maxRetryDelay)
+	s.transit, h.retryAt = nil, loop.now+h.retryDelay
 	s.queueBulkWork()
 	s.ScheduleTimer(loop.now)
 	if leg := s.guest; leg != nil {

@@ -71,7 +71,7 @@ type holding struct {
 	// transferCount is the session's term minus model.FirstTerm.
 	transferCount uint32
 	// adoptedAt is the time of the last adoption. retryAt is the earliest time of the next attempt to transfer.
-	adoptedAt, retryAt time.Duration
+	adoptedAt, retryAt, retryDelay time.Duration
 }
 
 // transfers is the part of a Loop that moves sessions. It implements transfer.Effects.

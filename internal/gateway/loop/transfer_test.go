@@ -116,14 +116,22 @@ func (loop *transferLoop) advanceTime(duration time.Duration) {
 	}
 }
 
-// takeSegments returns what has reached the host since the last call.
+// takeSegments returns what has reached the host since the last call, and answers the path's probes.
 func (loop *transferLoop) takeSegments() (segments []header.TCP) {
+	var receipts [][]byte
 	loop.flushTunnel()
 	for loop.receiver.Poll(func(_ netip.AddrPort, datagram []byte) {
-		if _, isProbe := tunnel.ParseProbe(datagram); !isProbe {
+		if probe, isProbe := tunnel.ParseProbe(datagram); isProbe {
+			probe.IsReceipt = true
+			receipts = append(receipts, make([]byte, probe.Size))
+			probe.Encode(receipts[len(receipts)-1])
+		} else {
 			segments = append(segments, slices.Clone(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()))
 		}
 	}) {
+	}
+	for _, receipt := range receipts {
+		loop.handleDatagram(loop.config.Socket.Endpoint(), receipt)
 	}
 	return segments
 }

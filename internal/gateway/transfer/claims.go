@@ -23,7 +23,7 @@ func (r *record) getClaim() model.SessionClaim {
 
 func (r *record) mayClaim() bool { return r.HasGuest && (r.state == Held || r.state == Resetting) }
 
-// Reclaim follows each pause, resume and abort of the session's VM, and each restart of its agent.
+// Reclaim follows each resume and abort of the session's VM, and each restart of its agent.
 func (table *Table) Reclaim(key Key) {
 	switch r := table.records[key]; {
 	case r == nil || !r.isFenced:
