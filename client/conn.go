@@ -50,8 +50,6 @@ type Conn struct {
 	handshakeTime   time.Duration // of TCP and TLS
 	// clientAddress is Opened.ClientAddress, unless the session can reattach.
 	clientAddress string
-	// gatewayTimeoutMillis is Opened.ClientTimeoutMs.
-	gatewayTimeoutMillis uint32
 
 	// holder is never nil. It changes under the mutex.
 	holder atomic.Pointer[holder]
@@ -80,10 +78,12 @@ type Conn struct {
 	mayGuestRead, isGuestProbePending bool
 	// activityCount is the number of heartbeat datagrams until the session is idle. Stream data or a
 	// FIN in either direction sets it, and a Heartbeat frame clears it.
-	activityCount    uint8
-	heartbeatSource  heartbeatSource
-	gatewayWitnesses unique.Handle[string]
-	failure          *Error // nil after an orderly end
+	activityCount   uint8
+	heartbeatSource heartbeatSource
+	// gatewayTimeoutMillis is the ClientTimeoutMs of the last Opened or Attached frame.
+	gatewayTimeoutMillis uint32
+	gatewayWitnesses     unique.Handle[string]
+	failure              *Error // nil after an orderly end
 	// These are values of readClock. suspectedAt is 0, or the time of the last Suspected frame that the monitor was told of.
 	heardAt, suspectedAt, nextGuestProbe, endedAt time.Duration
 

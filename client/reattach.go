@@ -237,7 +237,7 @@ func (c *connection) handleAttached(payload []byte) ([]byte, error) {
 	}
 	state := &conn.reattachment
 	go c.replayStream(state.previous)
-	c.state, c.attach = stateReplaying, nil
+	c.state, c.attach, conn.gatewayTimeoutMillis = stateReplaying, nil, attached.ClientTimeoutMs
 	state.previous, state.backoff, state.startedAt = nil, 0, 0
 	conn.holder.Store(&holder{name: c.peer.name, incarnation: attached.Incarnation, endpoint: c.peer.endpoint, term: max(c.peer.term, conn.holder.Load().term)})
 	if onReattach := conn.monitor.options.OnReattach; onReattach != nil {

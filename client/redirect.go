@@ -46,6 +46,8 @@ func decodeRedirect(payload []byte) (*holder, error) {
 type preparation struct {
 	incarnation uint64
 	cancel      context.CancelFunc
+	// expiry calls cancel, unless the session waits for the result by then.
+	expiry *time.Timer
 	// isTaken is closed when the session waits for result, which receives one value. That is nil after a failure.
 	isTaken chan struct{}
 	result  chan *connection
@@ -58,8 +60,11 @@ func (c *connection) handlePrepare(payload []byte) error {
 		return err
 	}
 	conn := c.session
-	ctx, cancel := context.WithTimeout(context.Background(), preparationLifetime)
-	prepared := &preparation{incarnation: successor.incarnation, cancel: cancel, isTaken: make(chan struct{}), result: make(chan *connection)}
+	ctx, cancel := context.WithCancel(context.Background())
+	prepared := &preparation{
+		incarnation: successor.incarnation, cancel: cancel, expiry: time.AfterFunc(preparationLifetime, cancel),
+		isTaken: make(chan struct{}), result: make(chan *connection),
+	}
 	conn.mutex.Lock()
 	previous := conn.reattachment.preparation
 	conn.reattachment.preparation = prepared
@@ -120,6 +125,7 @@ func (conn *Conn) takeConnection(ctx context.Context, gateway *holder, waitForHa
 	prepared := conn.takePreparation()
 	defer prepared.discard()
 	if prepared != nil && prepared.incarnation == gateway.incarnation {
+		prepared.expiry.Stop()
 		close(prepared.isTaken)
 		select {
 		case next := <-prepared.result:

@@ -428,9 +428,11 @@ type Attached struct {
 	// The gateway's incarnation.
 	Incarnation uint64 `protobuf:"fixed64,130,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Shows that the gateway has the session's Open.attach_key, which only the session's holders have seen.
-	Proof         []byte `protobuf:"bytes,131,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof []byte `protobuf:"bytes,131,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Replaces Opened.client_timeout_ms.
+	ClientTimeoutMs uint32 `protobuf:"varint,132,opt,name=client_timeout_ms,json=clientTimeoutMs,proto3" json:"client_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attached) Reset() {
@@ -482,6 +484,13 @@ func (x *Attached) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Attached) GetClientTimeoutMs() uint32 {
+	if x != nil {
+		return x.ClientTimeoutMs
+	}
+	return 0
 }
 
 // Redirect names the gateway to which a session has been transferred. In a Prepare frame, the transfer is only planned.
@@ -1111,11 +1120,12 @@ const file_ovgate_v1_session_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x124\n" +
-	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"v\n" +
+	"\bdownload\x18\x04 \x01(\v2\x18.ovgate.v1.ReceiverStateR\bdownload\"\xa3\x01\n" +
 	"\bAttached\x120\n" +
 	"\x06upload\x18\x01 \x01(\v2\x18.ovgate.v1.ReceiverStateR\x06upload\x12!\n" +
 	"\vincarnation\x18\x82\x01 \x01(\x06R\vincarnation\x12\x15\n" +
-	"\x05proof\x18\x83\x01 \x01(\fR\x05proof\"v\n" +
+	"\x05proof\x18\x83\x01 \x01(\fR\x05proof\x12+\n" +
+	"\x11client_timeout_ms\x18\x84\x01 \x01(\rR\x0fclientTimeoutMs\"v\n" +
 	"\bRedirect\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

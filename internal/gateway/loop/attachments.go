@@ -182,6 +182,7 @@ func (s *relay) attachClient(leg clientleg.Leg, attach *ovgatev1.Attach, client 
 	// The message has a fixed size below the limit.
 	attached, _ := frame.AppendMessage(nil, frame.TypeAttached, &ovgatev1.Attached{
 		Upload: s.machine.ToGuest.State(), Incarnation: uint64(s.loop.config.Incarnation), Proof: frame.ComputeAttachedProof(attach, s.request.AttachKey),
+		ClientTimeoutMs: uint32(s.loop.config.Limits.ClientTimeout.Milliseconds()),
 	})
 	leg.SendControl(attached)
 	s.sendWitnesses()
