@@ -33,3 +33,22 @@ Deletions are repeated by the control node instead of forwarded by the gateways.
 ## Revocations
 
 A gateway forgot a token's revocation after a minute without sessions. A gateway that was cut off for longer could then hand it a session of that token and exit, and the store would drop the revocation as delivered. Refusing transfers from a gateway with an old feed would have broken them during partitions. Each report's response now says how far the slowest gateway's feed lags, and the minute counts from there.
+
+## Checking transfers
+
+The checkers tied a session to the gateway that opened it. After a transfer that is wrong both ways: a kill of the former holder would have excused a loss, and a kill of the new one would have counted as one.
+
+| Source of a session's holder | Judgment |
+| --- | --- |
+| The client's `Info` | A client that sleeps, or has a bug, never learns of the move. |
+| Polling `session list` | Misses short stays, and loads the gateways under test. |
+| Both gateways' audit records (chosen) | Exact to a millisecond, and one of the two survives a kill. |
+
+The clients' round trip is added inside their processes, since `netem` on the loopback device would need root and hit every program. Sleeping after each read would have added the delay once for each read of a TLS flight. So a read peeks at the kernel's receive timestamp, and sleeps for the rest. A round trip of 20 ms measured 10.5 ms one way.
+
+The first runs found:
+
+- A client took its gateway's name from the TLS certificate, which a fallback ticket's resumed session has from another gateway. Its reattachment then refused the real holder, and the session hung.
+- A successor crashed on a session that arrived with its result.
+- With saturated clients, the holder kept starting transfers whose handshakes had timed out: of 11,858 sessions none was lost, but the gap was 17 s at p99.
+- `leaked_addresses` counted retained addresses. That was our wrong guess: a successor keeps a connection in TIME_WAIT for a minute, so a retained address now counts as owned, and a test with a reset checks its release.

@@ -19,16 +19,20 @@ func TestMaintenanceProcedures(t *testing.T) {
 	sessions[1].close()
 }
 
-// rebootGateway takes the only session of gateway-0.
+// rebootGateway takes the only session of gateway-0, which has no successor. Then it moves those of gateway-1.
 func (s *site) rebootGateway(last *session) {
 	const gateway = "GATEWAY=gateway-0"
+	s.run("admin", "ovgate gateway drain gateway-1")
 	s.runAdminBlock("Drain a gateway", gateway, "DEADLINE=2s")
 	if err := last.waitForEnd(waitTimeout); err == nil || !strings.Contains(err.Error(), "drain has reached its deadline") {
 		s.t.Fatalf("the session ended with %v, expected the drain's deadline", err)
 	}
 	s.run("gateway-0", "systemctl restart ovgate-gateway@0")
-	s.waitForGateways("gateway-0 drained "+oldVersion, "gateway-1 ready "+oldVersion)
+	s.waitForGateways("gateway-0 drained "+oldVersion, "gateway-1 draining "+oldVersion)
 	s.runAdminBlock("Return a gateway to service", gateway)
+	s.runAdminBlock("Drain a gateway", "GATEWAY=gateway-1", "DEADLINE=1h")
+	s.run("gateway-1", "systemctl restart ovgate-gateway@0")
+	s.runAdminBlock("Return a gateway to service", "GATEWAY=gateway-1")
 	s.waitForGateways("gateway-0 ready "+oldVersion, "gateway-1 ready "+oldVersion)
 }
 
