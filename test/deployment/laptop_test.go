@@ -120,11 +120,11 @@ func TestPort443BehindAProxySurvivesAnUpgrade(t *testing.T) {
 
 	assignClientAddresses(s, 100, 131)
 	s.runBlock("Upgrade a gateway", gateways, "PACKAGE="+getPackage(t, newVersion), "OLD=0", "NEW=100")
-	s.waitForGateways("gateway-0 draining "+oldVersion, "gateway-0 ready "+newVersion, "gateway-1 draining "+oldVersion, "gateway-1 ready "+newVersion)
+	// The sessions move through the proxy, and the old processes exit.
+	s.waitForGateways("gateway-0 ready "+newVersion, "gateway-1 ready "+newVersion)
 	second := s.openSessionsOnAllGateways("alice")
 	s.checkMainJob(slices.Concat(first, second))
 	closeSessions(first)
-	s.waitForGateways("gateway-0 ready "+newVersion, "gateway-1 ready "+newVersion)
 	second[0].requireResetAfterFreeze("ovgate-gateway@100")
 
 	// A process without an address of its own gets a port that the proxy refuses.

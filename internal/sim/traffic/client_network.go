@@ -219,7 +219,7 @@ func (socket *impairedSocket) Close() error {
 	socket.drained.Broadcast()
 	socket.queueWrite(nil)
 	// The deadline of writes frees a queue that waits for a peer which does not read.
-	return errors.Join(socket.Conn.SetReadDeadline(time.Now()), socket.Conn.SetWriteDeadline(time.Now().Add(time.Second+socket.network.delay)))
+	return errors.Join(socket.SetReadDeadline(time.Now()), socket.SetWriteDeadline(time.Now().Add(time.Second+socket.network.delay)))
 }
 
 // SyscallConn, SetLinger and SetKeepAlive let package client configure the socket as usual.
