@@ -63,8 +63,8 @@ func TestTransferWindowFollowsTheHandshakes(t *testing.T) {
 	}
 	// The clients are behind a proxy, which hides their round trips.
 	const baseDelay = 120 * time.Millisecond
-	sizes := [3]int{runRound(baseDelay), runRound(baseDelay + maxHandshakeQueueing), runRound(baseDelay + 2*maxHandshakeQueueing)}
-	if expected := [3]int{2 * minTransferWindow, 4 * minTransferWindow, 2 * minTransferWindow}; sizes != expected {
+	sizes := [4]int{runRound(baseDelay), runRound(baseDelay + maxHandshakeQueueing), runRound(baseDelay + 2*maxHandshakeQueueing), runRound(baseDelay)}
+	if expected := [4]int{128, 256, 128, 160}; sizes != expected {
 		t.Errorf("the sizes are %v, expected %v", sizes, expected)
 	}
 }
