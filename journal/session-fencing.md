@@ -4,11 +4,11 @@
 
 A drain finishes only if sessions can move to another gateway. The guest's socket keeps its 4-tuple, so the successor must use its predecessor's ingress address. The agent broke that in three ways. It dropped packets from another gateway's address. It sent the guest's packets to whichever gateway had sent last. And it reset the guest at the predecessor's verdict, which a retirement issues at once.
 
-Routing alone is not enough: in a prototype, a guest read wrong bytes from a holder that kept retransmitting. The agent's part must be on every host before the first transfer, so it comes first. No gateway uses it yet.
+Routing alone is not enough: in a prototype, a guest read wrong bytes from a holder that kept retransmitting. The agent's part must be on every host before the first transfer, so it comes first. [transfers.md](transfers.md) has the gateways' side, and what it changed here.
 
 ## The interface for gateways
 
-The messages are in `mesh.proto`, their Go types in `model/fencing.go`, and the conversions and size limits in `wire/fencing.go`. `test/deterministic/transfer_gateway_test.go` is an executable model of the rules below.
+The messages are in `mesh.proto`, their Go types in `model/fencing.go`, and the conversions and size limits in `wire/fencing.go`. `internal/gateway/transfer` implements the rules below.
 
 ### Capabilities
 
