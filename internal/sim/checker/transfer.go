@@ -147,8 +147,8 @@ func (checker *checker) checkEmptiness(fault Fault) {
 	const name = "sessions_on_drained_gateway"
 	count := 0
 	for _, session := range checker.sessions {
-		if later := fault.End + int64(transferUncertainty); session.isOpened() && session.openTime < fault.End && min(session.endTime, checker.Timeline.Stop) > later &&
-			session.getHolder(fault.End) == fault.Gateway && !session.mayTruncate() {
+		if later := fault.End + int64(transferUncertainty); session.isOpened() && session.openTime < fault.End && session.getHolder(fault.End) == fault.Gateway &&
+			min(session.endTime, session.truncationTime, checker.Timeline.Stop) > later {
 			count++
 			checker.addExample(name, session, "still open")
 		}
