@@ -16,8 +16,12 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 )
 
-// preparationLifetime ends before the successor's timeout for a connection without a session.
-const preparationLifetime = 4 * time.Second
+const (
+	// preparationLifetime ends before the successor's timeout for a connection without a session.
+	preparationLifetime = 4 * time.Second
+	// unreadyDelay lets an Unready frame arrive before the holder takes the client for offline, and moves the session.
+	unreadyDelay = 500 * time.Millisecond
+)
 
 // holder is a gateway that has a session, or may have it. It is immutable.
 type holder struct {
@@ -53,7 +57,7 @@ type preparation struct {
 	result  chan *connection
 }
 
-// handlePrepare starts to connect to the successor, and answers Ready once that has succeeded.
+// handlePrepare starts to connect to the successor, and answers Ready once that has succeeded. Until then, Unready keeps the session where it is.
 func (c *connection) handlePrepare(payload []byte) error {
 	successor, err := decodeRedirect(payload)
 	if err != nil {
@@ -73,10 +77,12 @@ func (c *connection) handlePrepare(payload []byte) error {
 	go func() {
 		defer close(prepared.result)
 		defer cancel()
+		unready := time.AfterFunc(unreadyDelay, func() { c.queueFrames(frame.AppendHeader(nil, frame.TypeUnready, 0)) })
 		next := prepared.connectSuccessor(ctx, conn, successor)
 		if next == nil {
 			return
 		}
+		unready.Stop()
 		conn.queueControl(frame.AppendReady(nil, model.IncarnationID(successor.incarnation)))
 		select {
 		case prepared.result <- next:
@@ -92,6 +98,9 @@ func (prepared *preparation) connectSuccessor(ctx context.Context, conn *Conn, s
 	for {
 		next, err := conn.connectHolder(ctx, successor, nil)
 		retryAfter, isOverloaded := admission.ParseRefusal(err)
+		if err != nil {
+			conn.monitor.options.Logger.Debug("cannot connect to the gateway's successor", "session", conn.info.SessionID, "successor", successor.name, "error", err)
+		}
 		if !isOverloaded {
 			return next
 		}

@@ -26,6 +26,10 @@ Two of three runs miss the goal of 250 ms. A message that arrives at the freeze 
 
 One process with 6,000 sessions moved them in 4.4 to 4.7 s over loopback, in three runs. Each session cost the client 0.83 to 0.90 ms of CPU time, the previous holder 0.32 to 0.36 ms and the successor 0.79 to 0.82 ms. Resumption would remove ML-KEM and the signature, which were 19% and 7% of the client's profile. It would not shorten a prepared gap. A ticket from the successor helps only a process with many sessions, and most have one. A ticket from the holder would replace the check of the successor's certificate. 18,750 sessions in 10 s take 1.5 cores of all successors together, so neither was built.
 
+## A successor that the client cannot reach
+
+The holder first moved every session 2 s after Prepare, since a sleeping client never answers. That stranded a working session behind a proxy that allows only one port. TCP's acknowledgment of Prepare cannot tell the two clients apart, because a proxy sends it for both. So the client says Unready after 0.5 s without a connection, and the holder then moves the session only after Ready. That also keeps an overloaded client's session running.
+
 ## "Not yet"
 
 A successor can get the Attach frame before the commit. An answer that makes the client repeat costs a round trip, and a handshake if it closes the connection. The gateway therefore keeps the frame until the transfer is decided. It sends Deferred each second, and closes the connection after 5 s. The client's offsets stay valid, since it takes no frame from any other connection meanwhile.

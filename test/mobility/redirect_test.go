@@ -2,6 +2,7 @@ package mobility
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -256,4 +258,33 @@ func TestSessionFromAFallbackTicketReattachesAndMoves(t *testing.T) {
 	cluster.RunSim("node", "start", lostGateway)
 	retireGateway(t, cluster, holder)
 	harness.RequireEcho(t, conn)
+}
+
+func TestSessionStaysUntilItsClientReachesTheSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster := startFleet(t, 2)
+	successorEndpoint := cluster.OpenEchoSession("web", "gateway-1").Info().GatewayEndpoint
+	var isAllowed atomic.Bool
+	cluster.RunOvgate("gateway", "drain", "gateway-1")
+	conn := dialPort(t, cluster.NewClient(client.Options{DialContext: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		if address == successorEndpoint && !isAllowed.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return (&net.Dialer{}).DialContext(ctx, protocol, address)
+	}}), harness.EchoPort)
+	cluster.RunOvgate("gateway", "undrain", "gateway-1")
+	waitForSessionCount(t, cluster, 2)
+	cluster.RunOvgate("gateway", "drain", "gateway-0", "--transfer")
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		harness.RequireEcho(t, conn)
+		if harness.SumMetric(t, cluster.GetNode("gateway-0"), "ovgate_gateway_transfers_total", `result="canceled"`) == 0 {
+			return errors.New("no transfer has been canceled")
+		}
+		return nil
+	})
+	isAllowed.Store(true)
+	cluster.RunOvgate("gateway", "drain", "gateway-0", "--wait")
+	if harness.RequireEcho(t, conn); conn.Info().Gateway != "gateway-1" {
+		t.Errorf("the session is on %s, expected gateway-1", conn.Info().Gateway)
+	}
 }

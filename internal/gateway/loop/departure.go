@@ -20,6 +20,8 @@ import (
 const (
 	// prepareTimeout bounds the wait for the client's Ready frame.
 	prepareTimeout = 2 * time.Second
+	// unreadyExtension adds to that after an Unready frame. The client gives up its handshake within the sum.
+	unreadyExtension = 2 * time.Second
 	// prepareRoundTripCount covers the two frames, and the TCP and TLS handshakes with the successor.
 	prepareRoundTripCount = 3
 	// redirectLinger is the time that a client has to follow a Redirect frame. Like a session's own delay before it detaches
@@ -56,6 +58,8 @@ type transit struct {
 	peer  model.IncarnationID
 	// deadline ends the wait for the client in phasePreparing and phaseLeaving.
 	deadline time.Duration
+	// isUnready is set by the client's Unready frame. Only a client that does not answer is moved without Ready.
+	isUnready bool
 	// client is the session's leg in phaseFrozen, where a closed one takes its place.
 	client       clientleg.Leg
 	snapshotSize int
@@ -156,14 +160,27 @@ func (s *relay) OnClientReady(successor model.IncarnationID) {
 	}
 }
 
+func (s *relay) OnClientUnready() {
+	if t := s.transit; t != nil && t.phase == phasePreparing {
+		t.isUnready = true
+	}
+}
+
 // runTransitTimer ends the waits for the client.
 func (s *relay) runTransitTimer() {
 	switch t := s.transit; {
 	case t.phase != phasePreparing && t.phase != phaseLeaving:
 	case s.loop.now < t.deadline:
 		s.ScheduleTimer(t.deadline)
-	case t.phase == phasePreparing:
+	case t.phase == phasePreparing && !t.isUnready:
 		s.OnClientReady(t.peer)
+	case t.phase == phasePreparing && s.loop.now < t.deadline+unreadyExtension:
+		s.ScheduleTimer(t.deadline + unreadyExtension)
+	case t.phase == phasePreparing:
+		if s.canTransfer() {
+			s.loop.transfers.holdSession(s).delayRetry(s.loop.now)
+		}
+		s.cancelTransfer()
 	default:
 		s.client.Close()
 		s.finishLeaving()
@@ -246,11 +263,16 @@ func (s *relay) endFreeze() {
 	s.deferWork()
 }
 
+func (h *holding) delayRetry(now time.Duration) {
+	h.retryDelay = min(max(2*h.retryDelay, minRetryDelay), maxRetryDelay)
+	h.retryAt = now + h.retryDelay
+}
+
 func (s *relay) thawLegs() {
 	loop, t, h := s.loop, s.transit, s.holding
 	s.endFreeze()
-	h.retryDelay = min(max(2*h.retryDelay, minRetryDelay), maxRetryDelay)
-	s.transit, h.retryAt = nil, loop.now+h.retryDelay
+	h.delayRetry(loop.now)
+	s.transit = nil
 	s.queueBulkWork()
 	s.ScheduleTimer(loop.now)
 	if leg := s.guest; leg != nil {

@@ -25,7 +25,8 @@
 // is undecided; the client repeats its Attach on a new connection if this one ends instead.
 //
 // Before a transfer, the gateway sends Prepare. The client connects to the successor and answers Ready with the
-// successor's incarnation, while the streams continue. Redirect is the gateway's last frame, and the client then attaches there.
+// successor's incarnation, while the streams continue. Unready says that the handshake has failed or is slow, and
+// that the session must not move before Ready. Redirect is the gateway's last frame, and the client then attaches there.
 //
 // The client sends Close when it takes no more bytes. Before its Fin, that resets the guest after the preceding bytes.
 // The gateway sends End once both streams have ended and the guest has acknowledged every byte, or Reset if that
@@ -99,6 +100,7 @@ const (
 	TypeRedirect
 	TypeDeferred
 	TypeDenied
+	TypeUnready
 )
 
 // AppendHeader appends the header of a frame with payloadSize bytes.
