@@ -54,7 +54,9 @@ A new peer counts until its first heartbeat is 2.5 s overdue. In `TestSecondCras
 
 At first a gateway waited a second between its last commit and its retirement, so that the successor's heartbeats would precede the verdict. That did not cover a successor that is cut off from the host. A retirement owes no timely reset, so after one the agent asks every adopter, and the delay is gone.
 
-What remains: a holder transfers a session and later crashes, the agent has a stale record, and the successor has been cut off from that agent since before it could tell it. The session is then reset instead of waiting for the partition's end.
+The resets of a crash still wait for a silent gateway that has stored any session with that address, if the record has a gap. After a rebalancing or a drain, that is most gateways, and they may indeed hold the connection.
+
+The other remaining case: a holder transfers a session and later crashes, the agent has a stale record, and the successor has been cut off from that agent since before it could tell it. The session is then reset instead of waiting for the partition's end.
 
 ## The snapshot
 

@@ -17,8 +17,11 @@ import (
 // A snapshot has what the two ends have agreed on or promised each other, and what is known about the guest.
 // What describes the path or a timer starts again, as after a pause. TestSnapshotCoversEveryField lists those fields.
 
-// maxRoundTrip bounds the round trip times of a snapshot.
-const maxRoundTrip = time.Hour
+// These bound the times of a snapshot.
+const (
+	maxRoundTrip      = time.Hour
+	maxUnconfirmedAge = time.Hour
+)
 
 // GetInitialSequence returns the sequence number of the SYN that the guest has accepted. isFinal is
 // set from the time at which no further handshake can follow, until the connection closes.
@@ -117,6 +120,10 @@ func (c *Conn) importSnapshot(config Config, snapshot *ovgatev1.ConnectionSnapsh
 	}
 	if c.receive.hasFin && c.send.isFinAcknowledged {
 		return errors.New("both directions have ended")
+	}
+	if c.send.isUnconfirmed {
+		// The cost of getConfirmationTime grows with this age.
+		c.receive.lastData = max(c.receive.lastData, now-maxUnconfirmedAge)
 	}
 	c.SetMTU(config.MTU)
 	c.send.congestionWindow = initialWindowSegments * c.send.mss

@@ -72,6 +72,8 @@ func (table *Table) planInquiry(key Key, evidence Evidence) (kind inquiryKind, a
 	present, isFenced := table.fences[key]
 	value, isTracked := table.entries[key]
 	switch {
+	case isFenced && !present.isVerified && evidence.HasVerdict(present.holder):
+		return kindUnverified, evidence.ListPossibleHolders(key.Gateway, present.holder)
 	case isFenced && !present.isVerified:
 		return kindUnverified, evidence.ListAdopters()
 	case isFenced && !evidence.HasVerdict(present.holder):
