@@ -52,14 +52,16 @@ func newMetrics(registerer prometheus.Registerer, current *atomic.Pointer[incarn
 	// An alert on the increase of this series needs a sample from before the first event.
 	closes.WithLabelValues("host_timeout")
 	reattachments := factory.NewCounterVec(newCounterOptions("reattachments", "Client connections that asked to continue a session."), []string{"result"})
-	// A rate of this series needs one too.
+	transfers := factory.NewCounterVec(newCounterOptions("transfers", "Attempts to move a session to or from another gateway."), []string{"result"})
+	// The rates of these series need one too.
+	transfers.WithLabelValues(string(loop.TransferCommitted))
 	reattachments.WithLabelValues("accepted")
 	return &metrics{
 		relay:         loop.NewMetrics(registerer),
 		refusals:      factory.NewCounterVec(newCounterOptions("refusals", "Client connections that did not become sessions."), []string{"reason"}),
 		closes:        closes,
 		reattachments: reattachments,
-		transfers:     factory.NewCounterVec(newCounterOptions("transfers", "Attempts to move a session to or from another gateway."), []string{"result"}),
+		transfers:     transfers,
 		synFloods:     factory.NewCounter(newCounterOptions("syn_floods", "Periods of 20 s in which a SYN flood made public connections complete their handshake before replication.")),
 		resumptions:   factory.NewCounter(newCounterOptions("resumed_handshakes", "Client connections that resumed a TLS session of a lost gateway.")),
 		loopDelay: factory.NewHistogram(prometheus.HistogramOpts{
