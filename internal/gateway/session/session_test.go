@@ -461,8 +461,14 @@ func TestScripts(t *testing.T) {
 		"further output, such as a heartbeat, does not restart the wait after a guest's RST": {
 			"plain connected guest-data queued guest-rst 4s queued-more 4s queued 1900ms => data GuestReset", "100ms => connection_reset release:connection_reset Closed",
 		},
-		"a published client's RST waits 2 s for a running guest": {
-			"plain published connected data rst paused 1m running 1700ms => guest-data ClientReset", "300ms => guest-rst release:client_reset Closed",
+		"a published client's RST waits until the client timeout for a running guest": {
+			"plain published connected data rst paused 1m running 119700ms => guest-data ClientReset", "300ms => guest-rst release:client_reset Closed",
+		},
+		"a guest that reads late gets the bytes before a published client's RST": {
+			"plain published connected data rst 119s => guest-data ClientReset", "ack-data => guest-rst release:client_reset Closed",
+		},
+		"a guest that reads late gets the bytes before an abort after writes": {
+			"connected data close 119s => guest-data ClientReset", "ack-data => guest-rst release:client_reset Closed",
 		},
 		"an idle published client's RST does not wait": {"plain published connected rst => guest-rst release:client_reset Closed"},
 		"a half-closed client's RST is a reset":        {"connected fin rst => guest-fin guest-rst release:client_reset Closed"},
