@@ -109,7 +109,7 @@ func (s *site) requireNoAgentFrame(t *testing.T, device *os.File) {
 			return
 		}
 		requireNoError(t, err)
-		if bytes.Equal(frame[virtioHeaderSize:][6:12], tap.RouterMAC[:]) {
+		if bytes.Equal(frame[virtioHeaderSize:][6:12], tap.RedirectMAC[:]) {
 			t.Fatalf("the next holder of the device got the agent's frame %x", frame[:size])
 		}
 	}

@@ -106,22 +106,22 @@ func (guest *neighbor) isResolutionDue(now time.Duration) bool {
 
 // buildARPRequest writes to frame the request for the destination of the IPv4 packet ip. The sender
 // is the packet's source, so that the reply passes the filters that select the ingress range.
-func buildARPRequest(frame, ip []byte) []byte {
-	return buildARP(frame, header.ARPRequest, [4]byte(ip[12:]), [4]byte(ip[16:]), broadcastMAC)
+func buildARPRequest(frame, ip []byte, ownMAC [6]byte) []byte {
+	return buildARP(frame, header.ARPRequest, ownMAC, [4]byte(ip[12:]), [4]byte(ip[16:]), broadcastMAC)
 }
 
 // NewARPRequest returns the Ethernet frame with which the agent, at the address sender, asks a redirected guest for target.
 func NewARPRequest(sender, target [4]byte) []byte {
-	return buildARP(make([]byte, frameHeaderSize+header.ARPSize), header.ARPRequest, sender, target, broadcastMAC)[virtioHeaderSize:]
+	return buildARP(make([]byte, frameHeaderSize+header.ARPSize), header.ARPRequest, RedirectMAC, sender, target, broadcastMAC)[virtioHeaderSize:]
 }
 
 // buildARP writes an ARP message from the agent to frame, and returns the part that it fills.
-func buildARP(frame []byte, operation header.ARPOp, sender, target [4]byte, targetMAC [6]byte) []byte {
-	writeFrameHeader(frame, targetMAC, uint16(header.ARPProtocolNumber))
+func buildARP(frame []byte, operation header.ARPOp, ownMAC [6]byte, sender, target [4]byte, targetMAC [6]byte) []byte {
+	writeFrameHeader(frame, ownMAC, targetMAC, uint16(header.ARPProtocolNumber))
 	arp := header.ARP(frame[frameHeaderSize:])
 	arp.SetIPv4OverEthernet()
 	arp.SetOp(operation)
-	copy(arp.HardwareAddressSender(), RouterMAC[:])
+	copy(arp.HardwareAddressSender(), ownMAC[:])
 	copy(arp.ProtocolAddressSender(), sender[:])
 	copy(arp.HardwareAddressTarget(), targetMAC[:])
 	copy(arp.ProtocolAddressTarget(), target[:])
@@ -143,7 +143,7 @@ func (device *Device) handleARP(frame []byte, handler Handler) (reply []byte) {
 	}
 	isForAgent := netip.AddrFrom4(target) == device.router || handler.IsIngressAddress(target)
 	if isForAgent && arp.Op() == header.ARPRequest {
-		return buildARP(frame, header.ARPReply, target, sender, senderMAC)
+		return buildARP(frame, header.ARPReply, device.getOwnMAC(), target, sender, senderMAC)
 	}
 	if !isForAgent || !isFromGuest {
 		handler.HandleForeignFrame()

@@ -18,6 +18,10 @@ import (
 // entries stay valid across a migration.
 var RouterMAC = [6]byte{0x02, 'o', 'v', 'g', 0x00, 0x01}
 
+// RedirectMAC replaces RouterMAC on a redirected device. The bridges of a host of release 19bcf43 drop
+// the frames for it, which protects a guest that arrives there while that host's agent is down.
+var RedirectMAC = [6]byte{0x02, 'o', 'v', 'g', 0x01, 0x01}
+
 const deviceFlags = unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR
 
 // Config selects and describes a device.
@@ -79,6 +83,13 @@ func Open(config Config) (*Device, error) {
 	}
 	device.writer.writeFunc = device.writeFrames
 	return device, nil
+}
+
+func (device *Device) getOwnMAC() [6]byte {
+	if device.isRedirected {
+		return RedirectMAC
+	}
+	return RouterMAC
 }
 
 func (device *Device) isDetached() bool { return device.reachesGuest != nil && !device.reachesGuest() }

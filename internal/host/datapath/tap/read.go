@@ -138,10 +138,10 @@ func (device *Device) handleFrame(frame []byte, handler Handler) (reply []byte) 
 }
 
 // writeFrameHeader writes a virtio header without offloads, and an Ethernet header from the agent to destination.
-func writeFrameHeader(frame []byte, destination [6]byte, etherType uint16) {
+func writeFrameHeader(frame []byte, source, destination [6]byte, etherType uint16) {
 	clear(frame[:virtioHeaderSize])
 	ethernet := frame[virtioHeaderSize:]
 	copy(ethernet, destination[:])
-	copy(ethernet[6:], RouterMAC[:])
+	copy(ethernet[6:], source[:])
 	binary.BigEndian.PutUint16(ethernet[12:], etherType)
 }

@@ -37,6 +37,15 @@ func newARPRequest(target [4]byte) []byte {
 	return newFrame([6]byte{255, 255, 255, 255, 255, 255}, guestMAC, []byte{8, 6}, []byte{0, 1, 8, 0, 6, 4, 0, 1}, guestMAC[:], guestAddress[:], make([]byte, 6), target[:])
 }
 
+// The bridges of release 19bcf43 drop the frames for this address.
+func TestRedirectedGuestLearnsTheAddressOfTheLastRelease(t *testing.T) {
+	mac := [6]byte{0x02, 0x6f, 0x76, 0x67, 0x01, 0x01}
+	expected := newFrame(guestMAC, mac, []byte{8, 6}, []byte{0, 1, 8, 0, 6, 4, 0, 2}, mac[:], ingressAddress[:], guestMAC[:], guestAddress[:])
+	if reply := (&Device{isRedirected: true}).handleFrame(newARPRequest(ingressAddress), &countingHandler{}); !bytes.Equal(reply, expected) {
+		t.Errorf("the reply is %x, expected %x", reply, expected)
+	}
+}
+
 func TestARPIsAnsweredOnlyForTheAgentsAddresses(t *testing.T) {
 	device, handler := &Device{router: netip.AddrFrom4(routerAddress)}, &countingHandler{}
 	for _, target := range [][4]byte{routerAddress, ingressAddress} {

@@ -42,11 +42,11 @@ func (device *Device) writeFrames(descriptor uintptr) {
 	writer := &device.writer
 	// The check precedes the write, whose own answer must count for the next check.
 	isResolutionDue := device.neighbor.isResolutionDue(time.Since(startTime))
-	writeFrameHeader(writer.header[:], device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
+	writeFrameHeader(writer.header[:], device.getOwnMAC(), device.neighbor.getMAC(), uint16(header.IPv4ProtocolNumber))
 	writer.writePackets(descriptor)
 	if isResolutionDue {
 		// A later write repeats a request that fails.
-		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0]))
+		_, _ = unix.Write(int(descriptor), buildARPRequest(writer.header[:], writer.packets[0], device.getOwnMAC()))
 	}
 }
 
