@@ -18,7 +18,7 @@ Each earlier repair had narrowed one of these: a second MAC address, an FDB entr
 2. Each device has an nftables `netdev` ingress chain that drops the ingress range. The kernel runs it after the `tc` filters and before the `rx_handler` of a bridge or switch. It matches the IP destination, so it also covers the default route.
 3. The API refuses a descriptor whose device it cannot identify.
 
-All five earlier repairs are deleted.
+The five earlier repairs are deleted, except for the second MAC address (see below).
 
 ## Options
 
@@ -31,7 +31,7 @@ All five earlier repairs are deleted.
 | The hook's ranges | Fixed in the script, as in the prototype | Wrong for any other range. |
 | | In the domain's offer | Needs no configuration, and would include the addresses of a former range. But the offers of the last release lack them, and a domain that migrates without its offer would have no chain. |
 | | A file that the agent writes | The hook would need `data-dir`, which may also be empty. |
-| | The agent's configuration file | Chosen. The hook cannot see flags, and lacks the addresses that gateways keep from a former range. |
+| | The agent's configuration file | Chosen. The hook cannot see flags, and lacks the addresses that gateways keep from a former range, so it now reads the agent's file as well. |
 | The hook's code | `sed` and `nft` | A second implementation of the chain, and a dependency. The script now only runs `ovgated`. |
 | The hook in the package | A conffile | It would outlast a removal or a rollback, and then fail every start of a domain. |
 | The chain's name | The device's name | On Linux 6.1 a chain ends with its device, and on 7.3 it stays. The name includes the index, so an existing chain is never taken for a new device's, and each addition removes the chains of deleted devices. |
@@ -63,6 +63,20 @@ A QEMU guest and a libvirt domain on persistent devices kept their sessions thro
 ## Wrong guess
 
 "The chain runs before any switch" is false for a switch that reads the device through a packet socket, as Open vSwitch's `netdev` datapath does. Packet sockets get their copy before `tc` ingress, so a real guest's session reached another port even with its filters and a running agent. Only XDP precedes them. The manual gives the flow that drops these packets.
+
+## The agent's record
+
+The configuration file alone left a domain without a chain if the file was invalid or the agent had `--libvirt` as a flag, and left out the addresses of a former range. An agent that follows libvirt now records what it redirects in `libvirt-ranges.json`. The hook adds those prefixes, and covers every domain while that file exists, also if it then fails for the configuration.
+
+| Option | Result |
+| --- | --- |
+| Fail every arrival while `host.yaml` is invalid | A typo stops the evacuation of unrelated domains, and former ranges are still missing. |
+| Record every range forever | A former range that is given to a real network would stay unreachable for the domains that no agent follows. The record shrinks once the agent knows every gateway. |
+| A fixed path under `/run` | It needs no `data-dir`, but a reboot removes it, and an invalid file then keeps the agent from writing it again. |
+
+Deleting the second MAC address was a mistake. The bridges of a 19bcf43 host drop only the frames for 02:6f:76:67:01:01, so a guest that had learned the other address on an upgraded host was flooded there, which it was not between two hosts of 19bcf43. Redirected guests see that address again. A guest with only a default route still sends to its router on such a host, as it does in 19bcf43 alone.
+
+A hot-plugged interface is still open. A rule in the `bridge` family would cover it without naming a device, but only on Linux bridges, and it would have to tell a domain's TAP device from a bridged port of the API and from that port's guests. It was not built.
 
 ## What remains
 

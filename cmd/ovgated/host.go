@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ovgate/ovgate/internal/daemon"
@@ -46,19 +48,16 @@ libvirt runs this through /etc/libvirt/hooks/qemu.d/ovgate. It needs no running 
 		Example: "  virsh dumpxml web-1 | ovgated host libvirt-hook --config /etc/ovgate/host.yaml started",
 		Args:    cobra.ExactArgs(1),
 	}
-	path := command.Flags().String("config", "", "the agent's YAML `file`, for its libvirt, ingress-range and accept-persistent-taps")
+	path := command.Flags().String("config", "", "the agent's YAML `file`, for its data-dir, libvirt, ingress-range and accept-persistent-taps")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config := host.DefaultConfig()
+		var loadErr error
 		if *path != "" {
-			if _, err := configfile.LoadDocument(*path, &config); err != nil {
-				return err
-			}
+			_, loadErr = configfile.LoadDocument(*path, &config)
 		}
+		// An invalid file also keeps the agent down, so the domain needs the chain of the agent's record.
 		hook, err := config.NewLibvirtHook()
-		if err != nil {
-			return err
-		}
-		return hook.Run(arguments[0], command.InOrStdin())
+		return cmp.Or(loadErr, err, hook.Run(arguments[0], command.InOrStdin()))
 	}
 	return command
 }

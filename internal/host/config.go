@@ -12,6 +12,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
@@ -82,11 +83,15 @@ func (config *Config) requireIngressRanges(validator *daemon.Validator) {
 	}, "ingress-range", config.IngressRanges, "an IPv4 prefix such as "+model.DefaultIngressRange)
 }
 
-// NewLibvirtHook checks only the settings that the hook uses.
+// NewLibvirtHook checks only the settings that the hook uses. With an error, the hook has what remains valid.
 func (config *Config) NewLibvirtHook() (libvirt.Hook, error) {
 	var validator daemon.Validator
 	config.requireIngressRanges(&validator)
-	return libvirt.Hook{IngressRanges: config.parseIngressRanges(), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs, FollowsDomains: config.Libvirt}, validator.Err()
+	hook := libvirt.Hook{Record: redirect.NewRangeRecord(config.DataDirectory), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs}
+	if validator.Err() == nil {
+		hook.IngressRanges, hook.FollowsDomains = config.parseIngressRanges(), config.Libvirt
+	}
+	return hook, validator.Err()
 }
 
 // parseIngressRanges returns the zero Prefix for an invalid element.

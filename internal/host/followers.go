@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -15,6 +16,7 @@ import (
 	"github.com/ovgate/ovgate/internal/host/datapath/tap"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/qemu"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/host/placement"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
@@ -39,8 +41,15 @@ func (agent *Agent) restoreFollowers(ctx context.Context, config Config, credent
 	})
 	agent.closers = append(agent.closers, agent.followers.Close)
 	agent.goroutines.Go(agent.domains.ProcessMessages)
+	record := redirect.NewRangeRecord(config.DataDirectory)
+	if !config.Libvirt {
+		if err := os.RemoveAll(string(record)); err != nil {
+			agent.logger.Warn("libvirt's hook still covers every domain", "error", err)
+		}
+	}
 	exited, err := agent.followers.RestoreFollowers()
 	if err == nil && config.Libvirt {
+		agent.goroutines.Go(func() { agent.followers.RecordRanges(record) })
 		agent.goroutines.Go(func() { agent.domains.Run(exited) })
 	}
 	return err

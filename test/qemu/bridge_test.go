@@ -14,6 +14,7 @@ import (
 	"time"
 
 	hostagent "github.com/ovgate/ovgate/internal/host"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/test/harness"
 )
@@ -143,6 +144,53 @@ func TestHookUsesTheAgentsRanges(t *testing.T) {
 		v.waitForDropRules(t, "198.18.0.0/24", "198.18.8.0/21")
 		v.runVirsh(t, "destroy", domainName)
 	}
+}
+
+// TestHookUsesTheAgentsRecord starts a domain without an offer while the agent is down. It needs no booted guest.
+func TestHookUsesTheAgentsRecord(t *testing.T) {
+	t.Parallel()
+	const currentRange, defaultDirectory = "198.19.224.0/20", "/var/lib/ovgate/host"
+	s := startCore(t)
+	v := startHypervisor(t, s.hosts[0])
+	v.waitForLibvirt(t)
+	v.defineDomain(t)
+	// The gateways have addresses of the default range. The directory is private to the hypervisor's mount namespace.
+	v.agentFlags = []string{"--ingress-range", currentRange, "--data-dir", defaultDirectory}
+	v.startAgent(t)
+	record := redirect.NewRangeRecord(fmt.Sprintf("/proc/%d/root%s", v.initPID, defaultDirectory))
+	var expected []string
+	harness.WaitUntil(t, waitTimeout, func() error {
+		prefixes, err := record.ReadPrefixes()
+		if expected = strings.Fields(strings.NewReplacer("[", "", "]", "", "/32", "").Replace(fmt.Sprint(prefixes))); len(expected) != 1+len(s.gatewayPIDs) {
+			return errors.Join(err, fmt.Errorf("the record has %v, expected the range and each gateway's address", prefixes))
+		}
+		return nil
+	})
+	killProcess(t, v.agentPID)
+	for name, test := range map[string]struct {
+		content  string
+		expected []string
+	}{
+		"former range":    {"libvirt: true\ningress-range: [" + currentRange + "]", expected},
+		"missing setting": {"ingress-range: [" + currentRange + "]", expected},
+		"invalid range":   {"libvirt: true\ningress-range: [198.19.224.0]", expected},
+		"invalid YAML":    {"libvirt: [", append([]string{model.DefaultIngressRange}, expected...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v.writeHookConfig(t, test.content)
+			v.runVirsh(t, "start", domainName, "--paused")
+			defer v.runVirsh(t, "destroy", domainName)
+			v.waitForDropRules(t, test.expected...)
+			s.runScript(t, v.namespace, `nft flush ruleset netdev`)
+		})
+	}
+	v.startDaemon(t, v.name, append(v.listAgentArguments(), "--tunnel-listen", v.address+":6082")...)
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if _, err := record.ReadPrefixes(); !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("reading the record of an agent without libvirt returned %w, expected no file", err)
+		}
+		return nil
+	})
 }
 
 // TestHookDisturbsNoUnrelatedDomain needs no agent and no booted guest.

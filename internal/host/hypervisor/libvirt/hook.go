@@ -1,8 +1,10 @@
 package libvirt
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/netip"
 
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
@@ -15,6 +17,8 @@ type Hook struct {
 	// FollowsDomains is the agent's setting libvirt. Without it, a domain that has no offer is left
 	// alone: its guest may reach a port of the API through a bridge, which a chain would prevent.
 	FollowsDomains bool
+	// Record adds the addresses that gateways keep from a former range. If it exists, it also implies FollowsDomains.
+	Record redirect.RangeRecord
 }
 
 // Run takes the operation and the domain's XML that libvirt gives the hook. Other operations are ignored.
@@ -35,14 +39,17 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 		return err
 	}
 	hasOffer := parsed.Metadata.Offer != ""
-	if !hasOffer && !hook.FollowsDomains {
-		return nil
+	recorded, recordErr := hook.Record.ReadPrefixes()
+	if errors.Is(recordErr, fs.ErrNotExist) {
+		if recordErr = nil; !hasOffer && !hook.FollowsDomains {
+			return nil
+		}
 	}
 	interfaces, _ := parsed.findInterfaces() // A domain may have no TAP device.
 	for _, described := range interfaces {
 		guest := redirect.Interface{DeviceIndex: int(described.DeviceIndex)}
 		if operation == "started" {
-			err = guest.AddDropChain(redirect.Ranges{Prefixes: hook.IngressRanges})
+			err = guest.AddDropChain(redirect.Ranges{Prefixes: hook.IngressRanges}.AddPrefixes(recorded))
 		} else if hasOffer && !hook.AcceptsPersistentTAPs {
 			err = guest.CheckTransient()
 		}
@@ -50,5 +57,5 @@ func (hook Hook) Run(operation string, input io.Reader) error {
 			return err
 		}
 	}
-	return nil
+	return recordErr
 }

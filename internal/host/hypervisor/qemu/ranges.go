@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 var errDeviceClosed = errors.New("the process has closed a TAP device that is still connected")
@@ -27,6 +28,17 @@ func (set *Set) SetGatewayAddresses(addresses []netip.Addr, isComplete bool) {
 	set.ranges = ranges
 	for _, f := range set.byID {
 		f.deviceSignal.Notify()
+	}
+}
+
+// RecordRanges keeps record current until the Set's context ends.
+func (set *Set) RecordRanges(record redirect.RangeRecord) {
+	for isFailing, isRunning := false, true; isRunning; isRunning = wait.Sleep(set.ctx, chainCheckInterval) {
+		err := record.WriteRanges(set.getRanges())
+		if err != nil && !isFailing {
+			set.Logger.Warn("libvirt's hook may not cover every gateway's address; retrying", "error", err)
+		}
+		isFailing = err != nil
 	}
 }
 

@@ -34,6 +34,16 @@ func (ranges Ranges) Equal(other Ranges) bool {
 	return ranges.IsComplete == other.IsComplete && slices.Equal(ranges.Prefixes, other.Prefixes)
 }
 
+// AddPrefixes returns a copy that also has prefixes.
+func (ranges Ranges) AddPrefixes(prefixes []netip.Prefix) Ranges {
+	for _, prefix := range prefixes {
+		if !slices.Contains(ranges.Prefixes, prefix) {
+			ranges.Prefixes = append(slices.Clip(ranges.Prefixes), prefix)
+		}
+	}
+	return ranges
+}
+
 // SetRanges replaces the argument of Open. After an error, Connect applies it again.
 func (link *Link) SetRanges(ranges Ranges) (err error) {
 	if ranges.Equal(link.ingressRanges) {
