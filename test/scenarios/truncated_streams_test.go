@@ -202,6 +202,26 @@ func TestGuestGetsTheBytesBeforeAPublishedClientsReset(t *testing.T) {
 	waitUntilNoSessions(t, c)
 }
 
+func TestLateGuestGetsTheBytesBeforeAPublishedClientsReset(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	const size, guestDelay = 10_000, 3 * time.Second
+	c := startCluster(t, "--publish")
+	g := createGuest(t, c, "box")
+	user, server := publishGuest(t, c, g.name)(), g.accept(t)
+	upload := &transfer{sender: user, receiver: server}
+	dropInput(t, server)
+	require(t, upload.send(size))
+	abortAfterAcknowledgment(t, user)
+	time.Sleep(guestDelay)
+	controlSocket(t, server, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	})
+	require(t, upload.receive(size))
+	requireSocketReset(t, server)
+	waitUntilNoSessions(t, c)
+}
+
 func TestGuestGetsTheBytesOfAPublishedClientThatResetsWhileConnecting(t *testing.T) {
 	testenv.RequireRoot(t)
 	t.Parallel()
