@@ -33,6 +33,9 @@ var errNotResumed = errors.New("the gateway did not resume the TLS session")
 func (client *Client) computeTicketKey(target Target) string {
 	hash := sha256.New()
 	fmt.Fprintf(hash, "%q %q %q %d %s%s", client.credential.token, client.selectTenant(target), target.Name, target.Port, client.ca, target.TenantID)
+	if target.IgnoresCase {
+		fmt.Fprint(hash, " ignores case")
+	}
 	return fmt.Sprintf("%.16x", hash.Sum(nil))
 }
 

@@ -18,7 +18,7 @@ The common cause is that the file has many readers, and they agree only on `Host
 | Another `Match` line for each reader | That is how the block grew. |
 | One static block at the top | It overrides a proxy that the user adds later, which may select another tenant. |
 | Two static blocks, with `ControlPath none` | No shared connection is ever wrong. But editors and Ansible depend on sharing. |
-| Two static blocks, with a `ControlPath` that has the scope | Chosen. |
+| Two static blocks, with a `ControlPath` that has the scope | Chosen at first. It is now the flag `--share-connections`: see below. |
 
 To find the aliases, `ssh -G` for each name would be exact. It would run the user's `Match exec` commands for every host, and cannot resolve a pattern such as `Host vm-*` with `HostName %h.ovgate`. So the command reads the `Host` sections and `Include` lines itself, and resolves a pattern as if it were a name. It misses aliases in `Match` sections, which then fail with an unknown host. Two wildcards that overlap only in part, such as `vm-*` and `*-old`, were not separated at first. With a general proxy in the file, that sent `staging-db.ovgate` to the blocks' tenant although `Host staging-*` had its own proxy. The intersection of two patterns with one `*` each is such a pattern too, so it is now resolved like the user's own. Patterns with several `*`, and names in which the two fixed parts overlap, are still not separated.
 
@@ -33,6 +33,23 @@ To find the aliases, `ssh -G` for each name would be exact. It would run the use
 - **The old block outlasts the upgrade.** Without its hidden flags, every `ssh` would print errors, and its negated check would override an alias's own proxy. The flags stay, and the new reader answers them.
 
 `%n` in the socket's name would separate all aliases, but a name of 63 characters exceeds a socket's path, and ssh then fails. The blocks therefore use `%C`, and select the VM by `%h`, which libssh and paramiko expand too. A name `VM.ovgate` with an address as its `HostName` keeps `%n`, and gets no socket.
+
+## Never the wrong tenant
+
+The static blocks left four ways into another VM, none of which 19bcf43 had.
+
+**Sharing.** A path that follows the environment was sought again. `${OVGATE_TOKEN}` is an error while the variable is unset, and would put the token into a file name. `%C` has no proxy. A `ProxyCommand` does not run while a socket exists, and neither does `KnownHostsCommand`. Only `Match exec` runs before the socket is opened. So `ControlPath none` is the default, and each plain `ssh` pays for a session and a key exchange. The scoped path remains behind `--share-connections`. The flag is not remembered, so a forgotten flag costs only time.
+
+**Overridden proxies.** One rule replaces the cases: the blocks never take a name from a proxy that the user has given to some hosts. `checkProxies` intersects the patterns of each managed `ProxyCommand` with those of each later proxy. `config-ssh` applies it to the text that it is about to write, and the `ProxyCommand` to the file as it is then, which covers lines that were appended since.
+
+| Option | Result |
+| --- | --- |
+| Check only the name of the present command | The `ProxyCommand` has only `%h`, which an alias shares with its VM. So one overridden proxy fails every host of the blocks, until `config-ssh` runs. |
+| Refuse every `Match` section with a proxy below the blocks | Refuses the common `Match host *.corp.example`. The criteria `host` and `originalhost` are read instead, and every other one counts as true. |
+| Move the last block to the end at each run | Options below it apply to all hosts, and would join the preceding section. It also helps only at the next run. |
+| Exclude the intersection of two patterns | It needs several patterns if their fixed parts overlap: `test.*` also matches `test.ovgate`. The blocks now exclude the user's own pattern. |
+
+**Letter case.** `%h` is in lower case. That looked harmless, since a tenant's names must differ in more than case, but fc94469 accepted `db` and `DB`, and `ssh DB.ovgate` reached `db`. libssh and paramiko lack `%n`, so the blocks' `connect` tells the broker that the case is lost, and the broker refuses such a name. A broker of 19bcf43 ignores that field.
 
 ## Tests
 

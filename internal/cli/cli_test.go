@@ -118,9 +118,10 @@ func TestConfigSSH(t *testing.T) {
 	if proxy, user := getSetting("other", "proxycommand"), getSetting("other", "user"); proxy != "other" || user != "alice" {
 		t.Fatalf("another host has ProxyCommand %q and User %q, expected the user's settings", proxy, user)
 	}
-	expanded := strings.NewReplacer("%%", "%", "%h", "web-1.ovgate", "%p", "22").Replace(getSetting("Web-1.ovgate", "proxycommand"))
+	// ssh converts the name to lower case. With --ssh-config, connect refuses one that several VMs then have.
+	expanded := strings.NewReplacer("%%", "%", "%h", getSetting("Web-1.ovgate", "hostname"), "%p", "22").Replace(getSetting("Web-1.ovgate", "proxycommand"))
 	output, err := exec.Command("sh", "-c", `printf '%s\n' `+expanded).Output()
-	expected := []string{"connect", "--config", configPath, "--ssh-host", "--", "web-1.ovgate", "22", ""}
+	expected := []string{"connect", "--config", configPath, "--ssh-config", path, "--ssh-host", "--", "web-1.ovgate", "22", ""}
 	if words := strings.Split(string(output), "\n")[1:]; err != nil || !slices.Equal(words, expected) {
 		t.Fatalf("the shell got arguments %q with error %v, expected %q", words, err, expected)
 	}

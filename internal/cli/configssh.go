@@ -20,14 +20,20 @@ import (
 
 func (app *application) newConfigSSHCommand() *cobra.Command {
 	var path string
-	var isDryRun, isRemoval bool
+	var isDryRun, isRemoval, sharesConnections bool
 	var check legacyCheck
 	command := &cobra.Command{
 		Use:   "config-ssh",
 		Short: "Let ssh, scp, rsync and editors reach every VM as VM.ovgate",
 		Long: `Add two blocks for *.ovgate to the OpenSSH configuration, or update them. Every other line stays
 as it is. The blocks also list each alias whose HostName is VM.ovgate, so run the command again
-after you add, change or remove one.`,
+after you add, change or remove one.
+
+The hosts of the blocks share no connection (ControlMaster), since ssh cannot tell which tenant a
+command selects. 'ovgate ssh' can, and shares them. --share-connections is right only if you select
+the tenant and the cluster with 'ovgate login' and this command alone: never with OVGATE_TOKEN,
+OVGATE_CONFIG, an edit of ovgate's file, a proxy or HostName on the command line of ssh, or a proxy
+that you have added since this command. Otherwise a command can run in another tenant's VM.`,
 		Example: `  ovgate config-ssh
   scp report.pdf alice@web-1.ovgate:
   ovgate config-ssh --dry-run`,
@@ -36,12 +42,13 @@ after you add, change or remove one.`,
 			if check.scope != "" || check.encodedPath != "" {
 				return check.run()
 			}
-			return app.runConfigSSH(path, isDryRun, isRemoval)
+			return app.runConfigSSH(path, isDryRun, isRemoval, sharesConnections)
 		},
 	}
 	command.Flags().StringVar(&path, "ssh-config", "", "OpenSSH configuration `FILE` (default ~/.ssh/config)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "print the new content of the file and change nothing")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the blocks")
+	command.Flags().BoolVar(&sharesConnections, "share-connections", false, "let ControlMaster share connections, if only 'ovgate login' and this command select your tenant")
 	command.Flags().StringVar(&check.scope, "check-scope", "", "")
 	command.Flags().StringVar(&check.host, "check-alias", "", "")
 	command.Flags().StringVar(&check.encodedPath, "alias-file", "", "")
@@ -87,7 +94,7 @@ func (app *application) getSSHScope() sshconfig.Scope {
 	return sshconfig.Scope{ConfigPath: path, Token: config.Token, Tenant: cmp.Or(app.tenant, config.Tenant)}
 }
 
-func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) error {
+func (app *application) runConfigSSH(path string, isDryRun, isRemoval, sharesConnections bool) error {
 	if path == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
@@ -95,7 +102,11 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) erro
 		}
 		path = filepath.Join(home, ".ssh", "config")
 	}
-	command, err := app.formatConnectCommand()
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	command, err := app.formatConnectCommand("--ssh-config", absolutePath)
 	if err != nil {
 		return err
 	}
@@ -105,7 +116,9 @@ func (app *application) runConfigSSH(path string, isDryRun, isRemoval bool) erro
 	}
 	updated, err := sshconfig.RemoveBlocks(string(current))
 	if !isRemoval {
-		updated, err = sshconfig.WriteBlocks(string(current), sshconfig.Options{Home: getSSHHome(), Path: path, Command: command, Scope: app.getSSHScope()})
+		updated, err = sshconfig.WriteBlocks(string(current), sshconfig.Options{
+			Home: getSSHHome(), Path: path, Command: command, Scope: app.getSSHScope(), SharesConnections: sharesConnections,
+		})
 	}
 	if err != nil {
 		return newFailure(codeInvalidConfig, "correct the file and run the command again", "%s: %v", path, err)

@@ -26,6 +26,7 @@ const hangupTimeout = time.Second
 func (app *application) newConnectCommand() *cobra.Command {
 	var halfCloseTimeout time.Duration
 	var isSSHHost bool
+	var sshConfigPath string
 	command := &cobra.Command{
 		Use:   "connect TARGET PORT",
 		Short: "Carry one session on stdin and stdout",
@@ -46,6 +47,13 @@ and received every byte of stdin that was read.`,
 			if halfCloseTimeout < 0 {
 				return newUsageError("--half-close-timeout is %v, expected zero or more", halfCloseTimeout)
 			}
+			if sshConfigPath != "" {
+				if err := sshconfig.CheckProxies(getSSHHome(), sshConfigPath); err != nil {
+					return newFailure(codeInvalidConfig, "run 'ovgate config-ssh' again", "%v", err)
+				}
+				// The blocks pass the HostName, which ssh has converted to lower case.
+				target.IgnoresCase = true
+			}
 			if isSSHHost {
 				target.Name = strings.TrimSuffix(target.Name, sshconfig.HostSuffix)
 			}
@@ -61,6 +69,7 @@ and received every byte of stdin that was read.`,
 	command.Flags().DurationVar(&halfCloseTimeout, "half-close-timeout", 5*time.Second,
 		"after the guest's stream has ended, send EOF once stdin has been idle for this long; 0 waits for its end; without the flag, the timeout resets the session instead, a Linux guest that has only half-closed is awaited, and a terminal exits at once")
 	command.Flags().BoolVar(&isSSHHost, "ssh-host", false, "TARGET is an SSH host name: remove its suffix "+sshconfig.HostSuffix)
+	command.Flags().StringVar(&sshConfigPath, "ssh-config", "", "fail if the blocks of config-ssh in this OpenSSH configuration `FILE` override another proxy")
 	return command
 }
 

@@ -146,8 +146,8 @@ func findOwnPath() (string, error) {
 	return filepath.Abs(invoked)
 }
 
-// formatConnectCommand returns the command that opens a session with the settings of this run.
-func (app *application) formatConnectCommand() (sshconfig.ConnectCommand, error) {
+// formatConnectCommand returns the command that opens a session with the settings of this run, and with extraFlags.
+func (app *application) formatConnectCommand(extraFlags ...string) (sshconfig.ConnectCommand, error) {
 	executable, err := findOwnPath()
 	if err != nil {
 		return "", err
@@ -170,7 +170,7 @@ func (app *application) formatConnectCommand() (sshconfig.ConnectCommand, error)
 			words = append(words, "--"+name, flag.Value.String())
 		}
 	}
-	command, err := sshconfig.NewConnectCommand(words...)
+	command, err := sshconfig.NewConnectCommand(append(words, extraFlags...)...)
 	if err != nil {
 		return "", newFailure(codeInvalidArgument, "use another path", "%v", err)
 	}

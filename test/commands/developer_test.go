@@ -77,7 +77,7 @@ func TestDeveloperUsesOpenSSHTools(t *testing.T) {
 	const host, relativeConfig = "Box.ovgate", ".ssh/config"
 	remote, data := t.TempDir(), generateBytes(4<<20)
 	check(t, os.WriteFile(filepath.Join(alice.home, "original"), data, 0o600))
-	expectText(t, run("", "ssh", "-F", relativeConfig, "-G", host), " connect --ssh-host ")
+	expectText(t, run("", "ssh", "-F", relativeConfig, "-G", host), " --ssh-host -- ")
 	expectText(t, run("", "ssh", "-F", relativeConfig, host, "echo $SSH_CLIENT"), cluster.ListGateways()[0].IngressAddress+" ")
 	run("", "scp", "-F", relativeConfig, "original", host+":"+remote+"/scp")
 	run(fmt.Sprintf("get %s/scp second\nput second %[1]s/sftp\n", remote), "sftp", "-F", relativeConfig, "-b", "-", host)

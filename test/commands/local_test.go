@@ -135,33 +135,50 @@ func TestSharedSSHConnectionsStayInTheirTenant(t *testing.T) {
 
 	// With ControlPersist, ssh discards the stderr of its ProxyCommand.
 	const proxyFailure = "Connection closed by"
-	checkSharing := func(followsEnvironment bool, newCommand func(tenant string) *exec.Cmd) {
+	checkSharing := func(isShared, followsEnvironment bool, newCommand func(tenant string) *exec.Cmd) {
 		t.Helper()
-		if first, second := runProgram(t, newCommand("demo")), runProgram(t, newCommand("demo")); first != second {
-			t.Errorf("two commands used the connections %q and %q, expected a shared one", first, second)
+		if first, second := runProgram(t, newCommand("demo")), runProgram(t, newCommand("demo")); (first == second) != isShared {
+			t.Errorf("two commands used the connections %q and %q, expected a shared one: %t", first, second, isShared)
 		}
 		_, err := harness.Run(newCommand("staging"))
 		expectFailure(t, err, proxyFailure)
-		withToken := newCommand("demo")
-		withToken.Env = append(withToken.Env, stagingToken)
-		if _, err = harness.Run(withToken); followsEnvironment {
+		if followsEnvironment {
+			withToken := newCommand("demo")
+			withToken.Env = append(withToken.Env, stagingToken)
+			_, err = harness.Run(withToken)
 			expectFailure(t, err, proxyFailure)
-		} else if err != nil {
-			t.Errorf("ssh with another OVGATE_TOKEN failed with %v, expected the known issue that it uses the shared connection", err)
 		}
 	}
-	checkSharing(true, func(tenant string) *exec.Cmd {
+	checkSharing(true, true, func(tenant string) *exec.Cmd {
 		return cluster.NewOvgateCommand("ssh", "--tenant", tenant, "Box", "-F", server.ClientConfigFile, "echo $SSH_CONNECTION")
 	})
-	checkSharing(false, func(tenant string) *exec.Cmd {
-		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run")
+	newPlainCommand := func(tenant string, flags ...string) *exec.Cmd {
+		content := cluster.RunOvgate(append([]string{"config-ssh", "--tenant", tenant, "--ssh-config", server.ClientConfigFile, "--dry-run"}, flags...)...)
 		// OpenSSH takes the home directory from the password database.
 		path := filepath.Join(sockets, tenant)
 		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
 		command := cluster.NewCommand("ssh", "-F", path, server.HostName, "echo $SSH_CONNECTION")
 		command.Dir = sockets
 		return command
-	})
+	}
+	checkSharing(true, false, func(tenant string) *exec.Cmd { return newPlainCommand(tenant, "--share-connections") })
+	checkSharing(false, true, func(tenant string) *exec.Cmd { return newPlainCommand(tenant) })
+}
+
+func TestSSHRefusesToOverrideAProxyThatWasAddedLater(t *testing.T) {
+	testenv.RequireProgram(t, harness.SSHDaemon)
+	cluster := startLinuxVM(t)
+	server, path := cluster.StartSSHServer("Box"), filepath.Join(t.TempDir(), "config")
+	check(t, os.WriteFile(path, fmt.Appendf(nil, "User root\nBatchMode yes\nIdentityFile %s\nUserKnownHostsFile %s\n", server.IdentityFile, server.KnownHostsFile), 0o600))
+	cluster.RunOvgate("config-ssh", "--ssh-config", path)
+	content, err := os.ReadFile(path)
+	check(t, errors.Join(err, os.WriteFile(path, append(content, "Host box.staging.ovgate\nHostName box.ovgate\nProxyCommand sh -c 'echo own proxy >&2'\n"...), 0o600)))
+	_, err = harness.Run(cluster.NewCommand("ssh", "-F", path, "box.staging.ovgate", "true"))
+	expectFailure(t, err, "invalid_config: the blocks of config-ssh may override")
+	cluster.RunOvgate("config-ssh", "--ssh-config", path)
+	_, err = harness.Run(cluster.NewCommand("ssh", "-F", path, "box.staging.ovgate", "true"))
+	expectFailure(t, err, "own proxy")
+	runProgram(t, cluster.NewCommand("ssh", "-F", path, server.HostName, "true"))
 }
 
 func TestSSHAliasSurvivesAnUpgradeOfTheProgram(t *testing.T) {
@@ -188,7 +205,7 @@ func TestSSHAliasSharesNoConnectionAfterALogin(t *testing.T) {
 	const aliases = "Host database Box.ovgate\nHostName web.ovgate\nHost *\nControlMaster auto\nControlPersist 10\nControlPath ./shared-%%h\n"
 	check(t, os.WriteFile(path, fmt.Appendf(nil, aliases+"User root\nBatchMode yes\nIdentityFile %s\nUserKnownHostsFile %s\n", server.IdentityFile, server.KnownHostsFile), 0o600))
 	newCommand := func(tenant, host string) *exec.Cmd {
-		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", path, "--dry-run")
+		content := cluster.RunOvgate("config-ssh", "--tenant", tenant, "--ssh-config", path, "--dry-run", "--share-connections")
 		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "~/.ssh/", "./")), 0o600))
 		command := cluster.NewCommand("ssh", "-F", path, host, "echo $SSH_CONNECTION")
 		command.Dir = directory
@@ -224,7 +241,7 @@ func TestSSHSharesNoConnectionAfterALoginWithoutConfigSSH(t *testing.T) {
 	}
 	ssh := []string{"ssh", "-F", server.ClientConfigFile, "-oControlMaster=auto", "-oControlPersist=10", server.HostName, "echo $SSH_CONNECTION"}
 	logIn("demo")
-	cluster.RunOvgate("config-ssh", "--config", config, "--ssh-config", server.ClientConfigFile)
+	cluster.RunOvgate("config-ssh", "--config", config, "--ssh-config", server.ClientConfigFile, "--share-connections")
 	first, firstErr := run("", ssh...)
 	second, secondErr := run("", ssh...)
 	if err := errors.Join(firstErr, secondErr); err != nil || first != second {

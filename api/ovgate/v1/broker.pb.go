@@ -30,6 +30,8 @@ type IssueTicketsRequest struct {
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// If set, the target must belong to the tenant with this ID.
 	TenantId string `protobuf:"bytes,60,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The target has lost its letter case, so it is refused if several VMs match it apart from case.
+	IgnoresCase bool `protobuf:"varint,145,opt,name=ignores_case,json=ignoresCase,proto3" json:"ignores_case,omitempty"`
 	// Requests IssueTicketsResponse.fallback.
 	NeedsFallback bool `protobuf:"varint,20,opt,name=needs_fallback,json=needsFallback,proto3" json:"needs_fallback,omitempty"`
 	// Requests IssueTicketsResponse.standby.
@@ -94,6 +96,13 @@ func (x *IssueTicketsRequest) GetTenantId() string {
 		return x.TenantId
 	}
 	return ""
+}
+
+func (x *IssueTicketsRequest) GetIgnoresCase() bool {
+	if x != nil {
+		return x.IgnoresCase
+	}
+	return false
 }
 
 func (x *IssueTicketsRequest) GetNeedsFallback() bool {
@@ -598,12 +607,13 @@ var File_ovgate_v1_broker_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/broker.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xc2\x01\n" +
+	"\x16ovgate/v1/broker.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\"\xe6\x01\n" +
 	"\x13IssueTicketsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1b\n" +
-	"\ttenant_id\x18< \x01(\tR\btenantId\x12%\n" +
+	"\ttenant_id\x18< \x01(\tR\btenantId\x12\"\n" +
+	"\fignores_case\x18\x91\x01 \x01(\bR\vignoresCase\x12%\n" +
 	"\x0eneeds_fallback\x18\x14 \x01(\bR\rneedsFallback\x12#\n" +
 	"\rneeds_standby\x18\x15 \x01(\bR\fneedsStandby\"\x98\x02\n" +
 	"\x14IssueTicketsResponse\x12(\n" +

@@ -2,6 +2,7 @@ package sshconfig
 
 import (
 	"cmp"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -35,9 +36,7 @@ func (config *userConfig) findRoute(name string) route {
 	hostName := strings.ReplaceAll(cmp.Or(config.findSetting("hostname", name).value, name), hostNameToken, name)
 	isVMName, hasVMHostName := strings.HasSuffix(name, HostSuffix), strings.HasSuffix(strings.ToLower(hostName), HostSuffix)
 	proxy := config.findSetting("proxycommand", name)
-	// A proxy for all hosts, such as a company's jump host, cannot reach VM.ovgate. Any other may select another tenant or cluster.
-	isGeneralProxy := proxy.appliesTo("*.invalid")
-	hasOwnProxy := proxy.value != "" && !strings.EqualFold(proxy.value, "none") && (!isVMName || !isGeneralProxy)
+	hasOwnProxy := proxy.isSpecificProxy() || !isVMName && proxy.value != "" && !strings.EqualFold(proxy.value, "none")
 	switch {
 	case hasOwnProxy && hasVMHostName && config.findSetting("controlpath", name).value == "":
 		// After a "Match final", ssh would match the block against the HostName.
@@ -67,8 +66,8 @@ func (next section) canJoin(other section) bool {
 func (config *userConfig) listSections() (sections []section) {
 	patterns := []string{allVMs}
 	for _, setting := range config.settings {
-		if setting.keyword != "controlpath" {
-			patterns = append(patterns, setting.hosts...)
+		if setting.keyword != "controlpath" && !setting.hasMatchLine {
+			patterns = append(patterns, setting.listPatterns()...)
 		}
 	}
 	overlaps := config.listOverlaps(removeDuplicates(patterns))
@@ -79,10 +78,14 @@ func (config *userConfig) listSections() (sections []section) {
 			continue
 		}
 		if hasWildcard(pattern) {
+			excluded := config.listProxyPatterns(pattern)
 			for _, narrower := range narrowerPatterns {
 				if isListable(narrower) && matchPattern(pattern, narrower) && config.findRoute(narrower) != next.route {
-					next.exclusions += " !" + narrower
+					excluded = append(excluded, narrower)
 				}
+			}
+			for _, other := range removeDuplicates(excluded) {
+				next.exclusions += " !" + other
 			}
 			next.exclusions += " " + quoteExclusion
 		}
@@ -138,15 +141,20 @@ type Options struct {
 	Home, Path string
 	Command    ConnectCommand
 	Scope      Scope
+	// SharesConnections gives the blocks the control sockets of Scope, which save a session and a key exchange for each command.
+	// It is off because a ControlPath cannot follow the environment or the command line, so a command may run in another
+	// tenant's VM. It suits a user who selects the tenant only with login and config-ssh (journal/static-ssh-blocks.md).
+	SharesConnections bool
 }
 
 // WriteBlocks returns content, which is that of the file at options.Path, with the managed blocks added or replaced.
+// It fails if they would override a proxy of the user's.
 func WriteBlocks(content string, options Options) (string, error) {
-	config, contents := readUserConfig(options.Home, options.Path), map[block][]string{}
-	controlPaths := map[controlPath]string{controlPathNone: "none", controlPathScoped: options.Scope.formatControlPath(options.Home)}
-	if slices.ContainsFunc(config.settings, setting.isProxyInMatchSection) {
-		// That proxy may lead any name to another tenant, whose connection would get the scope's socket.
-		controlPaths[controlPathScoped] = "none"
+	config, contents := readUserConfig(options.Home, options.Path, nil), map[block][]string{}
+	controlPaths := map[controlPath]string{controlPathNone: "none", controlPathScoped: "none"}
+	// A proxy in a Match section may lead any name to another tenant, whose connection would get the scope's socket.
+	if options.SharesConnections && !slices.ContainsFunc(config.settings, setting.isProxyInMatchSection) {
+		controlPaths[controlPathScoped] = options.Scope.formatControlPath(options.Home)
 	}
 	for _, section := range config.listSections() {
 		host := "Host " + strings.Join(section.patterns, " ") + section.exclusions
@@ -162,13 +170,18 @@ func WriteBlocks(content string, options Options) (string, error) {
 			contents[lastBlock] = append(contents[lastBlock], host, proxy)
 		}
 	}
-	return replaceBlocks(content, contents)
+	updated, err := replaceBlocks(content, contents)
+	if err != nil {
+		return "", err
+	}
+	absolutePath, _ := filepath.Abs(options.Path) // Without a working directory, the file cannot be written either.
+	return updated, readUserConfig(options.Home, options.Path, map[string]string{absolutePath: updated}).checkProxies()
 }
 
 // CheckAlias answers the "Match exec" lines in the block of release 19bcf43, which is in the file at path.
 // isAlias means that name has another VM's HostName and no proxy.
 func CheckAlias(home, path, name string) (isAlias, hasOwnProxy bool) {
-	config := readUserConfig(home, path)
+	config := readUserConfig(home, path, nil)
 	hostToken := config.findRoute(name).hostToken
 	return hostToken == hostNameToken && config.findSetting("hostname", name).value != "", hostToken == ""
 }

@@ -50,13 +50,13 @@ func writeFile(t *testing.T, path, content string) {
 	}
 }
 
-// writeBlocks writes content with the blocks to a file in directory, and returns its path.
+// writeBlocks writes content with the blocks to a file in directory, and returns its path. The blocks share connections.
 func writeBlocks(t *testing.T, directory, content string) (path string) {
 	t.Helper()
 	testenv.RequireProgram(t, "ssh")
 	path = filepath.Join(directory, `the "user's" config`)
 	writeFile(t, path, content)
-	updated, err := WriteBlocks(content, Options{Home: "/home/missing", Path: path, Command: "ovgate connect", Scope: testScope})
+	updated, err := WriteBlocks(content, Options{Home: "/home/missing", Path: path, Command: "ovgate connect", Scope: testScope, SharesConnections: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -159,11 +159,21 @@ func TestProxyInAMatchSectionGetsNoSocketOfTheScope(t *testing.T) {
 	expectRoute(t, writeBlocks(t, t.TempDir(), "Match host other\nUser alice\n"), "db.ovgate", proxyToHostName, true)
 }
 
-// The blocks' proxy must precede the general one, and so precedes the Match section too.
-func TestKnownBugGeneralProxyMakesTheBlocksOverrideAMatchSection(t *testing.T) {
+func TestBlocksShareNoConnectionByDefault(t *testing.T) {
 	t.Parallel()
-	path := writeBlocks(t, t.TempDir(), matchSectionWithProxy+"Host *\nProxyCommand general-proxy\n")
-	expectRoute(t, path, "db.staging.ovgate", proxyToHostName, false)
+	testenv.RequireProgram(t, "ssh")
+	path := filepath.Join(t.TempDir(), "config")
+	writeFile(t, path, userSettings)
+	updated, err := WriteBlocks(userSettings, Options{Home: "/home/missing", Path: path, Command: "ovgate connect", Scope: testScope})
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeFile(t, path, updated)
+	for _, arguments := range []string{"Web.ovgate", "fixed.ovgate", "database", "old.ovgate", "vm-1", "-oProxyCommand=staging-proxy db.ovgate", "-J bastion db.ovgate", "-oHostName=192.0.2.1 database"} {
+		if settings := querySettings(append([]string{"-F", path}, strings.Fields(arguments)...)...); settings["controlmaster"] != "auto" || settings["controlpath"] != "" {
+			t.Errorf("ssh %s has ControlMaster %q and ControlPath %q, expected auto and no control socket", arguments, settings["controlmaster"], settings["controlpath"])
+		}
+	}
 }
 
 func TestNameWithAQuoteReachesNoShell(t *testing.T) {
@@ -295,7 +305,8 @@ func FuzzListSections(f *testing.F) {
 			return
 		}
 		config := &userConfig{}
-		config.parseContent(content, nil)
+		config.parseContent("config", content, condition{})
+		_ = config.checkProxies()
 		for _, section := range config.listSections() {
 			if _, words := splitLine("Host " + strings.Join(section.patterns, " ")); strings.Join(words, "\n") != strings.Join(section.patterns, "\n") {
 				t.Fatalf("the patterns %q are read as %q", section.patterns, words)

@@ -18,7 +18,7 @@ var (
 	quotedPattern   = regexp.MustCompile(`"([^"]*)"|'([^']*)'`)
 )
 
-// hostLine has the patterns of a Host line. A pattern that starts with "!" excludes its names. It is nil for a Match line.
+// hostLine has the patterns of a Host line. A pattern that starts with "!" excludes its names.
 type hostLine []string
 
 // matches takes a name, or a pattern that stands for the names which no narrower pattern matches.
@@ -51,26 +51,70 @@ func hasWildcard(pattern string) bool { return strings.ContainsAny(pattern, "*?"
 type setting struct {
 	// keyword is in lower case. ProxyJump counts as ProxyCommand, since the first of the two applies.
 	keyword, value string
-	// hosts is the preceding Host line, and conditions are those that precede the Include lines which lead here.
-	hosts      hostLine
-	conditions []hostLine
+	condition
+	// path and line locate the setting for its user.
+	path, line string
 }
 
-func (setting setting) appliesTo(name string) bool {
-	return setting.hosts.matches(name) && !slices.ContainsFunc(setting.conditions, func(line hostLine) bool { return !line.matches(name) })
+// condition is what the preceding Host or Match line requires of a name, with those before the Include lines which lead here.
+type condition struct {
+	hostLines []hostLine
+	// hasMatchLine means that further criteria may depend on the command line, or run commands.
+	hasMatchLine bool
+}
+
+// addHostLine returns a copy with a further line.
+func (outer condition) addHostLine(line hostLine) condition {
+	outer.hostLines = append(slices.Clip(outer.hostLines), line)
+	return outer
+}
+
+// addMatchLine returns a copy with the criteria "host" and "originalhost" of a Match line.
+func (outer condition) addMatchLine(arguments []string) condition {
+	outer.hasMatchLine = outer.hasMatchLine || len(arguments) > 1 || !strings.EqualFold(arguments[0], "all")
+	for index, argument := range arguments[1:] {
+		if criterion := strings.ToLower(arguments[index]); criterion == "host" || criterion == "originalhost" {
+			// Match ignores case, and the blocks have an alias as it is spelled.
+			outer = outer.addHostLine(strings.Split(argument+","+strings.ToLower(argument), ","))
+		}
+	}
+	return outer.addHostLine(hostLine{"*"})
+}
+
+// appliesTo is false in every Match section.
+func (required condition) appliesTo(name string) bool {
+	return len(required.hostLines) > 0 && !required.hasMatchLine && !slices.ContainsFunc(required.hostLines, func(line hostLine) bool { return !line.matches(name) })
+}
+
+// listPatterns returns the patterns of the innermost line.
+func (required condition) listPatterns() []string {
+	return required.hostLines[len(required.hostLines)-1]
 }
 
 // isProxyInMatchSection reports whether the setting is a proxy whose names are unknown.
 func (setting setting) isProxyInMatchSection() bool {
-	isInMatchSection := setting.hosts == nil || slices.ContainsFunc(setting.conditions, func(line hostLine) bool { return line == nil })
-	return setting.keyword == "proxycommand" && isInMatchSection
+	return setting.keyword == "proxycommand" && setting.hasMatchLine
 }
 
-// userConfig is what the Host sections of a configuration say, without the managed blocks.
-// It omits Match sections, which depend on the command line or run commands.
+// isSpecificProxy reports whether the setting is a proxy that may select another tenant or cluster.
+// One for all hosts, such as a company's jump host, cannot reach VM.ovgate.
+func (setting setting) isSpecificProxy() bool {
+	return setting.keyword == "proxycommand" && !strings.EqualFold(setting.value, "none") && !setting.appliesTo("*.invalid")
+}
+
+// managedProxy is a ProxyCommand of the blocks, which follows precedingCount of the user's settings.
+type managedProxy struct {
+	condition
+	precedingCount int
+}
+
+// userConfig is what a configuration says. Only managedProxies comes from the managed blocks.
 type userConfig struct {
-	home     string
-	settings []setting
+	home           string
+	settings       []setting
+	managedProxies []managedProxy
+	// contents replaces the files with these absolute paths.
+	contents map[string]string
 	// patterns has those of every Host line, without "!".
 	patterns []string
 	// includes has the absolute patterns of every Include line.
@@ -80,10 +124,11 @@ type userConfig struct {
 }
 
 // readUserConfig reads the file at path, as a part of ~/.ssh/config if that includes it.
-func readUserConfig(home, path string) *userConfig {
+// It takes a file's content from contents, if that has its absolute path.
+func readUserConfig(home, path string, contents map[string]string) *userConfig {
 	read := func(root string) *userConfig {
-		config := &userConfig{home: home, isOpen: map[string]bool{}}
-		config.readFile(root, nil)
+		config := &userConfig{home: home, contents: contents, isOpen: map[string]bool{}}
+		config.readFile(root, condition{})
 		return config
 	}
 	config := read(filepath.Join(home, ".ssh", "config"))
@@ -93,48 +138,58 @@ func readUserConfig(home, path string) *userConfig {
 			return config
 		}
 	}
-	return read(path)
+	return read(absolutePath)
 }
 
 // readFile skips a file that cannot be read, or that includes itself. ssh skips it too, or reports it.
-func (config *userConfig) readFile(path string, conditions []hostLine) {
+func (config *userConfig) readFile(path string, outer condition) {
 	resolved, err := filepath.EvalSymlinks(path)
 	if err != nil || config.isOpen[resolved] {
 		return
 	}
-	if content, err := sizelimit.ReadFile(resolved); err == nil {
-		config.isOpen[resolved] = true
-		config.parseContent(string(content), conditions)
-		delete(config.isOpen, resolved)
+	content, isReplaced := config.contents[path]
+	if !isReplaced {
+		stored, _ := sizelimit.ReadFile(resolved)
+		content = string(stored)
 	}
+	config.isOpen[resolved] = true
+	config.parseContent(path, content, outer)
+	delete(config.isOpen, resolved)
 }
 
-func (config *userConfig) parseContent(content string, conditions []hostLine) {
-	// An empty block still ends the preceding section.
-	if emptied, err := replaceBlocks(content, map[block][]string{firstBlock: {""}, lastBlock: {""}}); err == nil {
-		content = emptied
-	}
-	hosts := hostLine{"*"}
-	for line := range strings.Lines(content) {
+func (config *userConfig) parseContent(path, content string, outer condition) {
+	lines := slices.Collect(strings.Lines(strings.TrimPrefix(content, byteOrderMark)))
+	// A block with a damaged marker counts as the user's lines.
+	firstBegin, firstEnd, _ := firstBlock.findLines(lines)
+	lastBegin, lastEnd, _ := lastBlock.findLines(lines)
+	current := outer.addHostLine(hostLine{"*"})
+	for index, line := range lines {
 		keyword, arguments := splitLine(line)
 		switch keyword {
 		case "host":
-			hosts = arguments
+			current = outer.addHostLine(arguments)
+		case "match":
+			current = outer.addMatchLine(arguments)
+		}
+		if firstBegin <= index && index < firstEnd || lastBegin <= index && index < lastEnd {
+			if keyword == "proxycommand" {
+				config.managedProxies = append(config.managedProxies, managedProxy{current, len(config.settings)})
+			}
+			continue
+		}
+		switch keyword {
+		case "host":
 			for _, pattern := range arguments {
 				config.patterns = append(config.patterns, strings.TrimPrefix(pattern, "!"))
 			}
-		case "match":
-			if hosts = nil; len(arguments) == 1 && strings.EqualFold(arguments[0], "all") {
-				hosts = hostLine{"*"}
-			}
 		case "include":
 			for _, pattern := range arguments {
-				for _, path := range config.listIncludedPaths(pattern) {
-					config.readFile(path, append(slices.Clip(conditions), hosts))
+				for _, includedPath := range config.listIncludedPaths(pattern) {
+					config.readFile(includedPath, current)
 				}
 			}
 		case "hostname", "controlpath", "proxycommand", "proxyjump":
-			config.settings = append(config.settings, setting{strings.Replace(keyword, "jump", "command", 1), arguments[0], hosts, conditions})
+			config.settings = append(config.settings, setting{strings.Replace(keyword, "jump", "command", 1), arguments[0], current, path, strings.TrimSpace(line)})
 		}
 	}
 }

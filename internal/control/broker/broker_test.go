@@ -273,6 +273,35 @@ func listTargetNames(ticket *ovgatev1.Ticket) (names []string) {
 	return names
 }
 
+func TestNameWithoutItsCaseSelectsNoneOfTwoSpellings(t *testing.T) {
+	f := newFixture(t, 1000)
+	f.createVM("red", "Mail", "host-0")
+	f.createVM("blue", "mail", "host-0")
+	// Release fc94469 accepted DB beside db.
+	f.createVM("red", "renamed", "host-0")
+	for key, entry := range f.state.CloneEntries() {
+		if entry.Record.GetVm().GetName() == "renamed" {
+			entry.Record = proto.CloneOf(entry.Record)
+			entry.Record.GetVm().Name = "DB"
+			f.state.SetEntry(key, entry)
+		}
+	}
+	for _, test := range []struct {
+		target      string
+		ignoresCase bool
+		expected    []string
+	}{{"mail", true, []string{"Mail"}}, {"db", false, []string{"db"}}, {"DB", false, []string{"DB"}}, {"db", true, nil}} {
+		tickets, failure := f.requestTickets("red", &ovgatev1.IssueTicketsRequest{Target: test.target, Port: 22, IgnoresCase: test.ignoresCase})
+		var names []string
+		if len(tickets) > 0 {
+			names = listTargetNames(tickets[0])
+		}
+		if !slices.Equal(names, test.expected) || strings.Contains(failure.GetMessage(), "differ only in case") != (test.expected == nil) {
+			t.Errorf("%+v selected %q with failure %v", test, names, failure)
+		}
+	}
+}
+
 func TestUnknownNameIsCheckedWithTheQuorum(t *testing.T) {
 	f := newFixture(t, 1000)
 	f.synchronize = func() { f.createVM("red", "new", "host-0") }

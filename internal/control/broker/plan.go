@@ -94,6 +94,9 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		}
 	} else {
 		vm, err := state.ResolveVM(caller, tenant, request.Target)
+		if err == nil && request.IgnoresCase {
+			err = state.CheckOnlySpelling(caller, vm)
+		}
 		if err != nil {
 			return destination{}, newMiss(err)
 		}
