@@ -22,7 +22,7 @@ import (
 //  2. The session's gateway adds a TLS session ticket that only that other gateway can read.
 //  3. The Conn holds both as a heldFallback, and stores them if the session ends with CodeGatewayLost.
 //  4. The next attempt with the same cluster, token and target takes them, and resumes TLS at the
-//     other gateway. After a refusal or fallbackTimeout it asks the broker.
+//     other gateway. After a refusal or a timeout it asks the broker.
 
 // fallbackTimeout limits the handshake, unless half of the attempt's time is less.
 const fallbackTimeout = 2 * time.Second
@@ -88,6 +88,8 @@ type heldFallback struct {
 	tickets              *ovgatev1.IssueTicketsResponse
 	session              sessionSlot
 	latestRevocationUnix int64
+	// handshakeTime is that of the session's own gateway. It is set before the session opens.
+	handshakeTime time.Duration
 	// isOutdated is set once a node has been removed that the ticket's broker did not know of.
 	isOutdated atomic.Bool
 }
@@ -133,7 +135,10 @@ func (fallback *heldFallback) storeTicket() {
 
 func (fallback *heldFallback) encodeTicket() ([]byte, error) {
 	tlsTicket, state, err := fallback.session.state.Load().ResumptionState()
-	stored := &ovgatev1.StoredFallback{Tickets: fallback.tickets, TlsTicket: tlsTicket, LatestRevocationUnix: fallback.latestRevocationUnix}
+	stored := &ovgatev1.StoredFallback{
+		Tickets: fallback.tickets, TlsTicket: tlsTicket, LatestRevocationUnix: fallback.latestRevocationUnix,
+		HandshakeMs: uint32(fallback.handshakeTime.Milliseconds()),
+	}
 	if state != nil {
 		stored.TlsState, err = state.Bytes()
 	}
@@ -149,7 +154,7 @@ func (client *Client) decodeFallback(encoded []byte) (gatewayPlan, error) {
 	if err := proto.Unmarshal(encoded, &stored); err != nil {
 		return gatewayPlan{}, err
 	}
-	plan := gatewayPlan{tickets: stored.Tickets}
+	plan := gatewayPlan{tickets: stored.Tickets, lastHandshakeTime: time.Duration(stored.HandshakeMs) * time.Millisecond}
 	if count := len(plan.tickets.GetOffers()); count != 1 {
 		return plan, fmt.Errorf("it has %d offers, expected 1", count)
 	}
@@ -175,7 +180,14 @@ func (client *Client) openFallback(ctx context.Context, encoded []byte, state *d
 	handshakeCtx, cancel := context.WithTimeout(ctx, min(fallbackTimeout, state.getRemainingTime()/2))
 	defer cancel()
 	offer := plan.tickets.Offers[0]
-	conn, err := client.connectGateway(handshakeCtx, offer, plan, nil)
+	// A busy gateway's kernel completes the TCP handshake at once. Without one, the gateway has probably
+	// been lost together with the session's own, as in the loss of a zone.
+	connectTimer := time.AfterFunc(max(client.gatewayLatency.getHedgeDelay(), 2*plan.lastHandshakeTime), cancel)
+	defer connectTimer.Stop()
+	conn, err := client.connectGateway(handshakeCtx, offer, plan, func(ctx context.Context) error {
+		connectTimer.Stop()
+		return ctx.Err()
+	})
 	if failure, ok := errors.AsType[*Error](err); ok {
 		return nil, failure
 	}

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -36,6 +39,26 @@ func TestFallbackTicketIsUnusedAfterARemoval(t *testing.T) {
 				t.Errorf("the broker got %d requests, expected %d", count, test.expectedTicketCount)
 			}
 		})
+	}
+}
+
+// The fallback ticket's gateway was in the same zone as the session's, and answers no SYN.
+func TestSilentFallbackGatewayIsAbandonedBeforeTheHandshakeTimeout(t *testing.T) {
+	const lostEndpoint = "127.0.0.1:1"
+	cluster, causes := newFakeCluster(t), make(chan error, 1)
+	cluster.broker.tickets.Fallback = &ovgatev1.Offer{Endpoint: lostEndpoint, Incarnation: testIncarnation + 1}
+	client := cluster.newClient(Options{ConnectTimeout: testTimeout, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != lostEndpoint {
+			return net.Dial(network, address)
+		}
+		<-ctx.Done()
+		causes <- ctx.Err()
+		return nil, ctx.Err()
+	}})
+	client.holdFallback(testTarget, cluster.broker.tickets, cluster.offer).storeTicket()
+	cluster.openSession(client)
+	if cause := receive(t, causes); !errors.Is(cause, context.Canceled) {
+		t.Errorf("the TCP handshake ended with %v, expected a cancellation before fallbackTimeout", cause)
 	}
 }
 

@@ -76,6 +76,7 @@ A node that dies is not restarted. The files of an earlier cluster in DIR are re
 	flags.IntVar(&config.ControlCount, "controls", 3, "`count` of control nodes: 1, 3 or 5")
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "`count` of gateway nodes")
 	flags.IntVar(&config.HostCount, "hosts", 3, "`count` of hosts")
+	flags.IntVar(&config.ZoneCount, "zones", 0, "`count` of zones, over which the nodes of each role are spread in turn (default: no zones)")
 	flags.Uint64Var(&config.Seed, "seed", 1, "`seed` of the fault injection")
 	flags.BoolVar(&config.PublishesServices, "publish", false, "enable published services, on loopback addresses and in the DNS zone "+cluster.DNSZone+" (needs root)")
 	detach := flags.Bool("detach", false, "return when all nodes are ready, and leave them running")

@@ -20,7 +20,7 @@ func listHosts(ctx context.Context, app *application) ([]*ovgatev1.Host, error) 
 }
 
 func (app *application) newHostCommand() *cobra.Command {
-	list := newListCommand(app, "host", listHosts, "name", "endpoint", "vm_count", "gateway_count", "version")
+	list := newListCommand(app, "host", listHosts, "name", "endpoint", "vm_count", "gateway_count", "version", zoneColumn)
 	return newParentCommand("host", "List and reboot hosts", list, app.newWaitRebootSafeCommand())
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -147,6 +148,10 @@ func (app *application) printTable(lines []byte) error {
 func printRows[Row proto.Message](app *application, rows []Row, columns []string) error {
 	if app.isJSON() {
 		return app.printJSON(wrapRows(rows))
+	}
+	// A fleet without zones has no such column.
+	if index := slices.Index(columns, zoneColumn); index >= 0 && !slices.ContainsFunc(rows, func(row Row) bool { return formatField(row, zoneColumn) != "-" }) {
+		columns = slices.Concat(columns[:index], columns[index+1:])
 	}
 	var lines bytes.Buffer
 	cells := make([]string, len(columns))

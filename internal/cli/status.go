@@ -35,6 +35,7 @@ type fleetStatus struct {
 	StalledSessionCount uint64         `json:"stalled_session_count"`
 	// FreeSessionCapacity counts ready gateways only.
 	FreeSessionCapacity uint64        `json:"free_session_capacity"`
+	Zones               []zoneStatus  `json:"zones"`
 	Problems            []string      `json:"problems"`
 	Gateways            []jsonMessage `json:"gateways"`
 }
@@ -75,7 +76,9 @@ func (app *application) newStatusCommand() *cobra.Command {
 				return err
 			}
 			status := summarizeFleet(identity.Brokers, gateways, hosts)
+			status.Zones = summarizeZones(identity.ControlZones, gateways, hosts)
 			status.Problems = slices.Insert(status.Problems, 0, identity.Restrictions...)
+			status.Problems = append(status.Problems, listZoneProblems(status.Zones)...)
 			status.Problems = append(status.Problems, listRemovedHostProblems(hosts, misplaced.Vms)...)
 			status.Problems = append(status.Problems, listPlacementProblems(selectMisplacedVMs(misplaced.Vms))...)
 			status.Problems = append(status.Problems, listServiceProblems(unserved.Services)...)
@@ -196,6 +199,9 @@ func (app *application) printStatus(status fleetStatus, gateways []*ovgatev1.Gat
 	fmt.Fprintf(&lines, "gateways\t%s\n", cmp.Or(strings.Join(states, ", "), "none"))
 	fmt.Fprintf(&lines, "hosts\t%d, with %d VMs\n", status.HostCount, status.VMCount)
 	fmt.Fprintf(&lines, "sessions\t%d open, %d stalled, capacity for %d more\n", status.SessionCount, status.StalledSessionCount, status.FreeSessionCapacity)
+	for _, zone := range status.Zones {
+		fmt.Fprintf(&lines, "zone %s\t%s\n", cmp.Or(flattenText(zone.Name), "-"), zone.formatCounts())
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(&lines, "problem\t%s\n", flattenText(problem))
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	// MetricsListen is the address of /healthz, /readyz and /metrics.
 	MetricsListen string `yaml:"metrics-listen"`
 	LogLevel      string `yaml:"log-level"`
+	// Zone is the node's failure domain, or empty.
+	Zone string `yaml:"zone"`
 }
 
 // AddFlags defines the flags for config, with its current values as the defaults.
@@ -29,6 +31,7 @@ func (config *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Credentials, "credentials", config.Credentials, "`directory` with ca.pem, node.pem and node-key.pem")
 	flags.StringVar(&config.MetricsListen, "metrics-listen", config.MetricsListen, "`address` of /healthz, /readyz and /metrics")
 	flags.StringVar(&config.LogLevel, "log-level", config.LogLevel, "debug, info (the default), warn or error")
+	flags.StringVar(&config.Zone, "zone", config.Zone, "`name` of the node's availability zone; sessions prefer a gateway in the zone of their VM's host")
 }
 
 // BindConfig adds --config to command, whose other flags point into config. Before the command

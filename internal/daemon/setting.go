@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -56,6 +57,13 @@ func (validator *Validator) requireValid(isValid bool, setting, element, value, 
 func (validator *Validator) RequireControls(controls []string) {
 	validator.Require(len(controls) > 0, "controls", "", "the cluster endpoint of every control node")
 	validator.RequireElements(IsHostPort, "controls", controls, "HOST:PORT")
+}
+
+var zonePattern = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9._-]{0,62})?$`)
+
+// RequireZone checks the setting "zone", which may be empty.
+func (validator *Validator) RequireZone(zone string) {
+	validator.Require(zonePattern.MatchString(zone), "zone", zone, "up to 63 letters, digits, '.', '_' or '-', starting with a letter or digit")
 }
 
 // IsHostPort reports whether text is a host name or address with a port other than 0.

@@ -100,6 +100,7 @@ func (config *Config) validate() error {
 	cluster, clusterErr := netip.ParseAddrPort(config.ClusterListen)
 	require(config.Credentials != "", "credentials", "", "a directory")
 	validator.RequireControls(config.Controls)
+	validator.RequireZone(config.Zone)
 	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
 	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
 	require(config.Engine == engineName, "engine", config.Engine, "native, the only engine since netstack was removed; delete this setting")

@@ -133,7 +133,7 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	agent.self = model.Host{Name: credentials.Name, Endpoint: socket.Endpoint()}
 	agent.table = placement.NewTable(agent.self, credentials.SignGrant)
 	agent.createFollowers(ctx, config)
-	if err := agent.joinMesh(credentials, socket); err != nil {
+	if err := agent.joinMesh(credentials, socket, config.Zone); err != nil {
 		return err
 	}
 	agent.state = statefile.New(config.DataDirectory)
@@ -198,12 +198,14 @@ func (agent *Agent) start(ctx context.Context, config Config, options Options, e
 	return nil
 }
 
-func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket) error {
+func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket, zone string) error {
 	identity, err := mesh.NewIdentity()
 	if err != nil {
 		return err
 	}
-	registration, err := credentials.Sign(identity.NewRegistration(credentials.Identity, agent.self.Endpoint))
+	unsigned := identity.NewRegistration(credentials.Identity, agent.self.Endpoint)
+	unsigned.Zone = zone
+	registration, err := credentials.Sign(unsigned)
 	if err != nil {
 		return err
 	}

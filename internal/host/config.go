@@ -69,6 +69,7 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	require(config.Credentials != "", "credentials", "", "the directory with the host's certificate")
 	require(config.DataDirectory != "", "data-dir", "", "a directory")
 	validator.RequireControls(config.Controls)
+	validator.RequireZone(config.Zone)
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(!config.Libvirt || config.LibvirtSocket != "", "libvirt-socket", "", "the path of libvirt's socket")

@@ -220,8 +220,10 @@ type StoredFallback struct {
 	TlsState  []byte `protobuf:"bytes,3,opt,name=tls_state,json=tlsState,proto3" json:"tls_state,omitempty"`
 	// The highest Revocation.issued_before_unix that the client knew when it got the ticket.
 	LatestRevocationUnix int64 `protobuf:"varint,4,opt,name=latest_revocation_unix,json=latestRevocationUnix,proto3" json:"latest_revocation_unix,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The duration of the TCP and TLS handshakes with the lost gateway.
+	HandshakeMs   uint32 `protobuf:"varint,180,opt,name=handshake_ms,json=handshakeMs,proto3" json:"handshake_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredFallback) Reset() {
@@ -278,6 +280,13 @@ func (x *StoredFallback) GetTlsState() []byte {
 func (x *StoredFallback) GetLatestRevocationUnix() int64 {
 	if x != nil {
 		return x.LatestRevocationUnix
+	}
+	return 0
+}
+
+func (x *StoredFallback) GetHandshakeMs() uint32 {
+	if x != nil {
+		return x.HandshakeMs
 	}
 	return 0
 }
@@ -622,13 +631,14 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\x127\n" +
 	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\x12,\n" +
 	"\bfallback\x18\x14 \x01(\v2\x10.ovgate.v1.OfferR\bfallback\x12*\n" +
-	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\xbd\x01\n" +
+	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\xe1\x01\n" +
 	"\x0eStoredFallback\x129\n" +
 	"\atickets\x18\x01 \x01(\v2\x1f.ovgate.v1.IssueTicketsResponseR\atickets\x12\x1d\n" +
 	"\n" +
 	"tls_ticket\x18\x02 \x01(\fR\ttlsTicket\x12\x1b\n" +
 	"\ttls_state\x18\x03 \x01(\fR\btlsState\x124\n" +
-	"\x16latest_revocation_unix\x18\x04 \x01(\x03R\x14latestRevocationUnix\"\xa8\x01\n" +
+	"\x16latest_revocation_unix\x18\x04 \x01(\x03R\x14latestRevocationUnix\x12\"\n" +
+	"\fhandshake_ms\x18\xb4\x01 \x01(\rR\vhandshakeMs\"\xa8\x01\n" +
 	"\x05Offer\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

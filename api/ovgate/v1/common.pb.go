@@ -607,6 +607,8 @@ type Registration struct {
 	DataPorts []uint32 `protobuf:"varint,8,rep,packed,name=data_ports,json=dataPorts,proto3" json:"data_ports,omitempty"`
 	// The program's version, for listings.
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The failure domain that the operator has given the node, or empty.
+	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Gateways with a public address: the most services that the process can serve. Zero from an older version.
@@ -718,6 +720,13 @@ func (x *Registration) GetDataPorts() []uint32 {
 func (x *Registration) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *Registration) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1079,7 +1088,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xc1\x05\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xd6\x05\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1091,7 +1100,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0fingress_address\x18\a \x01(\tR\x0eingressAddress\x12\x1d\n" +
 	"\n" +
 	"data_ports\x18\b \x03(\rR\tdataPorts\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0epublic_address\x18\n" +
 	" \x01(\tR\rpublicAddress\x122\n" +
 	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12!\n" +

@@ -68,6 +68,14 @@ type Peer struct {
 // GetSigned returns the registration with its newest known signature.
 func (peer *Peer) GetSigned() *ovgatev1.Signed { return peer.signed.Load() }
 
+// GetZone returns the peer's zone. It is empty if the peer has none, or is nil.
+func (peer *Peer) GetZone() string {
+	if peer == nil {
+		return ""
+	}
+	return peer.Registration.GetZone()
+}
+
 // GetDataEndpoint returns the endpoint at which a gateway receives the packets for its TCP port.
 func (peer *Peer) GetDataEndpoint(gatewayPort uint16) netip.AddrPort {
 	return peer.DataEndpoints[int(gatewayPort)%len(peer.DataEndpoints)]

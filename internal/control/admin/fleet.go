@@ -43,7 +43,7 @@ func (server *Server) ListGateways(context.Context, *ovgatev1.ListGatewaysReques
 	for _, gateway := range gateways {
 		registration, report := gateway.Record.Registration, gateway.Report
 		row := &ovgatev1.Gateway{
-			Name: registration.Name, Incarnation: model.IncarnationID(registration.Incarnation).String(), Version: registration.Version,
+			Name: registration.Name, Incarnation: model.IncarnationID(registration.Incarnation).String(), Version: registration.Version, Zone: registration.Zone,
 			IngressAddress: registration.IngressAddress, PublicAddress: registration.PublicAddress, ClientEndpoint: registration.ClientEndpoint,
 			State: gateway.GetState(now), Reason: string(gateway.CheckAvailability(now)),
 			SessionCount: report.GetSessionCount(), SessionCapacity: report.GetSessionCapacity(), StalledSessionCount: report.GetStalledSessionCount(),
@@ -86,7 +86,7 @@ func (server *Server) ListHosts(context.Context, *ovgatev1.ListHostsRequest) (*o
 	server.Mirror.Read(func(state *directory.State) {
 		gateways = server.Fleet.ListGateways(state)
 		for name, node := range state.Hosts {
-			hosts[name] = &ovgatev1.Host{Name: name, Endpoint: node.Registration.Endpoint, Version: node.Registration.Version}
+			hosts[name] = &ovgatev1.Host{Name: name, Endpoint: node.Registration.Endpoint, Version: node.Registration.Version, Zone: node.Registration.Zone}
 		}
 		for _, vm := range state.VMs {
 			if host := hosts[vm.Location.Host]; host != nil {

@@ -94,6 +94,7 @@ func (server *Server) GetIdentity(ctx context.Context, request *ovgatev1.GetIden
 	})
 	if getCaller(ctx).Role == directory.RoleOperator {
 		response.Restrictions = server.listRestrictions()
+		server.Mirror.Read(func(state *directory.State) { response.ControlZones = state.ListControlZones() })
 	}
 	return response, nil
 }

@@ -176,7 +176,7 @@ func (broker *Broker) planAttempt(state *directory.State, current *attempt, now 
 	}
 	current.witnesses, current.admissionHint = state.ListBrokers(), state.Overlays[target.vms[0].Vni].AdmissionHint
 	current.revocations = state.ListServerRevocations()
-	current.offers, denied = planOffers(target, caller, broker.config.Fleet.ListGateways(state), now, broker.random)
+	current.offers, denied = planOffers(state, target, caller, broker.config.Fleet.ListGateways(state), now, broker.random)
 	if current.request.NeedsStandby && len(current.offers) > 0 {
 		current.standby = planConditionalOffer(current.offers[0], state, caller, now, broker.random)
 	}

@@ -356,7 +356,7 @@ func TestSelectionFollowsFreeCapacityAndPrefersDistinctNodes(t *testing.T) {
 	const drawCount = 20000
 	random, firstCounts := rand.New(rand.NewPCG(1, 2)), map[uint64]float64{}
 	for range drawCount {
-		selected := selectGateways(candidates, random)
+		selected := selectGateways(candidates, "", random)
 		if len(selected) != 3 || selected[0].hasSameNode(selected[1]) || selected[0].hasSameNode(selected[2]) || selected[1].hasSameNode(selected[2]) {
 			t.Fatalf("selected %v, expected three distinct nodes", selected)
 		}

@@ -150,20 +150,12 @@ func (gateway *Gateway) computeTicketExpiry(now time.Time) uint64 {
 
 // selectGateways draws up to maxOfferCount of candidates without replacement, in proportion to
 // their weights. A second incarnation of a node is drawn only if no other node is left.
-// It reorders candidates.
-func selectGateways(candidates []*Gateway, random *rand.Rand) []*Gateway {
+// vmZone, which may be empty, narrows each draw further. It reorders candidates.
+func selectGateways(candidates []*Gateway, vmZone string, random *rand.Rand) []*Gateway {
 	for index := range min(len(candidates), maxOfferCount) {
 		selected, remaining := candidates[:index], candidates[index:]
-		eligibleCount := 0
-		for other, candidate := range remaining {
-			if !slices.ContainsFunc(selected, candidate.hasSameNode) {
-				remaining[eligibleCount], remaining[other] = candidate, remaining[eligibleCount]
-				eligibleCount++
-			}
-		}
-		if eligibleCount > 0 {
-			remaining = remaining[:eligibleCount]
-		}
+		remaining, _ = narrowCandidates(remaining, func(candidate *Gateway) bool { return !slices.ContainsFunc(selected, candidate.hasSameNode) })
+		remaining = narrowByZone(remaining, selected, vmZone)
 		drawn := drawByWeight(remaining, random)
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 	}

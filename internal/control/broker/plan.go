@@ -115,7 +115,7 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 }
 
 // planOffers selects the covering gateways. A paused VM is as eligible as a running one.
-func planOffers(target destination, caller directory.Caller, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
+func planOffers(state *directory.State, target destination, caller directory.Caller, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
 	candidates := make([]*Gateway, 0, len(gateways))
 	for index := range gateways {
 		gateway := &gateways[index]
@@ -129,7 +129,7 @@ func planOffers(target destination, caller directory.Caller, gateways []Gateway,
 		return nil, explainNoCoverage(target, gateways, now)
 	}
 	var offers []plannedOffer
-	for _, gateway := range selectGateways(candidates, random) {
+	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {
 		ticket := &ovgatev1.Ticket{
 			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
 			Tenant: target.vms[0].Tenant, TenantId: target.tenantID, User: caller.User, Token: caller.Name, Port: target.port, Service: target.service,

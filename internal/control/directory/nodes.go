@@ -26,6 +26,15 @@ func (state *State) ListBrokers() []string {
 	return endpoints
 }
 
+// ListControlZones returns the zone of each control node, sorted.
+func (state *State) ListControlZones() (zones []string) {
+	for _, node := range state.Controls {
+		zones = append(zones, node.Registration.Zone)
+	}
+	slices.Sort(zones)
+	return zones
+}
+
 // GetLastGeneration returns the generation of the node's newest incarnation, or zero if it has none.
 func (state *State) GetLastGeneration(gatewayName string) (generation uint64) {
 	for _, gateway := range state.Gateways {

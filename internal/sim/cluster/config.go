@@ -17,6 +17,8 @@ const defaultHostCoreCount = 2
 // Config describes a cluster.
 type Config struct {
 	ControlCount, GatewayCount, HostCount int
+	// ZoneCount, unless zero, puts the node with index i of each role in the zone "zone-N", with N = i mod ZoneCount.
+	ZoneCount int `json:",omitempty"`
 	// GatewayProcessCount is the number of processes of each gateway node. Zero means 1.
 	GatewayProcessCount int
 	// GatewayCoreCount is GOMAXPROCS of a gateway process. Zero divides the machine's cores among them.
@@ -81,6 +83,8 @@ func (config *Config) validate() error {
 		return fmt.Errorf("gateway count is %d and host count %d, expected 0 or more", config.GatewayCount, config.HostCount)
 	case max(nodeCount, config.GatewayCount, config.HostCount) > maxNodeCount:
 		return fmt.Errorf("node count is %d, expected at most %d", nodeCount, maxNodeCount)
+	case config.ZoneCount < 0:
+		return fmt.Errorf("zone count is %d, expected 0 or more", config.ZoneCount)
 	case config.GatewayProcessCount < 0 || config.GatewayProcessCount > MaxGatewayProcessCount:
 		return fmt.Errorf("gateway process count is %d, expected 1 to %d", config.GatewayProcessCount, MaxGatewayProcessCount)
 	case config.GatewayCoreCount < 0 || config.HostCoreCount < 0:

@@ -148,6 +148,9 @@ func (c *Cluster) GetDaemonFlags(node Node, processIndex int) []string {
 		"--credentials=" + enrollment.CredentialsDirectory(c.getPath(credentialsDirectory), node.Name),
 		"--metrics-listen=" + formatEndpoint(metricsPortOffset),
 	}
+	if config.ZoneCount > 0 {
+		flags = append(flags, fmt.Sprintf("--zone=zone-%d", node.Index%config.ZoneCount))
+	}
 	dataFlag := "--data-dir=" + c.getPath(dataDirectory, node.Name)
 	controlsFlag := "--controls=" + strings.Join(c.getControlEndpoints(clusterPortOffset), ",")
 	if node.Role == RoleHost {
