@@ -61,6 +61,8 @@ type brokerPool struct {
 	transport *pooledTransport
 	service   ovgatev1connect.BrokerServiceClient
 	latency   latencyEstimate
+	// hostWaitCount is the number of dials in waitForHost.
+	hostWaitCount atomic.Int32
 	// checkRevocation is nil while no CA is known.
 	checkRevocation func(*x509.Certificate) error
 }
@@ -263,6 +265,7 @@ func decodeBrokerError(err error, address string) *Error {
 		value, _ := detail.Value()
 		if failure, ok := value.(*ovgatev1.Failure); ok {
 			decoded := decodeFailure(failure)
+			decoded.acceptsWait = failure.AcceptsWait
 			decoded.Step, decoded.Message = StepBroker, cmp.Or(decoded.Message, connectError.Message())
 			return decoded
 		}

@@ -77,6 +77,9 @@ type Error struct {
 	Incarnation uint64
 	// RetryAfter, if not zero, is the delay that the server requested before another attempt.
 	RetryAfter time.Duration
+
+	// acceptsWait is set if the refusing broker offers to report the return of the VM's host.
+	acceptsWait bool
 }
 
 func (err *Error) Error() string {

@@ -110,7 +110,7 @@ func (pool *standbyPool) closeConnections() {
 
 // offerStandby establishes one connection, and returns nil once a receiver of ready has taken it.
 func (client *Client) offerStandby(ctx context.Context, target Target, ready chan<- *standby) error {
-	tickets, failure := client.requestTickets(ctx, target, true)
+	tickets, _, failure := client.requestTickets(ctx, target, true)
 	if failure != nil {
 		return failure
 	}

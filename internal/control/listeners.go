@@ -86,7 +86,7 @@ func (both listeners) Close() error { return errors.Join(both.tcp.Close(), both.
 func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	ticketBroker := broker.New(broker.Config{
 		Directory: n.mirror, Fleet: n.fleet, IssueTicket: n.mesh.IssueTicket, GetCA: n.credentials.CAPEM, Sign: n.credentials.Sign, GetVerdict: n.mesh.GetVerdict,
-		TenantTicketRate: n.config.TenantTicketRate, Metrics: n.registry, Logger: n.logger,
+		TenantTicketRate: n.config.TenantTicketRate, MaxWaiterCount: maxPublicRequestCount / 2, Metrics: n.registry, Logger: n.logger,
 	})
 	// Session listings are rare, and a pooled connection could belong to a dead incarnation.
 	gatewayTransport := &http.Transport{

@@ -210,6 +210,95 @@ func (x *IssueTicketsResponse) GetStandby() *Offer {
 	return nil
 }
 
+type WaitForHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refused       *IssueTicketsRequest   `protobuf:"bytes,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForHostRequest) Reset() {
+	*x = WaitForHostRequest{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForHostRequest) ProtoMessage() {}
+
+func (x *WaitForHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForHostRequest.ProtoReflect.Descriptor instead.
+func (*WaitForHostRequest) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaitForHostRequest) GetRefused() *IssueTicketsRequest {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+type WaitForHostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the target's hosts are still unreachable.
+	TimedOut      bool `protobuf:"varint,1,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForHostResponse) Reset() {
+	*x = WaitForHostResponse{}
+	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForHostResponse) ProtoMessage() {}
+
+func (x *WaitForHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForHostResponse.ProtoReflect.Descriptor instead.
+func (*WaitForHostResponse) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WaitForHostResponse) GetTimedOut() bool {
+	if x != nil {
+		return x.TimedOut
+	}
+	return false
+}
+
 // StoredFallback is what a client keeps between the loss of a session's gateway and its reconnect.
 type StoredFallback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +317,7 @@ type StoredFallback struct {
 
 func (x *StoredFallback) Reset() {
 	*x = StoredFallback{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +329,7 @@ func (x *StoredFallback) String() string {
 func (*StoredFallback) ProtoMessage() {}
 
 func (x *StoredFallback) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[2]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +342,7 @@ func (x *StoredFallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFallback.ProtoReflect.Descriptor instead.
 func (*StoredFallback) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredFallback) GetTickets() *IssueTicketsResponse {
@@ -308,7 +397,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +409,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[3]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +422,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Offer) GetGateway() string {
@@ -380,7 +469,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +481,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[4]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +494,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetVerdictRequest) GetIncarnation() uint64 {
@@ -425,7 +514,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +526,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[5]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +539,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Signed {
@@ -470,7 +559,7 @@ type GetAuthorityRequest struct {
 
 func (x *GetAuthorityRequest) Reset() {
 	*x = GetAuthorityRequest{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +571,7 @@ func (x *GetAuthorityRequest) String() string {
 func (*GetAuthorityRequest) ProtoMessage() {}
 
 func (x *GetAuthorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[6]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +584,7 @@ func (x *GetAuthorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorityRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorityRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAuthorityRequest) GetTokenHint() string {
@@ -518,7 +607,7 @@ type GetAuthorityResponse struct {
 
 func (x *GetAuthorityResponse) Reset() {
 	*x = GetAuthorityResponse{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +619,7 @@ func (x *GetAuthorityResponse) String() string {
 func (*GetAuthorityResponse) ProtoMessage() {}
 
 func (x *GetAuthorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[7]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +632,7 @@ func (x *GetAuthorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorityResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorityResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetAuthorityResponse) GetCaPem() []byte {
@@ -577,7 +666,7 @@ type Authorities struct {
 
 func (x *Authorities) Reset() {
 	*x = Authorities{}
-	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +678,7 @@ func (x *Authorities) String() string {
 func (*Authorities) ProtoMessage() {}
 
 func (x *Authorities) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_broker_proto_msgTypes[8]
+	mi := &file_ovgate_v1_broker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +691,7 @@ func (x *Authorities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authorities.ProtoReflect.Descriptor instead.
 func (*Authorities) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_broker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Authorities) GetCaPem() []byte {
@@ -631,7 +720,11 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x0eadmission_hint\x18\x03 \x01(\tR\radmissionHint\x127\n" +
 	"\vrevocations\x18\x0f \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\x12,\n" +
 	"\bfallback\x18\x14 \x01(\v2\x10.ovgate.v1.OfferR\bfallback\x12*\n" +
-	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"\xe1\x01\n" +
+	"\astandby\x18\x15 \x01(\v2\x10.ovgate.v1.OfferR\astandby\"N\n" +
+	"\x12WaitForHostRequest\x128\n" +
+	"\arefused\x18\x01 \x01(\v2\x1e.ovgate.v1.IssueTicketsRequestR\arefused\"2\n" +
+	"\x13WaitForHostResponse\x12\x1b\n" +
+	"\ttimed_out\x18\x01 \x01(\bR\btimedOut\"\xe1\x01\n" +
 	"\x0eStoredFallback\x129\n" +
 	"\atickets\x18\x01 \x01(\v2\x1f.ovgate.v1.IssueTicketsResponseR\atickets\x12\x1d\n" +
 	"\n" +
@@ -657,9 +750,10 @@ const file_ovgate_v1_broker_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12/\n" +
 	"\trotations\x18\x03 \x03(\v2\x11.ovgate.v1.SignedR\trotations\"$\n" +
 	"\vAuthorities\x12\x15\n" +
-	"\x06ca_pem\x18\x01 \x01(\fR\x05caPem2\xfc\x01\n" +
+	"\x06ca_pem\x18\x01 \x01(\fR\x05caPem2\xca\x02\n" +
 	"\rBrokerService\x12O\n" +
-	"\fIssueTickets\x12\x1e.ovgate.v1.IssueTicketsRequest\x1a\x1f.ovgate.v1.IssueTicketsResponse\x12I\n" +
+	"\fIssueTickets\x12\x1e.ovgate.v1.IssueTicketsRequest\x1a\x1f.ovgate.v1.IssueTicketsResponse\x12L\n" +
+	"\vWaitForHost\x12\x1d.ovgate.v1.WaitForHostRequest\x1a\x1e.ovgate.v1.WaitForHostResponse\x12I\n" +
 	"\n" +
 	"GetVerdict\x12\x1c.ovgate.v1.GetVerdictRequest\x1a\x1d.ovgate.v1.GetVerdictResponse\x12O\n" +
 	"\fGetAuthority\x12\x1e.ovgate.v1.GetAuthorityRequest\x1a\x1f.ovgate.v1.GetAuthorityResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
@@ -676,40 +770,45 @@ func file_ovgate_v1_broker_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_broker_proto_rawDescData
 }
 
-var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ovgate_v1_broker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ovgate_v1_broker_proto_goTypes = []any{
 	(*IssueTicketsRequest)(nil),  // 0: ovgate.v1.IssueTicketsRequest
 	(*IssueTicketsResponse)(nil), // 1: ovgate.v1.IssueTicketsResponse
-	(*StoredFallback)(nil),       // 2: ovgate.v1.StoredFallback
-	(*Offer)(nil),                // 3: ovgate.v1.Offer
-	(*GetVerdictRequest)(nil),    // 4: ovgate.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),   // 5: ovgate.v1.GetVerdictResponse
-	(*GetAuthorityRequest)(nil),  // 6: ovgate.v1.GetAuthorityRequest
-	(*GetAuthorityResponse)(nil), // 7: ovgate.v1.GetAuthorityResponse
-	(*Authorities)(nil),          // 8: ovgate.v1.Authorities
-	(*Revocation)(nil),           // 9: ovgate.v1.Revocation
-	(*Signed)(nil),               // 10: ovgate.v1.Signed
+	(*WaitForHostRequest)(nil),   // 2: ovgate.v1.WaitForHostRequest
+	(*WaitForHostResponse)(nil),  // 3: ovgate.v1.WaitForHostResponse
+	(*StoredFallback)(nil),       // 4: ovgate.v1.StoredFallback
+	(*Offer)(nil),                // 5: ovgate.v1.Offer
+	(*GetVerdictRequest)(nil),    // 6: ovgate.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),   // 7: ovgate.v1.GetVerdictResponse
+	(*GetAuthorityRequest)(nil),  // 8: ovgate.v1.GetAuthorityRequest
+	(*GetAuthorityResponse)(nil), // 9: ovgate.v1.GetAuthorityResponse
+	(*Authorities)(nil),          // 10: ovgate.v1.Authorities
+	(*Revocation)(nil),           // 11: ovgate.v1.Revocation
+	(*Signed)(nil),               // 12: ovgate.v1.Signed
 }
 var file_ovgate_v1_broker_proto_depIdxs = []int32{
-	3,  // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
-	9,  // 1: ovgate.v1.IssueTicketsResponse.revocations:type_name -> ovgate.v1.Revocation
-	3,  // 2: ovgate.v1.IssueTicketsResponse.fallback:type_name -> ovgate.v1.Offer
-	3,  // 3: ovgate.v1.IssueTicketsResponse.standby:type_name -> ovgate.v1.Offer
-	1,  // 4: ovgate.v1.StoredFallback.tickets:type_name -> ovgate.v1.IssueTicketsResponse
-	10, // 5: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
-	10, // 6: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
-	10, // 7: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
-	0,  // 8: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
-	4,  // 9: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
-	6,  // 10: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
-	1,  // 11: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
-	5,  // 12: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
-	7,  // 13: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 0: ovgate.v1.IssueTicketsResponse.offers:type_name -> ovgate.v1.Offer
+	11, // 1: ovgate.v1.IssueTicketsResponse.revocations:type_name -> ovgate.v1.Revocation
+	5,  // 2: ovgate.v1.IssueTicketsResponse.fallback:type_name -> ovgate.v1.Offer
+	5,  // 3: ovgate.v1.IssueTicketsResponse.standby:type_name -> ovgate.v1.Offer
+	0,  // 4: ovgate.v1.WaitForHostRequest.refused:type_name -> ovgate.v1.IssueTicketsRequest
+	1,  // 5: ovgate.v1.StoredFallback.tickets:type_name -> ovgate.v1.IssueTicketsResponse
+	12, // 6: ovgate.v1.Offer.ticket:type_name -> ovgate.v1.Signed
+	12, // 7: ovgate.v1.GetVerdictResponse.verdict:type_name -> ovgate.v1.Signed
+	12, // 8: ovgate.v1.GetAuthorityResponse.rotations:type_name -> ovgate.v1.Signed
+	0,  // 9: ovgate.v1.BrokerService.IssueTickets:input_type -> ovgate.v1.IssueTicketsRequest
+	2,  // 10: ovgate.v1.BrokerService.WaitForHost:input_type -> ovgate.v1.WaitForHostRequest
+	6,  // 11: ovgate.v1.BrokerService.GetVerdict:input_type -> ovgate.v1.GetVerdictRequest
+	8,  // 12: ovgate.v1.BrokerService.GetAuthority:input_type -> ovgate.v1.GetAuthorityRequest
+	1,  // 13: ovgate.v1.BrokerService.IssueTickets:output_type -> ovgate.v1.IssueTicketsResponse
+	3,  // 14: ovgate.v1.BrokerService.WaitForHost:output_type -> ovgate.v1.WaitForHostResponse
+	7,  // 15: ovgate.v1.BrokerService.GetVerdict:output_type -> ovgate.v1.GetVerdictResponse
+	9,  // 16: ovgate.v1.BrokerService.GetAuthority:output_type -> ovgate.v1.GetAuthorityResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_broker_proto_init() }
@@ -724,7 +823,7 @@ func file_ovgate_v1_broker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_broker_proto_rawDesc), len(file_ovgate_v1_broker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

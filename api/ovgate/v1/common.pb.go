@@ -987,8 +987,10 @@ type Failure struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=ovgate.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// If nonzero, the client should not retry earlier.
-	RetryAfterMs  uint32       `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Cause         FailureCause `protobuf:"varint,4,opt,name=cause,proto3,enum=ovgate.v1.FailureCause" json:"cause,omitempty"`
+	RetryAfterMs uint32       `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Cause        FailureCause `protobuf:"varint,4,opt,name=cause,proto3,enum=ovgate.v1.FailureCause" json:"cause,omitempty"`
+	// From a broker: the client may call its WaitForHost instead of waiting for retry_after_ms.
+	AcceptsWait   bool `protobuf:"varint,180,opt,name=accepts_wait,json=acceptsWait,proto3" json:"accepts_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,13 @@ func (x *Failure) GetCause() FailureCause {
 		return x.Cause
 	}
 	return FailureCause_FAILURE_CAUSE_UNSPECIFIED
+}
+
+func (x *Failure) GetAcceptsWait() bool {
+	if x != nil {
+		return x.AcceptsWait
+	}
+	return false
 }
 
 var File_ovgate_v1_common_proto protoreflect.FileDescriptor
@@ -1125,12 +1134,13 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\x12\x1b\n" +
 	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"I\n" +
 	"\x0eRevocationList\x127\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xa2\x01\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xc6\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12-\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*|\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause\x12\"\n" +
+	"\faccepts_wait\x18\xb4\x01 \x01(\bR\vacceptsWait*|\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +

@@ -51,7 +51,9 @@ type Config struct {
 	GetVerdict func(model.IncarnationID) *ovgatev1.Signed
 	// TenantTicketRate is the number of requests per second that one tenant may make. It is positive.
 	TenantTicketRate int
-	Metrics          prometheus.Registerer
+	// MaxWaiterCount limits the calls of WaitForHost in progress.
+	MaxWaiterCount int
+	Metrics        prometheus.Registerer
 	// Logger receives one audit record for each request.
 	Logger *slog.Logger
 }
@@ -60,6 +62,8 @@ type Config struct {
 type Broker struct {
 	config       Config
 	limiter      *TenantLimiter
+	silences     silenceTable
+	waiters      *waiterSet
 	random       *rand.Rand
 	requestCount *prometheus.CounterVec
 	duration     prometheus.Histogram
@@ -75,8 +79,9 @@ func New(config Config) *Broker {
 	metrics := promauto.With(config.Metrics)
 	return &Broker{
 		config: config, limiter: NewTenantLimiter(config.TenantTicketRate), random: rand.New(runtimeSource{}),
+		waiters: &waiterSet{directory: config.Directory, fleet: config.Fleet, limit: config.MaxWaiterCount, waiters: map[*waiter]struct{}{}},
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "ovgate_broker_requests_total", Help: "Ticket requests by result: issued or an error code.",
+			Name: "ovgate_broker_requests_total", Help: "Ticket requests and waits for a host, by result: issued, wait_ended or an error code.",
 		}, []string{"result"}),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "ovgate_broker_request_duration_seconds", Help: "Time to answer a ticket request, without the TLS handshake.",
@@ -100,16 +105,24 @@ type attempt struct {
 	standby, fallback *plannedOffer
 }
 
-// IssueTickets implements BrokerService.
-func (broker *Broker) IssueTickets(ctx context.Context, request *ovgatev1.IssueTicketsRequest) (*ovgatev1.IssueTicketsResponse, error) {
-	startTime, current := time.Now(), &attempt{request: request}
+func newAttempt(ctx context.Context, request *ovgatev1.IssueTicketsRequest) *attempt {
+	current := &attempt{request: request}
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		current.authorization, current.clientAddress = call.RequestHeader().Get("Authorization"), call.Peer().Addr
 	}
+	return current
+}
+
+// IssueTickets implements BrokerService.
+func (broker *Broker) IssueTickets(ctx context.Context, request *ovgatev1.IssueTicketsRequest) (*ovgatev1.IssueTicketsResponse, error) {
+	startTime, current := time.Now(), newAttempt(ctx, request)
 	var response *ovgatev1.IssueTicketsResponse
 	denied := broker.decideAttempt(ctx, current)
 	if denied == nil {
 		response, denied = broker.signOffers(current)
+	} else if denied.unreachableVMs != nil {
+		denied.retryAfter = max(denied.retryAfter, broker.silences.recordRefusal(denied.unreachableVMs[0], startTime))
+		denied.acceptsWait = broker.waiters.hasCapacity()
 	}
 	broker.recordAttempt(ctx, current, denied)
 	broker.duration.Observe(time.Since(startTime).Seconds())
@@ -241,7 +254,9 @@ func (offer plannedOffer) appendSummary(list []byte) []byte {
 
 func (denied *refusal) encode() error {
 	encoded := connect.NewError(connectCodes[denied.code], errors.New(denied.message))
-	detail, err := connect.NewErrorDetail(&ovgatev1.Failure{Code: denied.code, Cause: denied.cause, Message: denied.message, RetryAfterMs: uint32(denied.retryAfter.Milliseconds())})
+	detail, err := connect.NewErrorDetail(&ovgatev1.Failure{
+		Code: denied.code, Cause: denied.cause, Message: denied.message, RetryAfterMs: uint32(denied.retryAfter.Milliseconds()), AcceptsWait: denied.acceptsWait,
+	})
 	if err != nil {
 		return fmt.Errorf("encode refusal %q: %w", denied.message, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ const overlayRevision = 7
 // Red also has db on another host, and the service pool with both.
 type fixture struct {
 	t           *testing.T
+	stateMutex  sync.RWMutex
 	state       *directory.State
 	fleet       *Fleet
 	secrets     map[string]string
@@ -44,7 +46,12 @@ type fixture struct {
 	handler     http.Handler
 }
 
-func (f *fixture) Read(read func(*directory.State))    { read(f.state) }
+func (f *fixture) Read(read func(*directory.State)) {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	read(f.state)
+}
+
 func (f *fixture) CheckQuorum() (time.Duration, error) { return 0, f.quorumErr }
 func (f *fixture) SynchronizePaced(context.Context) error {
 	if f.synchronize != nil {
@@ -67,6 +74,8 @@ func encodeUnsigned(document proto.Message) (*ovgatev1.Signed, error) {
 
 func (f *fixture) commit(mutation directory.Mutation) {
 	f.t.Helper()
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
 	transaction := f.state.Begin()
 	if err := mutation(transaction); err != nil {
 		f.t.Fatal(err)
@@ -115,7 +124,7 @@ func newFixture(t *testing.T, tenantTicketRate int) *fixture {
 	f.addGateway("gateway-0", 1, 1000)
 	_, f.handler = ovgatev1connect.NewBrokerServiceHandler(New(Config{
 		Directory: f, Fleet: f.fleet, IssueTicket: func(ticket *ovgatev1.Ticket, _ []uint64) (*ovgatev1.Signed, error) { return encodeUnsigned(ticket) }, TenantTicketRate: tenantTicketRate,
-		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&f.audit, nil)),
+		MaxWaiterCount: 2, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&f.audit, nil)),
 	}))
 	return f
 }

@@ -33,6 +33,9 @@ type refusal struct {
 	isMiss bool
 	// isPending is set if a report that is probably on its way would change the answer.
 	isPending bool
+	// unreachableVMs is set if no broker has a gateway for the target until a host returns or a VM moves.
+	unreachableVMs []*ovgatev1.StoredVM
+	acceptsWait    bool
 }
 
 // newMiss converts an error of the directory.
@@ -126,7 +129,11 @@ func planOffers(state *directory.State, target destination, caller directory.Cal
 		}
 	}
 	if len(candidates) == 0 {
-		return nil, explainNoCoverage(target, gateways, now)
+		denied := explainNoCoverage(target, gateways, now)
+		if denied.cause == ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE && isUnreachable(target.vms, gateways, now) {
+			denied.unreachableVMs = target.vms[:min(len(target.vms), maxTargetCount)]
+		}
+		return nil, denied
 	}
 	var offers []plannedOffer
 	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {

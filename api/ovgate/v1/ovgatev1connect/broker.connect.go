@@ -36,6 +36,9 @@ const (
 	// BrokerServiceIssueTicketsProcedure is the fully-qualified name of the BrokerService's
 	// IssueTickets RPC.
 	BrokerServiceIssueTicketsProcedure = "/ovgate.v1.BrokerService/IssueTickets"
+	// BrokerServiceWaitForHostProcedure is the fully-qualified name of the BrokerService's WaitForHost
+	// RPC.
+	BrokerServiceWaitForHostProcedure = "/ovgate.v1.BrokerService/WaitForHost"
 	// BrokerServiceGetVerdictProcedure is the fully-qualified name of the BrokerService's GetVerdict
 	// RPC.
 	BrokerServiceGetVerdictProcedure = "/ovgate.v1.BrokerService/GetVerdict"
@@ -48,6 +51,9 @@ const (
 type BrokerServiceClient interface {
 	// IssueTickets returns up to three gateways that cover the target, best first.
 	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
+	// WaitForHost follows a refusal with accepts_wait. It returns when IssueTickets may have another
+	// answer, or after 5 s at most. It fails if this broker cannot hold the request.
+	WaitForHost(context.Context, *v1.WaitForHostRequest) (*v1.WaitForHostResponse, error)
 	// GetVerdict serves clients that cannot send UDP, such as those behind an HTTP proxy.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	// GetAuthority gives the cluster's CA to a client that has only a token, and proves that the
@@ -72,6 +78,12 @@ func NewBrokerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(brokerServiceMethods.ByName("IssueTickets")),
 			connect.WithClientOptions(opts...),
 		),
+		waitForHost: connect.NewClient[v1.WaitForHostRequest, v1.WaitForHostResponse](
+			httpClient,
+			baseURL+BrokerServiceWaitForHostProcedure,
+			connect.WithSchema(brokerServiceMethods.ByName("WaitForHost")),
+			connect.WithClientOptions(opts...),
+		),
 		getVerdict: connect.NewClient[v1.GetVerdictRequest, v1.GetVerdictResponse](
 			httpClient,
 			baseURL+BrokerServiceGetVerdictProcedure,
@@ -90,6 +102,7 @@ func NewBrokerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // brokerServiceClient implements BrokerServiceClient.
 type brokerServiceClient struct {
 	issueTickets *connect.Client[v1.IssueTicketsRequest, v1.IssueTicketsResponse]
+	waitForHost  *connect.Client[v1.WaitForHostRequest, v1.WaitForHostResponse]
 	getVerdict   *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
 	getAuthority *connect.Client[v1.GetAuthorityRequest, v1.GetAuthorityResponse]
 }
@@ -97,6 +110,15 @@ type brokerServiceClient struct {
 // IssueTickets calls ovgate.v1.BrokerService.IssueTickets.
 func (c *brokerServiceClient) IssueTickets(ctx context.Context, req *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error) {
 	response, err := c.issueTickets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WaitForHost calls ovgate.v1.BrokerService.WaitForHost.
+func (c *brokerServiceClient) WaitForHost(ctx context.Context, req *v1.WaitForHostRequest) (*v1.WaitForHostResponse, error) {
+	response, err := c.waitForHost.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -125,6 +147,9 @@ func (c *brokerServiceClient) GetAuthority(ctx context.Context, req *v1.GetAutho
 type BrokerServiceHandler interface {
 	// IssueTickets returns up to three gateways that cover the target, best first.
 	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
+	// WaitForHost follows a refusal with accepts_wait. It returns when IssueTickets may have another
+	// answer, or after 5 s at most. It fails if this broker cannot hold the request.
+	WaitForHost(context.Context, *v1.WaitForHostRequest) (*v1.WaitForHostResponse, error)
 	// GetVerdict serves clients that cannot send UDP, such as those behind an HTTP proxy.
 	GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error)
 	// GetAuthority gives the cluster's CA to a client that has only a token, and proves that the
@@ -145,6 +170,12 @@ func NewBrokerServiceHandler(svc BrokerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(brokerServiceMethods.ByName("IssueTickets")),
 		connect.WithHandlerOptions(opts...),
 	)
+	brokerServiceWaitForHostHandler := connect.NewUnaryHandlerSimple(
+		BrokerServiceWaitForHostProcedure,
+		svc.WaitForHost,
+		connect.WithSchema(brokerServiceMethods.ByName("WaitForHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	brokerServiceGetVerdictHandler := connect.NewUnaryHandlerSimple(
 		BrokerServiceGetVerdictProcedure,
 		svc.GetVerdict,
@@ -161,6 +192,8 @@ func NewBrokerServiceHandler(svc BrokerServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case BrokerServiceIssueTicketsProcedure:
 			brokerServiceIssueTicketsHandler.ServeHTTP(w, r)
+		case BrokerServiceWaitForHostProcedure:
+			brokerServiceWaitForHostHandler.ServeHTTP(w, r)
 		case BrokerServiceGetVerdictProcedure:
 			brokerServiceGetVerdictHandler.ServeHTTP(w, r)
 		case BrokerServiceGetAuthorityProcedure:
@@ -176,6 +209,10 @@ type UnimplementedBrokerServiceHandler struct{}
 
 func (UnimplementedBrokerServiceHandler) IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.BrokerService.IssueTickets is not implemented"))
+}
+
+func (UnimplementedBrokerServiceHandler) WaitForHost(context.Context, *v1.WaitForHostRequest) (*v1.WaitForHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.BrokerService.WaitForHost is not implemented"))
 }
 
 func (UnimplementedBrokerServiceHandler) GetVerdict(context.Context, *v1.GetVerdictRequest) (*v1.GetVerdictResponse, error) {
