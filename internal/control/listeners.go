@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -29,8 +31,6 @@ const (
 	clientIdleTimeout     = 30 * time.Second
 	maxHeaderBytes        = 8 << 10
 	maxBrokerRequestBytes = 4 << 10
-	// maxPublicRequestCount equals the connection limit, so a connection's only request is never aborted.
-	maxPublicRequestCount = admission.DefaultMaxConnections
 	// A node has up to three connections to each control node.
 	maxClusterConnectionCount = 32768
 	maxFeedRequestBytes       = 1 << 20
@@ -84,9 +84,10 @@ func (both listeners) Close() error { return errors.Join(both.tcp.Close(), both.
 
 // servePublicAPI serves BrokerService and AdminService behind admission control, until ctx ends.
 func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
+	connectionLimit := getClientConnectionLimit()
 	ticketBroker := broker.New(broker.Config{
 		Directory: n.mirror, Fleet: n.fleet, IssueTicket: n.mesh.IssueTicket, GetCA: n.credentials.CAPEM, Sign: n.credentials.Sign, GetVerdict: n.mesh.GetVerdict,
-		TenantTicketRate: n.config.TenantTicketRate, MaxWaiterCount: maxPublicRequestCount / 2, Metrics: n.registry, Logger: n.logger,
+		TenantTicketRate: n.config.TenantTicketRate, MaxWaiterCount: connectionLimit / 2, Metrics: n.registry, Logger: n.logger,
 	})
 	// Session listings are rare, and a pooled connection could belong to a dead incarnation.
 	gatewayTransport := &http.Transport{
@@ -108,12 +109,14 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
+		MaxConnections:  connectionLimit,
 		Classify:        ticketBroker.ClassifyHint,
 		AnswerPlaintext: n.mesh.AnswerStreamQuery,
 		OnRefusal:       func(reason admission.Reason) { countRefusal(string(reason)) },
 	}, n.credentials.NewServerTLS("h2", "http/1.1"))
 	n.serveHTTP(ctx, &http.Server{
-		Handler: admission.LimitRequests(mux, maxPublicRequestCount), ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout, HTTP2: &http.HTTP2Config{},
+		// With this limit, a connection's only request is never aborted.
+		Handler: admission.LimitRequests(mux, connectionLimit), ReadTimeout: requestReadTimeout, IdleTimeout: clientIdleTimeout, HTTP2: &http.HTTP2Config{},
 	}, controller.Listen(listener))
 }
 
@@ -136,10 +139,19 @@ func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 }
 
 // getClusterConnectionLimit leaves half of the descriptors to the clients and the store.
-func getClusterConnectionLimit() int {
+func getClusterConnectionLimit() int { return min(getDescriptorLimit()/2, maxClusterConnectionCount) }
+
+// getClientConnectionLimit keeps the clients within an eighth of the machine's memory, and leaves an eighth of the descriptors to the store.
+func getClientConnectionLimit() int {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // It fails only for an invalid argument.
+	return min(admission.ComputeConnectionLimit(runtime.GOMAXPROCS(0), int64(machine.Totalram)*int64(machine.Unit)/8), getDescriptorLimit()/8*3)
+}
+
+func getDescriptorLimit() int {
 	var descriptors unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // It fails only for an invalid argument.
-	return int(min(descriptors.Cur/2, maxClusterConnectionCount))
+	return int(min(descriptors.Cur, math.MaxInt32))
 }
 
 // limitNodes keeps each authenticated node within allowance.

@@ -36,11 +36,13 @@ type process struct {
 	options         Options
 	loopCount       int
 	descriptorLimit int
-	credentials     *pki.Credentials
-	controls        *feed.Client
-	metrics         *metrics
-	closeAuditor    closeAuditor
-	current         atomic.Pointer[incarnation]
+	// processorCount is GOMAXPROCS before it is raised for the loops.
+	processorCount int
+	credentials    *pki.Credentials
+	controls       *feed.Client
+	metrics        *metrics
+	closeAuditor   closeAuditor
+	current        atomic.Pointer[incarnation]
 	// secondSignal is closed by the second SIGINT or SIGTERM.
 	secondSignal <-chan struct{}
 }
@@ -69,7 +71,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	}
 	p := &process{config: config, options: options, loopCount: config.GetLoopCount(), descriptorLimit: int(min(limit.Cur, 1<<30)), credentials: credentials}
 	p.descriptorLimit -= min(config.Public.CountDescriptors(), p.descriptorLimit/2)
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
+	p.processorCount = runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), p.loopCount+spareProcessorCount))
 	p.closeAuditor.handler = slog.Default().Handler()
 	defer p.closeAuditor.flushCloses()
 

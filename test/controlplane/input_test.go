@@ -98,6 +98,12 @@ func TestUnfinishedRequestsHoldBoundedMemory(t *testing.T) {
 
 func TestUnauthenticatedRequestsAreShed(t *testing.T) {
 	test := startWebTest(t)
+	// Two processors give the limit of 4,096 requests.
+	test.RunSim("node", "kill", "control-0")
+	start := test.NewSimCommand("node", "start", "control-0")
+	start.Env = append(start.Env, "GOMAXPROCS=2")
+	_, err := harness.Run(start)
+	requireSuccess(t, err)
 	url := "https://" + test.GetNodeFlag("control-0", "listen") + ovgatev1connect.BrokerServiceIssueTicketsProcedure
 	test.stallRequests(test.loadCredentials("host-1", ovgatev1.Role_ROLE_HOST).NewClientTLS(ovgatev1.Role_ROLE_CONTROL), url, "", 6000, 100)
 	if count := harness.SumMetric(t, test.GetNode("control-0"), "go_goroutines"); count > 5000 {

@@ -28,27 +28,32 @@ const (
 	minRetryDelay = 100 * time.Millisecond
 	// minQueueLimit keeps one slow handshake from refusing a small burst.
 	minQueueLimit = 128
-	// burstsPerSecond makes a burst at MaxRate last 10 ms, well above the resolution of timers.
-	burstsPerSecond = 100
 	// limitedBurstSize lets connections that arrive together use the rate of Config.GetRateLimit.
 	limitedBurstSize = 8
 	// classWithoutHello holds the connections whose ClientHello has not arrived. No tenant has this name.
 	classWithoutHello = "\x00"
 )
 
-// DefaultMaxConnections is the default of Config.MaxConnections.
-const DefaultMaxConnections = 4096
+const (
+	minConnectionLimit = 4096
+	// connectionsPerProcessor lets each handshake at minRatePerProcessor take two seconds.
+	connectionsPerProcessor = 2048
+	// connectionMemory is about the most that a connection without a session holds, in bytes.
+	connectionMemory = 64 << 10
+)
+
+// ComputeConnectionLimit returns the Config.MaxConnections that suits processorCount processors.
+// It exceeds 4,096 only as far as the connections fit memoryBudget, which is in bytes.
+func ComputeConnectionLimit(processorCount int, memoryBudget int64) int {
+	return max(minConnectionLimit, int(min(int64(connectionsPerProcessor*processorCount), memoryBudget/connectionMemory)))
+}
 
 // Config holds the limits of a Controller. A zero field selects its default.
 type Config struct {
 	// MaxActive limits concurrent key exchanges. The default, half of GOMAXPROCS, leaves the
 	// other half to established sessions.
 	MaxActive int
-	// MaxRate limits the handshakes per second. Most of a connection's cost follows its key
-	// exchange. The default, 1,000 for each processor, keeps the whole cost near half of the CPU
-	// time, so that the server can still refuse a flood of ten times that rate.
-	MaxRate int
-	// MaxConnections limits the connections that are neither closed nor released.
+	// MaxConnections limits the connections that are neither closed nor released. The default is 4,096.
 	MaxConnections int
 	// GetDescriptorBudget, if set, returns a further limit on those connections.
 	GetDescriptorBudget func() int
@@ -78,14 +83,15 @@ type Config struct {
 type Controller struct {
 	config    Config
 	tlsConfig *tls.Config
-	// limiter applies MaxRate, and tenantLimiter GetRateLimit.
-	limiter, tenantLimiter *rate.Limiter
-	handle                 func(*tls.Conn)
-	goroutines             sync.WaitGroup
+	// tenantLimiter applies GetRateLimit.
+	tenantLimiter *rate.Limiter
+	handle        func(*tls.Conn)
+	goroutines    sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections fairQueue[*admittedConn]
 	waiters     fairQueue[*admittedConn] // those that need a slot
+	pacer       *pacer
 	activeCount int
 	slotTime    time.Duration // moving average of the time for which a slot is held
 	lastRetry   time.Time     // the latest time for which a retry was scheduled
@@ -94,8 +100,7 @@ type Controller struct {
 // New returns a Controller whose handshakes use tlsConfig.
 func New(config Config, tlsConfig *tls.Config) *Controller {
 	config.MaxActive = cmp.Or(config.MaxActive, max(1, runtime.GOMAXPROCS(0)/2))
-	config.MaxRate = cmp.Or(config.MaxRate, 1000*runtime.GOMAXPROCS(0))
-	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.MaxConnections = cmp.Or(config.MaxConnections, minConnectionLimit)
 	config.MaxWait = cmp.Or(config.MaxWait, 200*time.Millisecond)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	if config.GetDescriptorBudget == nil {
@@ -104,10 +109,8 @@ func New(config Config, tlsConfig *tls.Config) *Controller {
 	if config.OnRefusal == nil {
 		config.OnRefusal = func(Reason) {}
 	}
-	return &Controller{config: config, tlsConfig: tlsConfig, tenantLimiter: rate.NewLimiter(0, limitedBurstSize), limiter: rate.NewLimiter(rate.Limit(config.MaxRate), computeBurstSize(rate.Limit(config.MaxRate)))}
+	return &Controller{config: config, tlsConfig: tlsConfig, tenantLimiter: rate.NewLimiter(0, limitedBurstSize), pacer: newPacer(runtime.GOMAXPROCS(0), readProcessCPUTime)}
 }
-
-func computeBurstSize(limit rate.Limit) int { return max(1, int(limit/burstsPerSecond)) }
 
 func (controller *Controller) getConnectionLimit() int {
 	return max(1, min(controller.config.MaxConnections, controller.config.GetDescriptorBudget()))
@@ -214,7 +217,7 @@ func (conn *admittedConn) stopWaiting() {
 // startHandshake passes a slot to conn. It requires the mutex.
 func (controller *Controller) startHandshake(conn *admittedConn) {
 	conn.slotStart = time.Now()
-	delay, hasBacklog := controller.limiter.ReserveN(conn.slotStart, 1).DelayFrom(conn.slotStart), controller.waiters.length > 0
+	delay, hasBacklog := controller.pacer.reserveHandshake(conn.slotStart), controller.waiters.length > 0
 	controller.goroutines.Go(func() {
 		time.Sleep(delay)
 		if hasBacklog {
