@@ -121,8 +121,8 @@ func (broker *Broker) IssueTickets(ctx context.Context, request *ovgatev1.IssueT
 	if denied == nil {
 		response, denied = broker.signOffers(current)
 	} else if denied.unreachableVMs != nil {
-		denied.retryAfter = max(denied.retryAfter, broker.silences.recordRefusal(denied.unreachableVMs[0], startTime))
 		denied.acceptsWait = broker.waiters.hasCapacity()
+		denied.retryAfter = max(denied.retryAfter, broker.silences.recordRefusal(denied.unreachableVMs[0], startTime, !denied.acceptsWait))
 	}
 	broker.recordAttempt(ctx, current, denied)
 	broker.duration.Observe(time.Since(startTime).Seconds())

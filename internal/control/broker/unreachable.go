@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// The retry delay for an unreachable VM is half of its host's silence, within this range.
+	// The retry delay for an unreachable VM equals its host's silence, within this range.
 	minUnreachableDelay = 250 * time.Millisecond
 	maxUnreachableDelay = 2500 * time.Millisecond
+	// maxCrowdedDelay replaces maxUnreachableDelay while the broker holds its limit of waiters.
+	maxCrowdedDelay = 10 * time.Second
 	// silenceRetention exceeds the time between one client's requests to the same broker.
 	silenceRetention = 30 * time.Second
 )
@@ -57,7 +59,7 @@ type silenceTable struct {
 type silence struct{ firstRefusalAt, lastRefusalAt time.Time }
 
 // recordRefusal returns the retry delay for a request that has found vm unreachable.
-func (table *silenceTable) recordRefusal(vm *ovgatev1.StoredVM, now time.Time) time.Duration {
+func (table *silenceTable) recordRefusal(vm *ovgatev1.StoredVM, now time.Time, isCrowded bool) time.Duration {
 	hasEnded := func(_ string, known silence) bool { return now.Sub(known.lastRefusalAt) > silenceRetention }
 	key := cmp.Or(vm.Location.Host, "/"+string(vm.Location.VmId))
 	table.mutex.Lock()
@@ -75,5 +77,9 @@ func (table *silenceTable) recordRefusal(vm *ovgatev1.StoredVM, now time.Time) t
 	}
 	current.lastRefusalAt = now
 	table.silences[key] = current
-	return min(max(now.Sub(current.firstRefusalAt)/2, minUnreachableDelay), maxUnreachableDelay)
+	maxDelay := maxUnreachableDelay
+	if isCrowded {
+		maxDelay = maxCrowdedDelay
+	}
+	return min(max(now.Sub(current.firstRefusalAt), minUnreachableDelay), maxDelay)
 }

@@ -40,12 +40,12 @@ func TestRetryDelayGrowsWithTheHostsSilence(t *testing.T) {
 		f := newFixture(t, 1000)
 		f.setHeardHosts("host-1")
 		var delays []uint32
-		for _, seconds := range []time.Duration{0, 1, 2, 20, 31} {
+		for _, seconds := range []time.Duration{0, 1, 1, 20, 31} {
 			time.Sleep(seconds * time.Second)
 			_, failure := f.requestTickets("red", webRequest)
 			delays = append(delays, failure.GetRetryAfterMs())
 		}
-		if expected := []uint32{250, 500, 1500, 2500, 250}; !slices.Equal(delays, expected) {
+		if expected := []uint32{250, 1000, 2000, 2500, 250}; !slices.Equal(delays, expected) {
 			t.Errorf("the delays in ms are %d, expected %d", delays, expected)
 		}
 	})
@@ -53,8 +53,8 @@ func TestRetryDelayGrowsWithTheHostsSilence(t *testing.T) {
 
 func TestEndedSilencesAreForgotten(t *testing.T) {
 	table, now := &silenceTable{}, time.Now()
-	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-0"}}, now)
-	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-1"}}, now.Add(time.Minute))
+	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-0"}}, now, false)
+	table.recordRefusal(&ovgatev1.StoredVM{Location: &ovgatev1.Location{Host: "host-1"}}, now.Add(time.Minute), false)
 	if hosts := slices.Collect(maps.Keys(table.silences)); !slices.Equal(hosts, []string{"host-1"}) {
 		t.Errorf("the table has %q, expected only host-1", hosts)
 	}
@@ -122,13 +122,15 @@ func TestWaitersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1000)
 		f.setHeardHosts()
+		f.requestTickets("red", webRequest)
+		time.Sleep(2 * maxCrowdedDelay)
 		for range 2 {
 			go func() { _, _ = f.waitForHost("red") }()
 		}
 		synctest.Wait()
 		_, failure := f.requestTickets("red", webRequest)
-		if _, err := f.waitForHost("red"); connect.CodeOf(err) != connect.CodeResourceExhausted || failure.AcceptsWait || failure.RetryAfterMs == 0 {
-			t.Errorf("at the limit a wait ends with %v and a request with %v, expected resource_exhausted and only a retry delay", err, failure)
+		if _, err := f.waitForHost("red"); connect.CodeOf(err) != connect.CodeResourceExhausted || failure.AcceptsWait || failure.RetryAfterMs != 10000 {
+			t.Errorf("at the limit a wait ends with %v and a request with %v, expected resource_exhausted and only a retry delay of 10 s", err, failure)
 		}
 		time.Sleep(2 * maxHostWait)
 		if _, failure := f.requestTickets("red", webRequest); !failure.AcceptsWait {
