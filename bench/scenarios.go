@@ -41,11 +41,16 @@ func (r *runner) runScenarios(ctx context.Context) (failures error) {
 	if len(r.cpus) < scenario.CPUCount {
 		fmt.Printf("The loads and limits are for %d CPUs.\n", scenario.CPUCount)
 	}
-	writeScenarioTable(os.Stdout, r.report.scenarioRows)
-	if slices.ContainsFunc(r.report.scenarioRows, func(line *scenarioRow) bool { return line.getResult() == limitBroken }) {
-		failures = errors.Join(failures, errors.New("a scenario broke a limit: see the column RESULT"))
+	return errors.Join(failures, printScenarioRows(r.report.scenarioRows))
+}
+
+// printScenarioRows fails if one of rows has broken its limit.
+func printScenarioRows(rows []*scenarioRow) error {
+	writeScenarioTable(os.Stdout, rows)
+	if slices.ContainsFunc(rows, func(line *scenarioRow) bool { return line.getResult() == limitBroken }) {
+		return errors.New("a scenario broke a limit: see the column RESULT")
 	}
-	return failures
+	return nil
 }
 
 func (r *runner) runScenario(ctx context.Context, selected scenario.Scenario) error {
