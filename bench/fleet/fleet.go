@@ -93,6 +93,8 @@ type Fleet struct {
 	coreCounts map[role]int
 	// getExtraFlags returns further flags of a control node or a gateway.
 	getExtraFlags func(Node) []string
+	// hasZones gives the hosts the setting zone.
+	hasZones bool
 
 	controls, gateways []Node
 	processes          map[Node]*exec.Cmd

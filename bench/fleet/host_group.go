@@ -32,6 +32,7 @@ type None struct{}
 type StartRequest struct {
 	Directory string
 	Hosts     []Node
+	HasZones  bool
 }
 
 // PlacedVM is a registered VM.
@@ -106,6 +107,9 @@ func (group *HostGroup) StartHosts(request StartRequest, _ *None) error {
 		added.config.Controls = listControlEndpoints(clusterPort)
 		added.config.TunnelListen = node.getAddress().String()
 		added.config.MetricsListen = node.getEndpoint(metricsPort)
+		if request.HasZones {
+			added.config.Zone = node.getZoneName()
+		}
 		if err := added.startAgent(); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (fleet *Fleet) addHosts(ctx context.Context, totalCount int) error {
 				return err
 			}
 			calls.Go(func() error {
-				return group.client.Call("HostGroup.StartHosts", StartRequest{Directory: fleet.Directory, Hosts: nodes}, new(None))
+				return group.client.Call("HostGroup.StartHosts", StartRequest{Directory: fleet.Directory, Hosts: nodes, HasZones: fleet.hasZones}, new(None))
 			})
 		}
 	}
