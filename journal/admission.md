@@ -43,3 +43,11 @@ The first design counted a connection only until its handshake ended. By the cod
 - A client that provokes a HelloRetryRequest releases its slot before the key exchange.
 - There is one accept loop. Above about 25,000 connections a second (extrapolated), the kernel drops those of all tenants alike.
 - HTTP/2 streams are limited for each connection, not for the broker as a whole.
+
+## Limits from the machine
+
+The 4,096 connections and the 1,000 handshakes a second for each processor were constants. The connection limit is now two seconds of handshakes at that rate, within the memory and the descriptors. A gateway raises `GOMAXPROCS` for its loops, and the first version took that value: `TestFloods` found 6,144 connections on one core.
+
+The rate now follows the process's CPU time for each handshake, toward 85% of its processors, with the old value as its floor. Refusals count in that time, so a flood returns it to the floor. Feedback on utilization alone was rejected, because a process that shares its cores never reaches the target, and its rate would grow without bound.
+
+Only a model in a unit test checks this: 4,250 a second on two processors at 400 µs each, and 2,000 under a flood. `BenchmarkBrokerOverload` has not been repeated, so the gain on a real broker is unmeasured. A gateway's session costs about 1 ms, so the floor applies there.
