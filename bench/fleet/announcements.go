@@ -79,7 +79,7 @@ func measureAnnouncementBacklog(ctx context.Context, fleet *Fleet, sizes Sizes) 
 		return err
 	}
 	wait.Sleep(ctx, recoveryTime)
-	load.takeSamples()
+	load.discardSamples()
 	if err := recordStorm(ctx, fleet, load, "healed", phaseDuration); err != nil {
 		return err
 	}

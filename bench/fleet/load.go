@@ -193,6 +193,18 @@ func (load *sessionLoad) exchangeEcho(conn *client.Conn, session *sessionState) 
 	return nil
 }
 
+// discardSamples also restarts the time of the pending echoes.
+func (load *sessionLoad) discardSamples() {
+	load.runLocked(func() {
+		for session := range load.sessions {
+			if !session.sentAt.IsZero() {
+				session.sentAt = time.Now()
+			}
+		}
+	})
+	load.takeSamples()
+}
+
 // takeSamples returns what has happened since the previous call.
 func (load *sessionLoad) takeSamples() loadSamples {
 	load.mutex.Lock()

@@ -19,6 +19,12 @@ func (l *locations) getOwnership(vm model.VMID) model.Ownership {
 	return l.table.GetOwnership(vm)
 }
 
+func (l *locations) hasUsers(vm model.VMID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.table.HasUsers(vm)
+}
+
 func (inc *incarnation) getHostRegistration(name string) model.HostRegistration {
 	host := inc.mesh.GetHost(name)
 	if host == nil {
@@ -35,6 +41,9 @@ func (inc *incarnation) handleLocationUpdate(host *mesh.Peer, update *ovgatev1.L
 		return
 	}
 	vm := claim.Location.VM
+	if update.Optional && !inc.locations.hasUsers(vm) {
+		return
+	}
 	// Outside the lock, which the event loops share. A repeated grant costs no second signature check.
 	claim.Grants = slices.DeleteFunc(claim.Grants, func(grant model.Grant) bool {
 		return !inc.locations.getOwnership(vm).NeedsGrant(grant) || inc.credentials.VerifyGrant(grant) != nil
@@ -60,7 +69,7 @@ func (inc *incarnation) handleLocationUpdate(host *mesh.Peer, update *ovgatev1.L
 			inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: message})
 		}
 	}
-	inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(ownership.Location)})
+	inc.sendLocationAck(host, &ovgatev1.LocationAck{Location: wire.EncodeLocation(ownership.Location), HasSessions: inc.locations.hasUsers(vm)})
 }
 
 // answerLocationProbe tells a host where a VM is, before that host deletes it.

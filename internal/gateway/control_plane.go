@@ -52,6 +52,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 		},
 		SnapshotApplied: func() {
 			inc.mesh.SetKnowsAllHosts()
+			inc.locations.hasSnapshot.Store(true)
 			inc.gate.setReady()
 			inc.peers.changed.Notify()
 			inc.reporter.Trigger()

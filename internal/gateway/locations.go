@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -13,8 +14,12 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// lookupQueueSize bounds one batch of directory lookups. The locator repeats a dropped request.
-const lookupQueueSize = 1024
+const (
+	// lookupQueueSize bounds one batch of directory lookups. The locator repeats a dropped request.
+	lookupQueueSize = 1024
+	// feedSampleInterval is the time by which a gap in the feed may be older than feed.Subscription.Lag.
+	feedSampleInterval = 500 * time.Millisecond
+)
 
 type probe struct {
 	endpoint netip.AddrPort
@@ -25,6 +30,7 @@ type probe struct {
 type locations struct {
 	incarnation *incarnation
 	lookups     chan model.VMID
+	hasSnapshot atomic.Bool
 
 	mutex  sync.Mutex
 	table  *locator.Table
@@ -104,6 +110,11 @@ func (inc *incarnation) handlePeerMessage(sender *mesh.Peer, message *ovgatev1.M
 			inc.locations.updateTable(func(table *locator.Table, now time.Duration) { table.ReportUnknown(sender.Name, vm, now) })
 		}
 	}
+}
+
+// getFeedLag is mesh.Config.GetFeedLag.
+func (inc *incarnation) getFeedLag() (lag time.Duration, hasSnapshot bool) {
+	return inc.subscription.Lag() + feedSampleInterval, inc.locations.hasSnapshot.Load()
 }
 
 // runLookups asks the directory about the VMs that the locator names, in batches, until ctx ends.

@@ -215,10 +215,11 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket
 		Registration: registration,
 		Socket:       socket,
 		Callbacks: mesh.Callbacks{
-			PeerAdded: agent.handlePeer,
-			Verdict:   agent.handleVerdict,
-			Message:   agent.handleMessage,
-			Dropped:   func(reason string) { agent.plane.CountDrops(reason, 1) },
+			PeerAdded:        agent.handlePeer,
+			Verdict:          agent.handleVerdict,
+			Message:          agent.handleMessage,
+			GatewayHeartbeat: agent.handleGatewayHeartbeat,
+			Dropped:          func(reason string) { agent.plane.CountDrops(reason, 1) },
 		},
 	})
 	return err

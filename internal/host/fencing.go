@@ -17,6 +17,7 @@ func (agent *Agent) handleSessionClaims(gateway *mesh.Peer, message *ovgatev1.Se
 	if err != nil || !gateway.Registration.AdoptsSessions {
 		return false
 	}
+	agent.updateTable(func(now time.Time) { agent.table.Subscribe(now, id, gateway.Incarnation) })
 	results, hasNewAddress := agent.plane.ApplyClaims(gateway.Incarnation, id, model.Epoch(message.Epoch), claims)
 	if hasNewAddress {
 		agent.mutex.Lock()

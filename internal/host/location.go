@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -22,7 +23,9 @@ func (agent *Agent) updateTable(apply func(now time.Time)) {
 	}
 	agent.mutex.Unlock()
 	agent.sendUpdates(updates)
-	if len(updates) > 0 && updates[0].Cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT {
+	if slices.ContainsFunc(updates, func(update placement.Update) bool {
+		return update.Cause == ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT
+	}) {
 		agent.announcerSignal.Notify()
 	}
 	if hasIssued {
@@ -32,7 +35,7 @@ func (agent *Agent) updateTable(apply func(now time.Time)) {
 
 func (agent *Agent) sendUpdates(updates []placement.Update) {
 	for _, update := range updates {
-		message := &ovgatev1.LocationUpdate{Location: wire.EncodeClaim(update.Claim), Cause: update.Cause, RequestsGrants: update.RequestsGrants}
+		message := &ovgatev1.LocationUpdate{Location: wire.EncodeClaim(update.Claim), Cause: update.Cause, RequestsGrants: update.RequestsGrants, Optional: update.IsOptional}
 		agent.mesh.Send(agent.mesh.GetPeer(update.Gateway), &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_LocationUpdate{LocationUpdate: message}})
 		agent.metrics.countUpdate(update.Cause)
 	}
@@ -51,6 +54,15 @@ func (agent *Agent) runAnnouncer(ctx context.Context) {
 		agent.mutex.Unlock()
 		agent.sendUpdates(updates)
 	}
+}
+
+// handleGatewayHeartbeat takes nil from a gateway of 19bcf43.
+func (agent *Agent) handleGatewayHeartbeat(gateway *mesh.Peer, message *ovgatev1.FeedStatus) {
+	status := placement.OlderGatewayStatus
+	if message != nil {
+		status = placement.GatewayStatus{HasCurrentFeed: message.Current, FeedTime: agent.mesh.GetFeedTime(message), RepeatLimit: int(message.RepeatLimit)}
+	}
+	agent.updateTable(func(now time.Time) { agent.table.HandleHeartbeat(now, gateway.Incarnation, status) })
 }
 
 // handleMessage processes an authenticated message.
@@ -109,7 +121,7 @@ func (agent *Agent) handleMessage(sender *mesh.Peer, message *ovgatev1.MeshMessa
 
 func (agent *Agent) answerProbe(gateway *mesh.Peer, id model.VMID) {
 	var isKnown bool
-	agent.updateTable(func(time.Time) { isKnown = agent.table.HandleProbe(gateway.Incarnation, id) })
+	agent.updateTable(func(now time.Time) { isKnown = agent.table.HandleProbe(now, gateway.Incarnation, id) })
 	if !isKnown {
 		agent.sendUnknownVM(gateway, id)
 	}

@@ -112,7 +112,7 @@ func (agent *Agent) waitForAnswers(ctx context.Context, id model.VMID, isDone fu
 	defer agent.answers.removeWaiter(waiter)
 	for {
 		entry, _ := agent.getVM(id)
-		isOutstanding := len(entry.Awaited) > 0 || (entry.AwaitsDirectory && agent.answers.isDirectoryAvailable())
+		isOutstanding := entry.AwaitsGateway || (entry.AwaitsDirectory && agent.answers.isDirectoryAvailable())
 		if !isOutstanding || isDone(entry) || !waiter.signal.WaitUntil(ctx, time.Time{}) {
 			return
 		}
@@ -182,7 +182,7 @@ func (agent *Agent) handleLocationAck(gateway *mesh.Peer, ack *ovgatev1.Location
 		if err != nil {
 			return err
 		}
-		answer := placement.Answer{Location: received.Location, IsUnknown: ack.Unknown, Grants: received.Grants}
+		answer := placement.Answer{Location: received.Location, IsUnknown: ack.Unknown, Grants: received.Grants, HasSessions: ack.HasSessions}
 		agent.applyAck(gateway.Incarnation, answer)
 		if !ack.Unknown {
 			known = received.Location

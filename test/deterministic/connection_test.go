@@ -113,6 +113,10 @@ func (s *simulation) attachConnections(guest *guestConnections, agent *process) 
 		disks := [][]byte{versions[len(versions)-1], versions[guest.random.IntN(len(versions))], nil}
 		s.requireSuccess(table.AddUnverified(disks[guest.random.IntN(len(disks))]))
 	}
+	// A state file and a handoff also have the gateways' registrations, so the agent asks for their verdicts.
+	for _, id := range slices.Sorted(slices.Values(table.ListGateways())) {
+		s.addPeer(agent, s.getProcess(id))
+	}
 	guest.table, guest.agent = table, agent
 	guest.isInHandoff, guest.hasLoaded[agent] = false, true
 }

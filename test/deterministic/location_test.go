@@ -82,7 +82,7 @@ func (e gatewayEffects) Probe(target model.Host, id model.VMID) {
 	e.vms[id[0]].probes = append(e.vms[id[0]].probes, func() {
 		host := e.findHost(target)
 		e.sendControlMessage(e.gateway, host, func() {
-			if !host.placement.HandleProbe(e.gateway.id, id) {
+			if !host.placement.HandleProbe(e.getTime(), e.gateway.id, id) {
 				e.sendUnknownVM(host, e.gateway, id)
 			}
 		})
@@ -116,10 +116,17 @@ func (s *simulation) flushUpdates(host *process) {
 		location := update.Claim.Location
 		s.require(s.isTrue(location) || s.isIntruding(host, location.VM), "%s states %v, which was never true", host.name, location)
 		gateway := s.getProcess(update.Gateway)
+		if s.isUpdateLost != nil && s.isUpdateLost(update) {
+			continue
+		}
 		s.sendControlMessage(host, gateway, func() {
+			if update.IsOptional && !gateway.locator.HasUsers(location.VM) {
+				return
+			}
 			answer := placement.Answer{Location: s.applyAtGateway(gateway, location.VM, func() {
 				s.countRefusal(gateway.locator.ApplyClaim(update.Claim, getHostRegistration, s.now))
 			})}
+			answer.HasSessions = gateway.locator.HasUsers(location.VM)
 			if update.RequestsGrants {
 				answer.Grants = gateway.locator.GetOwnership(location.VM).Chain
 			}
@@ -153,6 +160,7 @@ func (s *simulation) sendPacket(gateway, from *process, location model.Location)
 			isOwner := host.machine == vm.owner && !vm.isPaused && !vm.isDeleted
 			s.require(isOwner || s.isIntruding(host, vm.id), "%s delivers to VM %s of %s", host.name, vm.id, vm.owner.name)
 			s.counts.deliveries++
+			host.placement.Subscribe(s.getTime(), vm.id, gateway.id)
 		case placement.ActionForward:
 			s.require(next.Epoch > location.Epoch, "%s forwards epoch %d as %d, which can loop", host.name, location.Epoch, next.Epoch)
 			s.counts.forwards++

@@ -9,6 +9,7 @@ package deterministic
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -58,6 +59,8 @@ type process struct {
 	// A gateway's state.
 	locator *locator.Table
 	address string
+	// feedTimes holds, for each VM, the last time from which the gateway has the directory's record.
+	feedTimes [vmCount]time.Duration
 }
 
 func (p *process) isAlive() bool { return p.process == p }
@@ -89,6 +92,13 @@ type simulation struct {
 	// mayKillGateways is false while the faults are of a kind that must cause no verdict.
 	mayKillGateways bool
 	counts          counts
+
+	ingressRanges []netip.Prefix
+	// hasSessions selects the VMs to which a gateway sends packets. nil selects all.
+	hasSessions func(gateway *machine, vm *virtualMachine) bool
+	// isUpdateLost sees every update of a host, and may be nil.
+	isUpdateLost   func(placement.Update) bool
+	isFeedDisabled bool
 }
 
 // counts shows that a run has exercised what it checks.

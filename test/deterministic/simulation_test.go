@@ -32,7 +32,7 @@ const (
 )
 
 func newSimulation(seed uint64) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}, store: newStore(), history: map[model.Location]bool{}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}, store: newStore(), ingressRanges: ingressRanges, history: map[model.Location]bool{}}
 	addMachines := func(role ovgatev1.Role, counts ...int) (machines []*machine) {
 		for index := range drawElement(s, counts) {
 			machines = append(machines, &machine{name: fmt.Sprint(wire.FormatRole(role), "-", index), role: role})
@@ -117,7 +117,7 @@ func (s *simulation) runProcess(p *process) {
 		if isTick {
 			p.locator.Tick(s.now)
 		}
-		if location := s.getGatewayLocation(p, drawElement(s, s.vms).id); location.State != model.StateDeleted && s.random.IntN(4) == 0 {
+		if location := s.getGatewayLocation(p, drawElement(s, s.vms).id); location.State != model.StateDeleted && p.locator.HasUsers(location.VM) && s.random.IntN(4) == 0 {
 			s.sendPacket(p, p, location)
 		}
 	}
@@ -243,7 +243,8 @@ func (s *simulation) checkConvergence() {
 	}
 	for _, m := range s.hosts {
 		table := m.process.placement
-		s.require(table.RepeatAnnouncements(s.getTime()).IsZero() && len(table.ListReports()) == 0, "%s still announces or reports", m.name)
+		isAwaiting := slices.ContainsFunc(table.ListEntries(), func(entry placement.Entry) bool { return len(entry.Awaited) > 0 })
+		s.require(!isAwaiting && table.RepeatAnnouncements(s.getTime()).IsZero() && len(table.ListReports()) == 0, "%s still announces or reports", m.name)
 		table.RemoveExpired(s.getTime().Add(24 * time.Hour))
 		s.require(!slices.ContainsFunc(table.ListEntries(), func(entry placement.Entry) bool { return entry.Role != placement.RoleRunning }),
 			"%s keeps %v", m.name, table.ListEntries())

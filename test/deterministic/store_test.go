@@ -57,7 +57,7 @@ func (s *simulation) startGateway(m *machine) {
 	}
 	request := &ovgatev1.Registration{Role: roleGateway, Name: m.name, Incarnation: uint64(len(s.processes) + 1)}
 	err := s.commit(func(transaction *directory.Transaction) error {
-		_, err := transaction.RegisterGateway(request, ingressRanges, func(proto.Message) (*ovgatev1.Signed, error) { return &ovgatev1.Signed{}, nil })
+		_, err := transaction.RegisterGateway(request, s.ingressRanges, func(proto.Message) (*ovgatev1.Signed, error) { return &ovgatev1.Signed{}, nil })
 		return err
 	})
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
@@ -76,7 +76,11 @@ func (s *simulation) startGateway(m *machine) {
 	p.locator = locator.NewTable(gatewayEffects{s, p}, time.Hour)
 	s.applySnapshot(p)
 	for _, vm := range s.vms {
-		p.locator.Acquire(1, s.lookUpLocation(vm.id), s.now)
+		p.locator.Apply(s.lookUpLocation(vm.id), s.now)
+		p.feedTimes[vm.id[0]] = s.now
+		if s.hasSessions == nil || s.hasSessions(m, vm) {
+			p.locator.Acquire(1, s.lookUpLocation(vm.id), s.now)
+		}
 	}
 }
 
@@ -128,8 +132,14 @@ func (s *simulation) lookUpLocation(id model.VMID) model.Location {
 }
 
 func (s *simulation) sendDirectoryRecord(control, gateway *process, id model.VMID) {
-	location := s.lookUpLocation(id)
-	s.send(control, gateway, func() { s.applyAtGateway(gateway, id, func() { gateway.locator.Apply(location, s.now) }) })
+	if s.isFeedDisabled {
+		return
+	}
+	location, sentAt := s.lookUpLocation(id), s.now
+	s.send(control, gateway, func() {
+		s.applyAtGateway(gateway, id, func() { gateway.locator.Apply(location, s.now) })
+		gateway.feedTimes[id[0]] = max(gateway.feedTimes[id[0]], sentAt)
+	})
 }
 
 func (s *simulation) sendReports(host *process) {

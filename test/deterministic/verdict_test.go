@@ -62,12 +62,15 @@ func (s *simulation) performActions(p *process, actions []liveness.Action) {
 			s.issueQuorumVerdict(p, s.getProcess(action.Subject))
 			continue
 		}
-		to, askedAt := s.getProcess(action.To), s.now
+		to, askedAt, status := s.getProcess(action.To), s.now, s.getGatewayStatus(p)
 		s.sendControlMessage(p, to, func() {
 			switch {
 			case action.Kind == liveness.SendHeartbeat:
 				to.monitor.SetLacksMajority(p.id, action.LacksMajority)
 			case action.Kind == liveness.SendHeartbeatRequest:
+				if to.role == roleHost {
+					to.placement.HandleHeartbeat(s.getTime(), p.id, status)
+				}
 				s.sendControlMessage(to, p, func() {
 					s.performActions(p, p.monitor.RecordHeartbeatAnswer(to.id, action.Port, action.CheckIndex, s.now))
 				})

@@ -26,7 +26,7 @@ type LocationCause int32
 
 const (
 	LocationCause_LOCATION_CAUSE_UNSPECIFIED LocationCause = 0
-	// The VM's owner tells every gateway about a pause, resume, attach or deletion.
+	// The VM's owner tells a gateway about a pause, resume, attach or deletion.
 	LocationCause_LOCATION_CAUSE_ANNOUNCEMENT LocationCause = 1
 	// An old host tells the sender of a packet or probe where the VM went.
 	LocationCause_LOCATION_CAUSE_REDIRECT LocationCause = 2
@@ -828,7 +828,11 @@ type Heartbeat struct {
 	// The sending gateway hears no majority of the hosts, so other observers do not wait for its verdicts.
 	LacksMajority bool `protobuf:"varint,2,opt,name=lacks_majority,json=lacksMajority,proto3" json:"lacks_majority,omitempty"`
 	// A gateway's request to a host names its current coverage check, and the reply repeats that.
-	CheckIndex    uint32 `protobuf:"varint,3,opt,name=check_index,json=checkIndex,proto3" json:"check_index,omitempty"`
+	CheckIndex uint32 `protobuf:"varint,3,opt,name=check_index,json=checkIndex,proto3" json:"check_index,omitempty"`
+	// Set in a gateway's request to a host, unless the gateway is of 19bcf43.
+	FeedStatus *FeedStatus `protobuf:"bytes,170,opt,name=feed_status,json=feedStatus,proto3" json:"feed_status,omitempty"`
+	// The monotonic clock of the sender of a reply.
+	ClockNs       uint64 `protobuf:"varint,171,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +888,84 @@ func (x *Heartbeat) GetCheckIndex() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetFeedStatus() *FeedStatus {
+	if x != nil {
+		return x.FeedStatus
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetClockNs() uint64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+// FeedStatus tells a host which locations a gateway needs from it.
+type FeedStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway expects locations from the directory feed, and needs only those of its own sessions.
+	Current bool `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`
+	// The gateway has every change that the directory had when the host's clock_ns had this value. 0 states nothing.
+	HostClockNs uint64 `protobuf:"varint,2,opt,name=host_clock_ns,json=hostClockNs,proto3" json:"host_clock_ns,omitempty"`
+	// The number of other locations that the host may repeat in answer to this heartbeat.
+	RepeatLimit   uint32 `protobuf:"varint,3,opt,name=repeat_limit,json=repeatLimit,proto3" json:"repeat_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedStatus) Reset() {
+	*x = FeedStatus{}
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStatus) ProtoMessage() {}
+
+func (x *FeedStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
+func (*FeedStatus) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FeedStatus) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *FeedStatus) GetHostClockNs() uint64 {
+	if x != nil {
+		return x.HostClockNs
+	}
+	return 0
+}
+
+func (x *FeedStatus) GetRepeatLimit() uint32 {
+	if x != nil {
+		return x.RepeatLimit
+	}
+	return 0
+}
+
 // Challenge proves that an incarnation runs now, which a Hello cannot, since it may be a replay.
 type Challenge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +978,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +990,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[3]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1003,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Challenge) GetNonce() uint64 {
@@ -947,7 +1029,7 @@ type AddressConflict struct {
 
 func (x *AddressConflict) Reset() {
 	*x = AddressConflict{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1041,7 @@ func (x *AddressConflict) String() string {
 func (*AddressConflict) ProtoMessage() {}
 
 func (x *AddressConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[4]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1054,7 @@ func (x *AddressConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressConflict.ProtoReflect.Descriptor instead.
 func (*AddressConflict) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 // AddressQuery goes from a host to a gateway, which answers with an AddressReply once it has had the directory's snapshot.
@@ -985,7 +1067,7 @@ type AddressQuery struct {
 
 func (x *AddressQuery) Reset() {
 	*x = AddressQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1079,7 @@ func (x *AddressQuery) String() string {
 func (*AddressQuery) ProtoMessage() {}
 
 func (x *AddressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[5]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1092,7 @@ func (x *AddressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressQuery.ProtoReflect.Descriptor instead.
 func (*AddressQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddressQuery) GetIngressAddress() []byte {
@@ -1032,7 +1114,7 @@ type AddressReply struct {
 
 func (x *AddressReply) Reset() {
 	*x = AddressReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1126,7 @@ func (x *AddressReply) String() string {
 func (*AddressReply) ProtoMessage() {}
 
 func (x *AddressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[6]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1139,7 @@ func (x *AddressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressReply.ProtoReflect.Descriptor instead.
 func (*AddressReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddressReply) GetIngressAddress() []byte {
@@ -1086,7 +1168,7 @@ type GatewayQuery struct {
 
 func (x *GatewayQuery) Reset() {
 	*x = GatewayQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1180,7 @@ func (x *GatewayQuery) String() string {
 func (*GatewayQuery) ProtoMessage() {}
 
 func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[7]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1193,7 @@ func (x *GatewayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayQuery.ProtoReflect.Descriptor instead.
 func (*GatewayQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayQuery) GetKnownIncarnations() []uint64 {
@@ -1135,13 +1217,15 @@ type LocationUpdate struct {
 	Cause    LocationCause          `protobuf:"varint,2,opt,name=cause,proto3,enum=ovgate.v1.LocationCause" json:"cause,omitempty"`
 	// Asks for one more LocationAck with each grant that the gateway holds for the VM.
 	RequestsGrants bool `protobuf:"varint,3,opt,name=requests_grants,json=requestsGrants,proto3" json:"requests_grants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A gateway without a session to the VM may ignore the update.
+	Optional      bool `protobuf:"varint,170,opt,name=optional,proto3" json:"optional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocationUpdate) Reset() {
 	*x = LocationUpdate{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1237,7 @@ func (x *LocationUpdate) String() string {
 func (*LocationUpdate) ProtoMessage() {}
 
 func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[8]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1250,7 @@ func (x *LocationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationUpdate.ProtoReflect.Descriptor instead.
 func (*LocationUpdate) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LocationUpdate) GetLocation() *Location {
@@ -1190,19 +1274,28 @@ func (x *LocationUpdate) GetRequestsGrants() bool {
 	return false
 }
 
+func (x *LocationUpdate) GetOptional() bool {
+	if x != nil {
+		return x.Optional
+	}
+	return false
+}
+
 // LocationAck carries the newest location that the gateway knows after it applied an update.
 type LocationAck struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// The gateway does not know the VM. location then only repeats the update's, or the probe's VM ID.
-	Unknown       bool `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown bool `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The gateway has a session to the VM, and needs its further locations at once.
+	HasSessions   bool `protobuf:"varint,170,opt,name=has_sessions,json=hasSessions,proto3" json:"has_sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocationAck) Reset() {
 	*x = LocationAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1307,7 @@ func (x *LocationAck) String() string {
 func (*LocationAck) ProtoMessage() {}
 
 func (x *LocationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[9]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1320,7 @@ func (x *LocationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationAck.ProtoReflect.Descriptor instead.
 func (*LocationAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LocationAck) GetLocation() *Location {
@@ -1244,6 +1337,13 @@ func (x *LocationAck) GetUnknown() bool {
 	return false
 }
 
+func (x *LocationAck) GetHasSessions() bool {
+	if x != nil {
+		return x.HasSessions
+	}
+	return false
+}
+
 // LocationProbe asks a host about a VM. The answer is a LocationUpdate or UnknownVM.
 // A host may also ask a gateway, which answers with a LocationAck.
 type LocationProbe struct {
@@ -1255,7 +1355,7 @@ type LocationProbe struct {
 
 func (x *LocationProbe) Reset() {
 	*x = LocationProbe{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1367,7 @@ func (x *LocationProbe) String() string {
 func (*LocationProbe) ProtoMessage() {}
 
 func (x *LocationProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[10]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1380,7 @@ func (x *LocationProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationProbe.ProtoReflect.Descriptor instead.
 func (*LocationProbe) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocationProbe) GetVmId() []byte {
@@ -1300,7 +1400,7 @@ type UnknownVM struct {
 
 func (x *UnknownVM) Reset() {
 	*x = UnknownVM{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1412,7 @@ func (x *UnknownVM) String() string {
 func (*UnknownVM) ProtoMessage() {}
 
 func (x *UnknownVM) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[11]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1425,7 @@ func (x *UnknownVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownVM.ProtoReflect.Descriptor instead.
 func (*UnknownVM) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnknownVM) GetVmId() []byte {
@@ -1349,7 +1449,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1461,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[12]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1474,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RateLimit) GetVmId() []byte {
@@ -1412,7 +1512,7 @@ type InventoryQuery struct {
 
 func (x *InventoryQuery) Reset() {
 	*x = InventoryQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1524,7 @@ func (x *InventoryQuery) String() string {
 func (*InventoryQuery) ProtoMessage() {}
 
 func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[13]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1537,7 @@ func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
 func (*InventoryQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InventoryQuery) GetRound() uint64 {
@@ -1477,7 +1577,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1589,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[14]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1602,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryReply) GetRound() uint64 {
@@ -1544,7 +1644,7 @@ type IncomingDomain struct {
 
 func (x *IncomingDomain) Reset() {
 	*x = IncomingDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1656,7 @@ func (x *IncomingDomain) String() string {
 func (*IncomingDomain) ProtoMessage() {}
 
 func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[15]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1669,7 @@ func (x *IncomingDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingDomain.ProtoReflect.Descriptor instead.
 func (*IncomingDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IncomingDomain) GetGrant() *Signed {
@@ -1591,7 +1691,7 @@ type AbandonedDomain struct {
 
 func (x *AbandonedDomain) Reset() {
 	*x = AbandonedDomain{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1703,7 @@ func (x *AbandonedDomain) String() string {
 func (*AbandonedDomain) ProtoMessage() {}
 
 func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[16]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1716,7 @@ func (x *AbandonedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDomain.ProtoReflect.Descriptor instead.
 func (*AbandonedDomain) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbandonedDomain) GetUuid() string {
@@ -1648,7 +1748,7 @@ type DomainConnections struct {
 
 func (x *DomainConnections) Reset() {
 	*x = DomainConnections{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1760,7 @@ func (x *DomainConnections) String() string {
 func (*DomainConnections) ProtoMessage() {}
 
 func (x *DomainConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[17]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1773,7 @@ func (x *DomainConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainConnections.ProtoReflect.Descriptor instead.
 func (*DomainConnections) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DomainConnections) GetVmId() []byte {
@@ -1717,7 +1817,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1829,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[18]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1842,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantRequest) GetVmId() []byte {
@@ -1770,7 +1870,7 @@ type FallbackAck struct {
 
 func (x *FallbackAck) Reset() {
 	*x = FallbackAck{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1882,7 @@ func (x *FallbackAck) String() string {
 func (*FallbackAck) ProtoMessage() {}
 
 func (x *FallbackAck) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[19]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1895,7 @@ func (x *FallbackAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FallbackAck.ProtoReflect.Descriptor instead.
 func (*FallbackAck) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FallbackAck) GetVmId() []byte {
@@ -1826,7 +1926,7 @@ type GuestQuery struct {
 
 func (x *GuestQuery) Reset() {
 	*x = GuestQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1938,7 @@ func (x *GuestQuery) String() string {
 func (*GuestQuery) ProtoMessage() {}
 
 func (x *GuestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[20]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1951,7 @@ func (x *GuestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestQuery.ProtoReflect.Descriptor instead.
 func (*GuestQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GuestQuery) GetVmId() []byte {
@@ -1887,7 +1987,7 @@ type GuestReply struct {
 
 func (x *GuestReply) Reset() {
 	*x = GuestReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1999,7 @@ func (x *GuestReply) String() string {
 func (*GuestReply) ProtoMessage() {}
 
 func (x *GuestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[21]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2012,7 @@ func (x *GuestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestReply.ProtoReflect.Descriptor instead.
 func (*GuestReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GuestReply) GetNonce() uint64 {
@@ -1945,7 +2045,7 @@ type SessionClaim struct {
 
 func (x *SessionClaim) Reset() {
 	*x = SessionClaim{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2057,7 @@ func (x *SessionClaim) String() string {
 func (*SessionClaim) ProtoMessage() {}
 
 func (x *SessionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[22]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2070,7 @@ func (x *SessionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
 func (*SessionClaim) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SessionClaim) GetConnection() uint64 {
@@ -2015,7 +2115,7 @@ type SessionClaims struct {
 
 func (x *SessionClaims) Reset() {
 	*x = SessionClaims{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2127,7 @@ func (x *SessionClaims) String() string {
 func (*SessionClaims) ProtoMessage() {}
 
 func (x *SessionClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[23]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2140,7 @@ func (x *SessionClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionClaims.ProtoReflect.Descriptor instead.
 func (*SessionClaims) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SessionClaims) GetVmId() []byte {
@@ -2077,7 +2177,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2189,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[24]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2202,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimResult) GetClaim() *SessionClaim {
@@ -2145,7 +2245,7 @@ type ClaimResults struct {
 
 func (x *ClaimResults) Reset() {
 	*x = ClaimResults{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2257,7 @@ func (x *ClaimResults) String() string {
 func (*ClaimResults) ProtoMessage() {}
 
 func (x *ClaimResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[25]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2270,7 @@ func (x *ClaimResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResults.ProtoReflect.Descriptor instead.
 func (*ClaimResults) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimResults) GetVmId() []byte {
@@ -2209,7 +2309,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2321,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[26]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2334,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HolderQuery) GetVmId() []byte {
@@ -2278,7 +2378,7 @@ type HolderDenial struct {
 
 func (x *HolderDenial) Reset() {
 	*x = HolderDenial{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2390,7 @@ func (x *HolderDenial) String() string {
 func (*HolderDenial) ProtoMessage() {}
 
 func (x *HolderDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[27]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2403,7 @@ func (x *HolderDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderDenial.ProtoReflect.Descriptor instead.
 func (*HolderDenial) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HolderDenial) GetDenied() *HolderQuery {
@@ -2332,7 +2432,7 @@ type SilenceQuery struct {
 
 func (x *SilenceQuery) Reset() {
 	*x = SilenceQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2444,7 @@ func (x *SilenceQuery) String() string {
 func (*SilenceQuery) ProtoMessage() {}
 
 func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[28]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2457,7 @@ func (x *SilenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceQuery.ProtoReflect.Descriptor instead.
 func (*SilenceQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SilenceQuery) GetIncarnation() uint64 {
@@ -2387,7 +2487,7 @@ type SilenceConfirmation struct {
 
 func (x *SilenceConfirmation) Reset() {
 	*x = SilenceConfirmation{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2499,7 @@ func (x *SilenceConfirmation) String() string {
 func (*SilenceConfirmation) ProtoMessage() {}
 
 func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[29]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2512,7 @@ func (x *SilenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceConfirmation.ProtoReflect.Descriptor instead.
 func (*SilenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SilenceConfirmation) GetIncarnation() uint64 {
@@ -2449,7 +2549,7 @@ type SilenceObjection struct {
 
 func (x *SilenceObjection) Reset() {
 	*x = SilenceObjection{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2561,7 @@ func (x *SilenceObjection) String() string {
 func (*SilenceObjection) ProtoMessage() {}
 
 func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[30]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2574,7 @@ func (x *SilenceObjection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilenceObjection.ProtoReflect.Descriptor instead.
 func (*SilenceObjection) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{30}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SilenceObjection) GetIncarnation() uint64 {
@@ -2508,7 +2608,7 @@ type VerdictQuery struct {
 
 func (x *VerdictQuery) Reset() {
 	*x = VerdictQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2620,7 @@ func (x *VerdictQuery) String() string {
 func (*VerdictQuery) ProtoMessage() {}
 
 func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[31]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2633,7 @@ func (x *VerdictQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictQuery.ProtoReflect.Descriptor instead.
 func (*VerdictQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{31}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerdictQuery) GetIncarnation() uint64 {
@@ -2553,7 +2653,7 @@ type RebootQuery struct {
 
 func (x *RebootQuery) Reset() {
 	*x = RebootQuery{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2665,7 @@ func (x *RebootQuery) String() string {
 func (*RebootQuery) ProtoMessage() {}
 
 func (x *RebootQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[32]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2678,7 @@ func (x *RebootQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootQuery.ProtoReflect.Descriptor instead.
 func (*RebootQuery) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{32}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RebootQuery) GetId() uint64 {
@@ -2605,7 +2705,7 @@ type RebootReply struct {
 
 func (x *RebootReply) Reset() {
 	*x = RebootReply{}
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2717,7 @@ func (x *RebootReply) String() string {
 func (*RebootReply) ProtoMessage() {}
 
 func (x *RebootReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_mesh_proto_msgTypes[33]
+	mi := &file_ovgate_v1_mesh_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2730,7 @@ func (x *RebootReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootReply.ProtoReflect.Descriptor instead.
 func (*RebootReply) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{33}
+	return file_ovgate_v1_mesh_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RebootReply) GetId() uint64 {
@@ -2711,12 +2811,20 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x04body\"g\n" +
 	"\x05Hello\x125\n" +
 	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12'\n" +
-	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"|\n" +
+	"\x0freply_requested\x18\x02 \x01(\bR\x0ereplyRequested\"\xd1\x01\n" +
 	"\tHeartbeat\x12'\n" +
 	"\x0freply_requested\x18\x01 \x01(\bR\x0ereplyRequested\x12%\n" +
 	"\x0elacks_majority\x18\x02 \x01(\bR\rlacksMajority\x12\x1f\n" +
 	"\vcheck_index\x18\x03 \x01(\rR\n" +
-	"checkIndex\"5\n" +
+	"checkIndex\x127\n" +
+	"\vfeed_status\x18\xaa\x01 \x01(\v2\x15.ovgate.v1.FeedStatusR\n" +
+	"feedStatus\x12\x1a\n" +
+	"\bclock_ns\x18\xab\x01 \x01(\x04R\aclockNs\"m\n" +
+	"\n" +
+	"FeedStatus\x12\x18\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
+	"\rhost_clock_ns\x18\x02 \x01(\x04R\vhostClockNs\x12!\n" +
+	"\frepeat_limit\x18\x03 \x01(\rR\vrepeatLimit\"5\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\"\x11\n" +
@@ -2728,14 +2836,16 @@ const file_ovgate_v1_mesh_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06holder\"c\n" +
 	"\fGatewayQuery\x12-\n" +
 	"\x12known_incarnations\x18\x01 \x03(\x06R\x11knownIncarnations\x12$\n" +
-	"\x0everdict_age_ms\x18\x02 \x01(\x04R\fverdictAgeMs\"\x9a\x01\n" +
+	"\x0everdict_age_ms\x18\x02 \x01(\x04R\fverdictAgeMs\"\xb7\x01\n" +
 	"\x0eLocationUpdate\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.ovgate.v1.LocationCauseR\x05cause\x12'\n" +
-	"\x0frequests_grants\x18\x03 \x01(\bR\x0erequestsGrants\"X\n" +
+	"\x0frequests_grants\x18\x03 \x01(\bR\x0erequestsGrants\x12\x1b\n" +
+	"\boptional\x18\xaa\x01 \x01(\bR\boptional\"|\n" +
 	"\vLocationAck\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.ovgate.v1.LocationR\blocation\x12\x18\n" +
-	"\aunknown\x18\x02 \x01(\bR\aunknown\"$\n" +
+	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\"\n" +
+	"\fhas_sessions\x18\xaa\x01 \x01(\bR\vhasSessions\"$\n" +
 	"\rLocationProbe\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\fR\x04vmId\" \n" +
 	"\tUnknownVM\x12\x13\n" +
@@ -2854,103 +2964,105 @@ func file_ovgate_v1_mesh_proto_rawDescGZIP() []byte {
 }
 
 var file_ovgate_v1_mesh_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_ovgate_v1_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ovgate_v1_mesh_proto_goTypes = []any{
 	(LocationCause)(0),          // 0: ovgate.v1.LocationCause
 	(ClaimOutcome)(0),           // 1: ovgate.v1.ClaimOutcome
 	(*MeshMessage)(nil),         // 2: ovgate.v1.MeshMessage
 	(*Hello)(nil),               // 3: ovgate.v1.Hello
 	(*Heartbeat)(nil),           // 4: ovgate.v1.Heartbeat
-	(*Challenge)(nil),           // 5: ovgate.v1.Challenge
-	(*AddressConflict)(nil),     // 6: ovgate.v1.AddressConflict
-	(*AddressQuery)(nil),        // 7: ovgate.v1.AddressQuery
-	(*AddressReply)(nil),        // 8: ovgate.v1.AddressReply
-	(*GatewayQuery)(nil),        // 9: ovgate.v1.GatewayQuery
-	(*LocationUpdate)(nil),      // 10: ovgate.v1.LocationUpdate
-	(*LocationAck)(nil),         // 11: ovgate.v1.LocationAck
-	(*LocationProbe)(nil),       // 12: ovgate.v1.LocationProbe
-	(*UnknownVM)(nil),           // 13: ovgate.v1.UnknownVM
-	(*RateLimit)(nil),           // 14: ovgate.v1.RateLimit
-	(*InventoryQuery)(nil),      // 15: ovgate.v1.InventoryQuery
-	(*InventoryReply)(nil),      // 16: ovgate.v1.InventoryReply
-	(*IncomingDomain)(nil),      // 17: ovgate.v1.IncomingDomain
-	(*AbandonedDomain)(nil),     // 18: ovgate.v1.AbandonedDomain
-	(*DomainConnections)(nil),   // 19: ovgate.v1.DomainConnections
-	(*GrantRequest)(nil),        // 20: ovgate.v1.GrantRequest
-	(*FallbackAck)(nil),         // 21: ovgate.v1.FallbackAck
-	(*GuestQuery)(nil),          // 22: ovgate.v1.GuestQuery
-	(*GuestReply)(nil),          // 23: ovgate.v1.GuestReply
-	(*SessionClaim)(nil),        // 24: ovgate.v1.SessionClaim
-	(*SessionClaims)(nil),       // 25: ovgate.v1.SessionClaims
-	(*ClaimResult)(nil),         // 26: ovgate.v1.ClaimResult
-	(*ClaimResults)(nil),        // 27: ovgate.v1.ClaimResults
-	(*HolderQuery)(nil),         // 28: ovgate.v1.HolderQuery
-	(*HolderDenial)(nil),        // 29: ovgate.v1.HolderDenial
-	(*SilenceQuery)(nil),        // 30: ovgate.v1.SilenceQuery
-	(*SilenceConfirmation)(nil), // 31: ovgate.v1.SilenceConfirmation
-	(*SilenceObjection)(nil),    // 32: ovgate.v1.SilenceObjection
-	(*VerdictQuery)(nil),        // 33: ovgate.v1.VerdictQuery
-	(*RebootQuery)(nil),         // 34: ovgate.v1.RebootQuery
-	(*RebootReply)(nil),         // 35: ovgate.v1.RebootReply
-	(*Signed)(nil),              // 36: ovgate.v1.Signed
-	(*ConnectionUpdate)(nil),    // 37: ovgate.v1.ConnectionUpdate
-	(*ConnectionAck)(nil),       // 38: ovgate.v1.ConnectionAck
-	(*Location)(nil),            // 39: ovgate.v1.Location
+	(*FeedStatus)(nil),          // 5: ovgate.v1.FeedStatus
+	(*Challenge)(nil),           // 6: ovgate.v1.Challenge
+	(*AddressConflict)(nil),     // 7: ovgate.v1.AddressConflict
+	(*AddressQuery)(nil),        // 8: ovgate.v1.AddressQuery
+	(*AddressReply)(nil),        // 9: ovgate.v1.AddressReply
+	(*GatewayQuery)(nil),        // 10: ovgate.v1.GatewayQuery
+	(*LocationUpdate)(nil),      // 11: ovgate.v1.LocationUpdate
+	(*LocationAck)(nil),         // 12: ovgate.v1.LocationAck
+	(*LocationProbe)(nil),       // 13: ovgate.v1.LocationProbe
+	(*UnknownVM)(nil),           // 14: ovgate.v1.UnknownVM
+	(*RateLimit)(nil),           // 15: ovgate.v1.RateLimit
+	(*InventoryQuery)(nil),      // 16: ovgate.v1.InventoryQuery
+	(*InventoryReply)(nil),      // 17: ovgate.v1.InventoryReply
+	(*IncomingDomain)(nil),      // 18: ovgate.v1.IncomingDomain
+	(*AbandonedDomain)(nil),     // 19: ovgate.v1.AbandonedDomain
+	(*DomainConnections)(nil),   // 20: ovgate.v1.DomainConnections
+	(*GrantRequest)(nil),        // 21: ovgate.v1.GrantRequest
+	(*FallbackAck)(nil),         // 22: ovgate.v1.FallbackAck
+	(*GuestQuery)(nil),          // 23: ovgate.v1.GuestQuery
+	(*GuestReply)(nil),          // 24: ovgate.v1.GuestReply
+	(*SessionClaim)(nil),        // 25: ovgate.v1.SessionClaim
+	(*SessionClaims)(nil),       // 26: ovgate.v1.SessionClaims
+	(*ClaimResult)(nil),         // 27: ovgate.v1.ClaimResult
+	(*ClaimResults)(nil),        // 28: ovgate.v1.ClaimResults
+	(*HolderQuery)(nil),         // 29: ovgate.v1.HolderQuery
+	(*HolderDenial)(nil),        // 30: ovgate.v1.HolderDenial
+	(*SilenceQuery)(nil),        // 31: ovgate.v1.SilenceQuery
+	(*SilenceConfirmation)(nil), // 32: ovgate.v1.SilenceConfirmation
+	(*SilenceObjection)(nil),    // 33: ovgate.v1.SilenceObjection
+	(*VerdictQuery)(nil),        // 34: ovgate.v1.VerdictQuery
+	(*RebootQuery)(nil),         // 35: ovgate.v1.RebootQuery
+	(*RebootReply)(nil),         // 36: ovgate.v1.RebootReply
+	(*Signed)(nil),              // 37: ovgate.v1.Signed
+	(*ConnectionUpdate)(nil),    // 38: ovgate.v1.ConnectionUpdate
+	(*ConnectionAck)(nil),       // 39: ovgate.v1.ConnectionAck
+	(*Location)(nil),            // 40: ovgate.v1.Location
 }
 var file_ovgate_v1_mesh_proto_depIdxs = []int32{
 	4,  // 0: ovgate.v1.MeshMessage.heartbeat:type_name -> ovgate.v1.Heartbeat
-	10, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
-	11, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
-	12, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
-	13, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
-	30, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
-	31, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
-	33, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
-	36, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
-	34, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
-	35, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
-	5,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
-	6,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
-	37, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
-	38, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
-	32, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
-	7,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
-	8,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
-	9,  // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
-	36, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
-	15, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
-	16, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
-	14, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
-	17, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
-	19, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
-	20, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
-	36, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
-	18, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
-	22, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
-	23, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
-	36, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
-	21, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
-	25, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
-	27, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
-	28, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
-	29, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
-	36, // 36: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
-	36, // 37: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
-	39, // 38: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
-	0,  // 39: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
-	39, // 40: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
-	39, // 41: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
-	36, // 42: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
-	24, // 43: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
-	24, // 44: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
-	1,  // 45: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
-	26, // 46: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
-	28, // 47: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	11, // 1: ovgate.v1.MeshMessage.location_update:type_name -> ovgate.v1.LocationUpdate
+	12, // 2: ovgate.v1.MeshMessage.location_ack:type_name -> ovgate.v1.LocationAck
+	13, // 3: ovgate.v1.MeshMessage.location_probe:type_name -> ovgate.v1.LocationProbe
+	14, // 4: ovgate.v1.MeshMessage.unknown_vm:type_name -> ovgate.v1.UnknownVM
+	31, // 5: ovgate.v1.MeshMessage.silence_query:type_name -> ovgate.v1.SilenceQuery
+	32, // 6: ovgate.v1.MeshMessage.silence_confirmation:type_name -> ovgate.v1.SilenceConfirmation
+	34, // 7: ovgate.v1.MeshMessage.verdict_query:type_name -> ovgate.v1.VerdictQuery
+	37, // 8: ovgate.v1.MeshMessage.verdict:type_name -> ovgate.v1.Signed
+	35, // 9: ovgate.v1.MeshMessage.reboot_query:type_name -> ovgate.v1.RebootQuery
+	36, // 10: ovgate.v1.MeshMessage.reboot_reply:type_name -> ovgate.v1.RebootReply
+	6,  // 11: ovgate.v1.MeshMessage.challenge:type_name -> ovgate.v1.Challenge
+	7,  // 12: ovgate.v1.MeshMessage.address_conflict:type_name -> ovgate.v1.AddressConflict
+	38, // 13: ovgate.v1.MeshMessage.connection_update:type_name -> ovgate.v1.ConnectionUpdate
+	39, // 14: ovgate.v1.MeshMessage.connection_ack:type_name -> ovgate.v1.ConnectionAck
+	33, // 15: ovgate.v1.MeshMessage.silence_objection:type_name -> ovgate.v1.SilenceObjection
+	8,  // 16: ovgate.v1.MeshMessage.address_query:type_name -> ovgate.v1.AddressQuery
+	9,  // 17: ovgate.v1.MeshMessage.address_reply:type_name -> ovgate.v1.AddressReply
+	10, // 18: ovgate.v1.MeshMessage.gateway_query:type_name -> ovgate.v1.GatewayQuery
+	37, // 19: ovgate.v1.MeshMessage.heard_gateway:type_name -> ovgate.v1.Signed
+	16, // 20: ovgate.v1.MeshMessage.inventory_query:type_name -> ovgate.v1.InventoryQuery
+	17, // 21: ovgate.v1.MeshMessage.inventory_reply:type_name -> ovgate.v1.InventoryReply
+	15, // 22: ovgate.v1.MeshMessage.rate_limit:type_name -> ovgate.v1.RateLimit
+	18, // 23: ovgate.v1.MeshMessage.incoming_domain:type_name -> ovgate.v1.IncomingDomain
+	20, // 24: ovgate.v1.MeshMessage.domain_connections:type_name -> ovgate.v1.DomainConnections
+	21, // 25: ovgate.v1.MeshMessage.grant_request:type_name -> ovgate.v1.GrantRequest
+	37, // 26: ovgate.v1.MeshMessage.requested_grant:type_name -> ovgate.v1.Signed
+	19, // 27: ovgate.v1.MeshMessage.abandoned_domain:type_name -> ovgate.v1.AbandonedDomain
+	23, // 28: ovgate.v1.MeshMessage.guest_query:type_name -> ovgate.v1.GuestQuery
+	24, // 29: ovgate.v1.MeshMessage.guest_reply:type_name -> ovgate.v1.GuestReply
+	37, // 30: ovgate.v1.MeshMessage.fallback_grant:type_name -> ovgate.v1.Signed
+	22, // 31: ovgate.v1.MeshMessage.fallback_ack:type_name -> ovgate.v1.FallbackAck
+	26, // 32: ovgate.v1.MeshMessage.session_claims:type_name -> ovgate.v1.SessionClaims
+	28, // 33: ovgate.v1.MeshMessage.claim_results:type_name -> ovgate.v1.ClaimResults
+	29, // 34: ovgate.v1.MeshMessage.holder_query:type_name -> ovgate.v1.HolderQuery
+	30, // 35: ovgate.v1.MeshMessage.holder_denial:type_name -> ovgate.v1.HolderDenial
+	37, // 36: ovgate.v1.Hello.registration:type_name -> ovgate.v1.Signed
+	5,  // 37: ovgate.v1.Heartbeat.feed_status:type_name -> ovgate.v1.FeedStatus
+	37, // 38: ovgate.v1.AddressReply.holder:type_name -> ovgate.v1.Signed
+	40, // 39: ovgate.v1.LocationUpdate.location:type_name -> ovgate.v1.Location
+	0,  // 40: ovgate.v1.LocationUpdate.cause:type_name -> ovgate.v1.LocationCause
+	40, // 41: ovgate.v1.LocationAck.location:type_name -> ovgate.v1.Location
+	40, // 42: ovgate.v1.InventoryQuery.locations:type_name -> ovgate.v1.Location
+	37, // 43: ovgate.v1.IncomingDomain.grant:type_name -> ovgate.v1.Signed
+	25, // 44: ovgate.v1.SessionClaims.claims:type_name -> ovgate.v1.SessionClaim
+	25, // 45: ovgate.v1.ClaimResult.claim:type_name -> ovgate.v1.SessionClaim
+	1,  // 46: ovgate.v1.ClaimResult.outcome:type_name -> ovgate.v1.ClaimOutcome
+	27, // 47: ovgate.v1.ClaimResults.results:type_name -> ovgate.v1.ClaimResult
+	29, // 48: ovgate.v1.HolderDenial.denied:type_name -> ovgate.v1.HolderQuery
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_mesh_proto_init() }
@@ -3004,7 +3116,7 @@ func file_ovgate_v1_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_mesh_proto_rawDesc), len(file_ovgate_v1_mesh_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

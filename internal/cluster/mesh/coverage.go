@@ -30,8 +30,15 @@ func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port live
 	if heartbeat.ReplyRequested {
 		answer := newHeartbeat(false)
 		answer.GetHeartbeat().CheckIndex = heartbeat.CheckIndex
+		answer.GetHeartbeat().ClockNs = uint64(mesh.getTime())
 		mesh.sendMessage(mesh.socket, sender, source, answer)
+		if sender.Role == ovgatev1.Role_ROLE_GATEWAY && mesh.callbacks.GatewayHeartbeat != nil {
+			mesh.callbacks.GatewayHeartbeat(sender, heartbeat.FeedStatus)
+		}
 		return
+	}
+	if heartbeat.ClockNs != 0 {
+		sender.clockOffset.Store(int64(heartbeat.ClockNs) - int64(mesh.getTime()))
 	}
 	mesh.mutex.Lock()
 	mesh.monitor.SetLacksMajority(sender.Incarnation, heartbeat.LacksMajority)

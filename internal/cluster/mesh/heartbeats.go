@@ -35,6 +35,7 @@ func (checks *checkSender) queueRequest(action liveness.Action) bool {
 		return false
 	}
 	checks.message.GetHeartbeat().CheckIndex = action.CheckIndex
+	checks.mesh.fillFeedStatus(checks.message.GetHeartbeat(), host)
 	if datagram := checks.mesh.sealMessage(&checks.buffers, host, checks.message); datagram != nil {
 		copy(checks.senders[action.Port-1].Reserve(host.Endpoint, len(datagram)), datagram)
 	}

@@ -31,6 +31,9 @@ func (mesh *Mesh) performActions(actions []liveness.Action) {
 			message = newVerdictQuery(action.Subject)
 		}
 		if peer := mesh.GetPeer(action.To); peer != nil {
+			if action.Kind == liveness.SendHeartbeatRequest {
+				mesh.fillFeedStatus(message.GetHeartbeat(), peer)
+			}
 			mesh.sendMessage(mesh.getSocket(action.Port), peer, peer.Endpoint, message)
 		}
 	}

@@ -49,6 +49,8 @@ type Callbacks struct {
 	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
 	// Message receives every message that is not part of the liveness protocol.
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
+	// GatewayHeartbeat follows the answer to a gateway's heartbeat request. status may be nil.
+	GatewayHeartbeat func(gateway *Peer, status *ovgatev1.FeedStatus)
 	// AddressConflict is called when witness hears another gateway with the local ingress address.
 	AddressConflict func(witness *Peer)
 	// Dropped names the reason for which a datagram was dropped.
@@ -65,7 +67,9 @@ type Config struct {
 	Socket *tunnel.Socket
 	// DataSockets are a gateway's other sockets, in the order of its registration. Their readers call HandleOnDataPort.
 	DataSockets []*tunnel.Socket
-	Callbacks   Callbacks
+	// GetFeedLag is set for a gateway.
+	GetFeedLag FeedLagFunc
+	Callbacks  Callbacks
 }
 
 // Mesh is safe for concurrent use.
@@ -74,6 +78,7 @@ type Mesh struct {
 	credentials  *pki.Credentials
 	socket       *tunnel.Socket
 	dataSockets  []*tunnel.Socket
+	getFeedLag   FeedLagFunc
 	callbacks    Callbacks
 	startTime    time.Time
 	registration atomic.Pointer[ovgatev1.Signed]
@@ -82,6 +87,7 @@ type Mesh struct {
 	refused      refusedEndpoints
 	// These copy the monitor's, for readers that must not wait for the mutex.
 	mayBeSuspected, mayBecomeSuspected, isNewlyCutOff atomic.Bool
+	hostCount                                         atomic.Int64
 
 	mutex    sync.RWMutex
 	peers    peerTable
@@ -102,6 +108,7 @@ func New(config Config) (*Mesh, error) {
 		credentials: config.Credentials,
 		socket:      config.Socket,
 		dataSockets: config.DataSockets,
+		getFeedLag:  config.GetFeedLag,
 		callbacks:   config.Callbacks,
 		startTime:   time.Now(),
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
@@ -130,6 +137,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		mesh.isNewlyCutOff.Store(mesh.monitor.IsNewlyCutOff())
 		mesh.mayBecomeSuspected.Store(mesh.monitor.MayBecomeSuspected())
+		mesh.hostCount.Store(int64(len(mesh.peers.byRole[ovgatev1.Role_ROLE_HOST])))
 		repeated := mesh.tickVerdictsLocked()
 		version := mesh.monitor.GetContactVersion()
 		mesh.mutex.Unlock()

@@ -61,6 +61,8 @@ type Peer struct {
 	Registration   *ovgatev1.Registration
 
 	signed atomic.Pointer[ovgatev1.Signed]
+	// clockOffset is a lower bound on a host's clock minus the local one, or 0 before its first answer.
+	clockOffset atomic.Int64
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }

@@ -124,6 +124,9 @@ func (table *Table) CountRoutes(host string) (count int) {
 // ListWatched returns the VMs with users that are paused, do not answer, or are on an unheard host.
 func (table *Table) ListWatched() []model.VMID { return slices.Collect(maps.Keys(table.watched)) }
 
+// HasUsers reports whether an event loop has connections to the VM.
+func (table *Table) HasUsers(vm model.VMID) bool { return table.used[vm] != nil }
+
 // GetLocation returns the newest known location, which is zero for an unknown VM.
 func (table *Table) GetLocation(vm model.VMID) (location model.Location) {
 	if e := table.entries[vm]; e != nil {
@@ -154,6 +157,10 @@ func (table *Table) Apply(location model.Location, now time.Duration) model.Loca
 		delete(table.watched, location.VM)
 		table.updateWatch(e, now)
 		table.effects.Notify(e.users, Moved, location)
+		if location.State == model.StatePaused {
+			// The probe subscribes to the resume. The destination may not know this gateway's connections.
+			table.effects.Probe(location.Host, location.VM)
+		}
 	}
 	return location
 }

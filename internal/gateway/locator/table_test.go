@@ -43,7 +43,7 @@ func TestPausedVMIsProbedUntilItResumes(t *testing.T) {
 	table, expect := startTable(t)
 	table.Apply(newLocation(2, model.StatePaused, "b"), 0)
 	table.Tick(ProbeInterval)
-	expect("moved 2 paused, probe b, probe a")
+	expect("moved 2 paused, probe b, probe b, probe a")
 	table.applyFromHost("b", newLocation(2, model.StatePaused, "b"), ProbeInterval)
 	table.Tick(time.Minute)
 	expect("probe b, probe a, lookup, timed out 2 paused")

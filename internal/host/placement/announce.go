@@ -10,8 +10,8 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// An announcement is repeated after twice the time that has passed since the first one, within these
-// limits. The backoff is steep because an overloaded gateway receives the repeats of every host.
+// An announcement is repeated after minRepeatInterval, and then after twice the time that has passed since
+// the first one, until that exceeds maxRepeatInterval. Later repeats answer the gateway's heartbeats.
 // A gateway whose sessions wait for the VM does not depend on late repeats, since it probes.
 const (
 	minRepeatInterval = 5 * time.Millisecond
@@ -25,6 +25,8 @@ type Update struct {
 	Claim          model.Claim
 	Cause          ovgatev1.LocationCause
 	RequestsGrants bool
+	// IsOptional lets a gateway without a session to the VM ignore the update.
+	IsOptional bool
 }
 
 // TakeUpdates returns and clears the updates that the events since the last call produced.
@@ -34,16 +36,20 @@ func (table *Table) TakeUpdates() []Update {
 	return updates
 }
 
-// issueLocation announces a new location. A host that has just granted the VM adds the end of the chain:
-// that grant, and the placement or grant that it rests on. A resume thus carries no new grant, and costs a
-// gateway only comparisons. Any gateway that needs more gets the whole chain with the first repeat.
+// issueLocation announces a new location.
 func (table *Table) issueLocation(now time.Time, record *record, role Role, epoch model.Epoch, host model.Host) {
 	table.setLocation(now, record, role, epoch, host)
-	var grants []model.Grant
-	if record.chain.GetGrantFrom(table.self.Name).Epoch >= epoch {
-		grants = record.chain[max(len(record.chain)-2, 0):]
+	table.startAnnouncing(now, record, table.listNewGrants(record))
+}
+
+// listNewGrants returns the end of the chain if this host has just granted the VM: that grant, and the
+// placement or grant that it rests on. A resume thus carries no new grant, and costs a gateway
+// only comparisons. Any gateway that needs more gets the whole chain with the first repeat.
+func (table *Table) listNewGrants(record *record) []model.Grant {
+	if record.chain.GetGrantFrom(table.self.Name).Epoch >= record.location.Epoch {
+		return record.chain[max(len(record.chain)-2, 0):]
 	}
-	table.startAnnouncing(now, record, table.gateways, grants)
+	return nil
 }
 
 // statesByRole holds the state of the location that a host states in each role.
@@ -63,17 +69,48 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 	record.hasDirectoryAnswer = false
 	record.grantsRequestedAt = now
 	record.redirectedAt = nil
-	record.awaited = nil
+	record.awaited, record.addressed = nil, nil
+	record.recordedAt, record.repeatAt = time.Time{}, time.Time{}
 	record.expiresAt = now.Add(retentionPeriod)
 	table.records[record.id] = record
 	table.unreported[record.id] = record
 	table.issuedCount++
 }
 
-func (table *Table) startAnnouncing(now time.Time, record *record, gateways []model.IncarnationID, grants []model.Grant) {
-	record.awaited = append(record.awaited, gateways...)
+// startAnnouncing awaits all gateways, and sends the location to those that need it at once.
+func (table *Table) startAnnouncing(now time.Time, record *record, grants []model.Grant) {
+	record.awaited, record.addressed = slices.Clone(table.gateways), nil
+	table.announceLocation(now, record, table.listRecipients(now, record), grants)
+}
+
+// announceToAll follows startAnnouncing for a rare event, or one after which the subscribers are unknown.
+func (table *Table) announceToAll(record *record, grants []model.Grant) {
+	remaining := table.listUnaddressed(record)
+	record.addressed = append(record.addressed, remaining...)
+	table.sendAnnouncements(record, remaining, grants)
+}
+
+// notifyAll is announceToAll for a frequent event. Only the gateways with sessions verify the location and answer.
+func (table *Table) notifyAll(record *record) {
+	for _, gateway := range table.listUnaddressed(record) {
+		table.sendUpdates(record, Update{Gateway: gateway, Cause: ovgatev1.LocationCause_LOCATION_CAUSE_ANNOUNCEMENT, IsOptional: true}, nil)
+	}
+}
+
+func (table *Table) listUnaddressed(record *record) []model.IncarnationID {
+	return slices.DeleteFunc(slices.Clone(record.awaited), func(gateway model.IncarnationID) bool { return slices.Contains(record.addressed, gateway) })
+}
+
+// announceLocation sends the location to gateways, and restarts the timer of its repeats.
+func (table *Table) announceLocation(now time.Time, record *record, gateways []model.IncarnationID, grants []model.Grant) {
+	table.awaitGateways(record, gateways...)
+	record.addressed = addGateways(record.addressed, gateways)
 	record.announcedAt, record.repeatAt = now, now.Add(minRepeatInterval)
 	table.sendAnnouncements(record, gateways, grants)
+}
+
+func (table *Table) awaitGateways(record *record, gateways ...model.IncarnationID) {
+	record.awaited = addGateways(record.awaited, gateways)
 	if !record.scheduled {
 		record.scheduled = true
 		table.announcing = append(table.announcing, record)
@@ -126,42 +163,19 @@ func (table *Table) RepeatAnnouncements(now time.Time) (next time.Time) {
 		return !record.scheduled
 	})
 	for _, record := range table.announcing {
-		if !now.Before(record.repeatAt) {
-			table.sendAnnouncements(record, record.awaited, record.chain)
-			record.repeatAt = now.Add(min(2*now.Sub(record.announcedAt), maxRepeatInterval))
+		if !record.repeatAt.IsZero() && !now.Before(record.repeatAt) {
+			recipients, interval := table.listRepeatRecipients(now, record), 2*now.Sub(record.announcedAt)
+			table.sendAnnouncements(record, recipients, record.chain)
+			record.repeatAt = time.Time{}
+			if len(recipients) > 0 && interval <= maxRepeatInterval {
+				record.repeatAt = now.Add(interval)
+			}
 		}
-		if next.IsZero() || record.repeatAt.Before(next) {
+		if !record.repeatAt.IsZero() && (next.IsZero() || record.repeatAt.Before(next)) {
 			next = record.repeatAt
 		}
 	}
 	return next
-}
-
-// AddGateway adds a live gateway incarnation, and tells it what the directory may not know.
-func (table *Table) AddGateway(now time.Time, gateway model.IncarnationID) {
-	if slices.Contains(table.gateways, gateway) {
-		return
-	}
-	table.gateways = append(table.gateways, gateway)
-	for _, id := range sortIDs(table.records) {
-		record := table.records[id]
-		isLeaving := record.role == RolePaused || record.role == RoleForwarding || record.reservedEpoch != 0
-		if record.role != RoleNone && (isLeaving || table.unreported[id] != nil) {
-			table.startAnnouncing(now, record, []model.IncarnationID{gateway}, record.chain)
-		}
-	}
-}
-
-// RemoveGateway stops waiting for a dead gateway incarnation.
-func (table *Table) RemoveGateway(gateway model.IncarnationID) {
-	table.gateways = removeGateway(table.gateways, gateway)
-	for _, record := range table.announcing {
-		record.awaited = removeGateway(record.awaited, gateway)
-	}
-}
-
-func removeGateway(gateways []model.IncarnationID, gateway model.IncarnationID) []model.IncarnationID {
-	return slices.DeleteFunc(gateways, func(other model.IncarnationID) bool { return other == gateway })
 }
 
 // ListReports returns the claims that the directory has not confirmed, each with its whole chain.
@@ -192,7 +206,7 @@ func (table *Table) GetClaim(id model.VMID) model.Claim {
 func (table *Table) RepeatReports() {
 	for id, record := range table.records {
 		if record.role == RoleRunning {
-			table.unreported[id] = record
+			table.unreported[id], record.recordedAt = record, time.Time{}
 		}
 	}
 }

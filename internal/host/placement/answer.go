@@ -17,6 +17,8 @@ type Answer struct {
 	// IsUnknown is set if the node has no record of the VM.
 	IsUnknown bool
 	Grants    []model.Grant
+	// HasSessions is set by a gateway that has a session to the VM.
+	HasSessions bool
 }
 
 // HandleAck processes a gateway's LocationAck.
@@ -31,7 +33,10 @@ func (table *Table) HandleAck(now time.Time, gateway model.IncarnationID, answer
 		record.awaited = removeGateway(record.awaited, gateway)
 	case !slices.Contains(record.awaited, gateway) && slices.Contains(table.gateways, gateway):
 		// The gateway has started from an outdated directory, and needs the chain.
-		table.startAnnouncing(now, record, []model.IncarnationID{gateway}, record.chain)
+		table.announceLocation(now, record, []model.IncarnationID{gateway}, record.chain)
+	}
+	if answer.HasSessions {
+		table.Subscribe(now, record.id, gateway)
 	}
 }
 
@@ -54,10 +59,13 @@ func (table *Table) HandleDirectoryAnswer(now time.Time, reported model.Location
 	}
 	hadChain := len(record.chain) > 0
 	table.learnAnswer(now, record, answer)
+	if record.location == reported && record.recordedAt.IsZero() && !answer.IsUnknown && !reported.Supersedes(answer.Location) {
+		record.recordedAt = now
+	}
 	if record.role == RoleRunning && record.generation != 0 && !hadChain && len(record.chain) > 0 {
 		// The gateways keep the proof of an operator's placement, in case the store loses it.
-		record.awaited = nil
-		table.startAnnouncing(now, record, table.gateways, record.chain)
+		table.startAnnouncing(now, record, record.chain)
+		table.announceToAll(record, record.chain)
 	}
 }
 
@@ -183,7 +191,7 @@ func (table *Table) adoptEpoch(now time.Time, record *record, generation model.G
 	}
 	record.setGeneration(generation)
 	record.conflict = model.Location{}
-	table.runVM(now, record, epoch)
+	table.recoverVM(now, record, epoch)
 }
 
 // checkDeletion takes back a deletion once another host is known to own the VM at its epoch or later.

@@ -19,7 +19,7 @@ func (table *Table) Suspend(now time.Time, id model.VMID) (isNew bool) {
 	}
 	table.setLocation(now, record, RoleRunning, record.location.Epoch+1, table.self)
 	record.location.State = model.StatePaused
-	table.startAnnouncing(now, record, table.gateways, nil)
+	table.startAnnouncing(now, record, nil)
 	return true
 }
 
@@ -45,7 +45,7 @@ func (table *Table) ApplySpareGrant(now time.Time, spare model.Grant) (isApplied
 	}
 	record.chain = record.chain.Add(spare)
 	record.isUnconfirmed = false
-	table.runVM(now, record, max(spare.Epoch, record.location.Epoch))
+	table.recoverVM(now, record, max(spare.Epoch, record.location.Epoch))
 	return true
 }
 

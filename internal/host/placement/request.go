@@ -37,6 +37,6 @@ func (table *Table) ApplyRequestedGrant(now time.Time, grant model.Grant) (isApp
 	record.addTransfer(Transfer{Generation: grant.Generation, Grants: []model.Grant{grant}})
 	record.isUnconfirmed = false
 	record.conflict = model.Location{}
-	table.runVM(now, record, max(grant.Epoch, record.location.Epoch))
+	table.recoverVM(now, record, max(grant.Epoch, record.location.Epoch))
 	return true
 }

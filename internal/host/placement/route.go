@@ -33,6 +33,7 @@ const (
 // has not learned of its departure, which are forwarded.
 func (table *Table) RoutePacket(now time.Time, id model.VMID, epoch model.Epoch, gateway model.IncarnationID) (Action, model.Location) {
 	record := table.records[id]
+	table.Subscribe(now, id, gateway)
 	switch {
 	case record == nil:
 		return ActionUnknown, model.Location{}
@@ -63,7 +64,8 @@ func (table *Table) redirectGateway(now time.Time, record *record, gateway model
 
 // HandleProbe answers a gateway's LocationProbe. If it returns false, the caller sends UnknownVM.
 // A destination that is only prepared sends nothing: it cannot know that the source has paused the VM.
-func (table *Table) HandleProbe(gateway model.IncarnationID, id model.VMID) (known bool) {
+func (table *Table) HandleProbe(now time.Time, gateway model.IncarnationID, id model.VMID) (known bool) {
+	table.Subscribe(now, id, gateway)
 	record := table.getRecord(id)
 	cause := ovgatev1.LocationCause_LOCATION_CAUSE_PROBE_REPLY
 	switch record.role {

@@ -13,7 +13,7 @@
 // Only a deletion, which is final, may be an event that an earlier process received.
 //
 // table.go has the hypervisor's events, announce.go what the host tells the gateways and the directory,
-// answer.go what it concludes from their answers, and route.go the decisions about packets.
+// audience.go which gateways it tells, answer.go what it concludes from their answers, and route.go the decisions about packets.
 // domain.go has the events that only a followed QEMU process causes, and request.go the grants that a host asks for.
 package placement
 
@@ -102,9 +102,16 @@ type record struct {
 
 	// awaited lists the live gateways that have not acknowledged location.
 	awaited []model.IncarnationID
+	// addressed lists the gateways to which an event or the timer has sent location.
+	addressed []model.IncarnationID
+	// subscribers outlast location. They may include gateways that are not in Table.gateways.
+	subscribers map[model.IncarnationID]bool
+	// recordedAt is a time at which the directory had location or a newer one, or zero.
+	recordedAt time.Time
 	// scheduled is set while the record is in Table.announcing.
-	scheduled    bool
-	announcedAt  time.Time
+	scheduled   bool
+	announcedAt time.Time
+	// repeatAt is zero after the timer's last repeat.
 	repeatAt     time.Time
 	redirectedAt map[model.IncarnationID]time.Time
 }
@@ -114,14 +121,15 @@ type SignFunc func(grant model.Grant) (model.Grant, error)
 
 // Table is the state machine of one host agent. It is not safe for concurrent use.
 type Table struct {
-	self        model.Host
-	sign        SignFunc
-	records     map[model.VMID]*record
-	gateways    []model.IncarnationID
-	announcing  []*record
-	unreported  map[model.VMID]*record
-	outbox      []Update
-	issuedCount uint64
+	self          model.Host
+	sign          SignFunc
+	records       map[model.VMID]*record
+	gateways      []model.IncarnationID
+	gatewayStates map[model.IncarnationID]*gatewayState
+	announcing    []*record
+	unreported    map[model.VMID]*record
+	outbox        []Update
+	issuedCount   uint64
 }
 
 // Transfer is what an offer or a handoff says about the VM's ownership.
@@ -131,11 +139,13 @@ type Transfer struct {
 	// Epoch is the one at which the VM runs on the destination.
 	Epoch  model.Epoch
 	Grants []model.Grant
+	// IsOffer is set if the guest has run on since the Transfer, so that it may have connections to further gateways.
+	IsOffer bool
 }
 
 // NewTable returns the empty Table of the host self.
 func NewTable(self model.Host, sign SignFunc) *Table {
-	return &Table{self: self, sign: sign, records: map[model.VMID]*record{}, unreported: map[model.VMID]*record{}}
+	return &Table{self: self, sign: sign, records: map[model.VMID]*record{}, unreported: map[model.VMID]*record{}, gatewayStates: map[model.IncarnationID]*gatewayState{}}
 }
 
 // getRecord returns the record of id, or a new one that is not yet in the table.
@@ -230,7 +240,8 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	record.eventEpoch = eventEpoch
 	table.setLocation(now, record, RoleRunning, epoch, table.self)
 	if !isNew {
-		table.startAnnouncing(now, record, table.gateways, nil)
+		table.startAnnouncing(now, record, nil)
+		table.announceToAll(record, nil)
 		record.repeatAt = now.Add(maxRepeatInterval)
 	}
 	return nil
@@ -356,6 +367,9 @@ func (table *Table) Resume(now time.Time, handoff Transfer) error {
 	}
 	record.offeredEpoch = 0
 	table.runHandoff(now, record, handoff, handoff.Epoch)
+	if handoff.IsOffer {
+		table.notifyAll(record)
+	}
 	return nil
 }
 
@@ -444,7 +458,7 @@ func (table *Table) EndRun(now time.Time, id model.VMID, expectedEpoch model.Epo
 		if err := record.checkEpoch("delete", expectedEpoch); err != nil {
 			return err
 		}
-		table.issueLocation(now, record, RoleDeleted, record.location.Epoch, table.self)
+		table.issueDeletion(now, record, record.location.Epoch)
 		return nil
 	case known.State == 0:
 		return fmt.Errorf("delete VM %s: no other node has a location for it either; compare the ID with 'ovgate vm list': %w", id, ErrNotFound)
@@ -480,8 +494,14 @@ func (table *Table) RepeatDeletion(now time.Time, claim model.Claim) {
 	record.addTransfer(Transfer{Generation: claim.Location.Generation, Grants: claim.Grants})
 	record.isUnconfirmed = claim.IsUnconfirmed
 	record.conflict = model.Location{}
-	table.issueLocation(now, record, RoleDeleted, claim.Location.Epoch, table.self)
+	table.issueDeletion(now, record, claim.Location.Epoch)
 	record.isStop = claim.IsStop
+}
+
+// issueDeletion tells every gateway, since only a host's deletion outlasts a rollback of the store.
+func (table *Table) issueDeletion(now time.Time, record *record, epoch model.Epoch) {
+	table.issueLocation(now, record, RoleDeleted, epoch, table.self)
+	table.announceToAll(record, table.listNewGrants(record))
 }
 
 // Reserve grants the epochs from epoch on to destination, which will run the VM without a handoff. 0 ends that.
@@ -521,7 +541,7 @@ func (table *Table) clearLocation(now time.Time, record *record) {
 	record.conflict = model.Location{}
 	record.offeredEpoch = 0
 	record.reservedEpoch = 0
-	record.awaited = nil
+	record.awaited, record.addressed = nil, nil
 	if record.preparedEpoch == 0 {
 		record.expiresAt = now.Add(retentionPeriod)
 	}
@@ -530,6 +550,12 @@ func (table *Table) clearLocation(now time.Time, record *record) {
 
 func (table *Table) runVM(now time.Time, record *record, epoch model.Epoch) {
 	table.issueLocation(now, record, RoleRunning, epoch, table.self)
+}
+
+// recoverVM is runVM after a refusal, when the gateways with sessions may not have reached this host.
+func (table *Table) recoverVM(now time.Time, record *record, epoch model.Epoch) {
+	table.runVM(now, record, epoch)
+	table.announceToAll(record, table.listNewGrants(record))
 }
 
 // RemoveExpired removes finished records and abandoned preparations. Call it periodically.
@@ -565,6 +591,8 @@ type Entry struct {
 	Accepted bool
 	// AwaitsDirectory is set until the directory has given any answer to the report of Location.
 	AwaitsDirectory bool
+	// AwaitsGateway is set while a gateway that has been sent Location has not acknowledged it.
+	AwaitsGateway bool
 	// GrantedEpoch is that of the last grant that this host has signed, or 0.
 	GrantedEpoch model.Epoch
 	// Unreported is set until the directory has confirmed Location.
@@ -593,6 +621,7 @@ func (table *Table) GetEntry(id model.VMID) Entry {
 		Deleted:         record.role == RoleDeleted || record.conflict.State == model.StateDeleted,
 		Accepted:        record.isAccepted && record.conflict.State == 0,
 		AwaitsDirectory: isUnreported && !record.hasDirectoryAnswer,
+		AwaitsGateway:   record.isAnswerOutstanding(),
 		GrantedEpoch:    record.chain.GetGrantFrom(table.self.Name).Epoch,
 		Unreported:      isUnreported,
 		Awaited:         record.awaited,

@@ -52,13 +52,17 @@ func TestAnnouncementBacksOffUntilAcknowledged(t *testing.T) {
 	requireResult(t, table.Pause(startTime, testVM, newTestHost(1), 0), nil)
 	table.TakeUpdates()
 	var repeats []int64
-	for next := table.RepeatAnnouncements(startTime); len(repeats) < 8; next = table.RepeatAnnouncements(next) {
+	for next := table.RepeatAnnouncements(startTime); !next.IsZero(); next = table.RepeatAnnouncements(next) {
 		repeats = append(repeats, next.Sub(startTime).Milliseconds())
 	}
-	if expected := []int64{5, 15, 45, 135, 405, 1215, 2215, 3215}; !slices.Equal(repeats, expected) || len(table.TakeUpdates()) != len(expected) {
+	if expected := []int64{5, 15, 45, 135, 405, 1215}; !slices.Equal(repeats, expected) || len(table.TakeUpdates()) != len(expected) {
 		t.Fatalf("repeats are at %v ms, expected one update at each of %v", repeats, expected)
 	}
+	if table.HandleHeartbeat(startTime.Add(time.Minute), 1, OlderGatewayStatus); len(table.TakeUpdates()) != 1 {
+		t.Fatal("a heartbeat after the timer's last repeat causes no repeat")
+	}
 	table.HandleAck(startTime, 1, Answer{Location: table.GetEntry(testVM).Location})
+	table.HandleHeartbeat(startTime.Add(time.Hour), 1, OlderGatewayStatus)
 	if next := table.RepeatAnnouncements(startTime.Add(time.Hour)); !next.IsZero() || len(table.TakeUpdates()) > 0 {
 		t.Fatal("the announcement continues after its acknowledgment")
 	}
@@ -128,7 +132,7 @@ func TestPreparedDestinationStatesNoLocation(t *testing.T) {
 	table.AddGateway(startTime, 1)
 	requireResult(t, table.Prepare(startTime, Transfer{VM: testVM, Epoch: 2}), nil)
 	table.AddGateway(startTime, 2)
-	if !table.HandleProbe(1, testVM) || len(table.TakeUpdates()) > 0 || len(table.ListReports()) > 0 {
+	if !table.HandleProbe(startTime, 1, testVM) || len(table.TakeUpdates()) > 0 || len(table.ListReports()) > 0 {
 		t.Fatal("a prepared destination denied the VM or stated a location")
 	}
 }
