@@ -52,7 +52,7 @@ func (node Node) sumMetric(pattern string) (sum float64, err error) {
 	return sum, err
 }
 
-// countControlDrops returns the datagrams that the gateways' current sockets for control messages have dropped.
+// countControlDrops returns the datagrams that the gateways' current sockets and queues for control messages have dropped.
 func countControlDrops(gateways ...Node) (count float64, err error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -65,6 +65,10 @@ func countControlDrops(gateways ...Node) (count float64, err error) {
 				count += float64(*socket.Drops)
 			}
 		}
+	}
+	for _, gateway := range gateways {
+		queueDropCount, metricErr := gateway.sumMetric(`"control_queue_full"`)
+		count, err = count+queueDropCount, errors.Join(err, metricErr)
 	}
 	return count, err
 }

@@ -12,7 +12,7 @@ import (
 // accepts only heartbeats, so it checks no signature on the goroutine of an event loop.
 func (mesh *Mesh) HandleOnDataPort(index int, source netip.AddrPort, payload []byte) {
 	if isEnvelope(payload) {
-		mesh.handleEnvelope(source, liveness.PortIndex(index+1), payload)
+		mesh.handleEnvelope(source, liveness.PortIndex(index+1), payload, mesh.handleMessage)
 	} else {
 		mesh.reportDrop(dropWrongPort)
 	}

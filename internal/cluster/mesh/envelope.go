@@ -44,6 +44,11 @@ func isEnvelope(payload []byte) bool {
 	return len(payload) >= envelopeSize+macSize && payload[0] == protocolVersion && payload[1] == kindMessage
 }
 
+// getSenderID requires isEnvelope(payload).
+func getSenderID(payload []byte) model.IncarnationID {
+	return model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
+}
+
 // ParseMessage decodes the payload of a Geneve control message without authenticating it.
 // It fails for a Hello.
 func ParseMessage(payload []byte) (*ovgatev1.MeshMessage, error) {

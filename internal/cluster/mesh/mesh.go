@@ -8,7 +8,6 @@ package mesh
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -157,18 +156,6 @@ func (mesh *Mesh) Run(ctx context.Context) {
 	}
 }
 
-// Serve handles the datagrams of a socket that carries only control messages, until it is closed.
-func (mesh *Mesh) Serve() {
-	var header tunnel.Header
-	mesh.socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
-		if payload, err := tunnel.Parse(datagram, &header); err == nil && header.Control {
-			mesh.Handle(source, payload)
-		} else {
-			mesh.reportDrop(errMalformed.Error())
-		}
-	}, nil)
-}
-
 // Send transmits message once, without a delivery guarantee. A nil peer is ignored.
 func (mesh *Mesh) Send(peer *Peer, message *ovgatev1.MeshMessage) {
 	if peer != nil {
@@ -237,7 +224,7 @@ func (mesh *Mesh) reportDrop(reason string) {
 func (mesh *Mesh) Handle(source netip.AddrPort, payload []byte) {
 	switch {
 	case isEnvelope(payload):
-		mesh.handleEnvelope(source, liveness.ControlPort, payload)
+		mesh.handleEnvelope(source, liveness.ControlPort, payload, mesh.handleMessage)
 	case len(payload) > prefixSize && payload[0] == protocolVersion && payload[1] == kindHello:
 		mesh.handleHello(source, payload[prefixSize:])
 	default:
@@ -274,8 +261,8 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 	}
 }
 
-func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex, payload []byte) {
-	senderID := model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
+func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex, payload []byte, handleOther messageHandler) {
+	senderID := getSenderID(payload)
 	sender := mesh.GetPeer(senderID)
 	var pending *candidate
 	if sender == nil {
@@ -314,11 +301,11 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex,
 		mesh.reportDrop("unconfirmed_sender")
 		return
 	}
-	mesh.deliverMessage(sender, source, port, message)
+	mesh.deliverMessage(sender, source, port, message, handleOther)
 }
 
 // deliverMessage handles an authenticated message of a peer.
-func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liveness.PortIndex, message *ovgatev1.MeshMessage) {
+func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liveness.PortIndex, message *ovgatev1.MeshMessage, handleOther messageHandler) {
 	if message.GetAddressConflict() != nil {
 		if mesh.callbacks.AddressConflict != nil {
 			mesh.callbacks.AddressConflict(sender)
@@ -338,8 +325,8 @@ func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liven
 		mesh.handleHeartbeat(sender, source, port, heartbeat)
 		return
 	}
-	if !mesh.handleLiveness(sender, message) && !mesh.handleDiscovery(sender, message) && mesh.callbacks.Message != nil {
-		mesh.callbacks.Message(sender, message)
+	if !mesh.handleLiveness(sender, message) {
+		handleOther(sender, message)
 	}
 }
 
