@@ -274,7 +274,7 @@ func (cluster *testCluster) startGateway(name string) *testGateway {
 
 	var subscription *feed.Subscription
 	startTime := time.Now()
-	reporter := feed.NewReporter(gateway.Client, func() *ovgatev1.ReportGatewayRequest {
+	reporter := feed.NewReporter(gateway.Client, func(uint64) *ovgatev1.ReportGatewayRequest {
 		drain := gateway.drain.Load()
 		return &ovgatev1.ReportGatewayRequest{
 			Incarnation: gateway.registration.Incarnation, UptimeMs: uint64(time.Since(startTime).Milliseconds()), Ready: gateway.ready.Load(),

@@ -61,7 +61,7 @@ func (inc *incarnation) newFeedHandler() feed.Handler {
 }
 
 func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
-	status, hosts := inc.gate.getStatus(), inc.peers.heardHosts.Load()
+	status := inc.gate.getStatus()
 	return &ovgatev1.ReportGatewayRequest{
 		Incarnation:         uint64(inc.id),
 		UptimeMs:            uint64(inc.getTime().Milliseconds()),
@@ -77,8 +77,6 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		FullTenants:         inc.gate.listFullTenants(),
 		FeedLagMs:           uint64(inc.subscription.Lag().Milliseconds()),
 		OverlayRevision:     inc.subscription.OverlayRevision(),
-		HeardHostsVersion:   hosts.version,
-		HeardHosts:          hosts.message,
 		PublicPorts:         inc.getPublicPorts(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
 		StalledSessionCount: inc.stalledCount.Load(),

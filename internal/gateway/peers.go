@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
 	"github.com/ovgate/ovgate/internal/cluster/pki"
-	"github.com/ovgate/ovgate/internal/gateway/locator"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/frame"
 	"github.com/ovgate/ovgate/internal/util/wait"
@@ -27,12 +24,6 @@ const (
 	maxWitnessListSize = frame.MaxControlSize / 3
 )
 
-type heardHosts struct {
-	version uint64
-	names   map[string]bool
-	message *ovgatev1.HeardHosts
-}
-
 type witnessFrame struct {
 	version uint32
 	encoded []byte
@@ -45,14 +36,15 @@ type peerViews struct {
 	conflictWitnesses conflictWitnesses
 	// changed asks for a refresh before the next periodic one.
 	changed wait.Signal
-	// contactVersion is that of the mesh at the last refreshHeardHosts.
-	contactVersion uint64
+	// locatorHosts is the last argument of locator.Table.SetHeardHosts.
+	locatorHosts map[string]bool
 	// initialCAPEM has the authorities of the first refreshWitnesses. An offline client may miss a whole rotation.
 	initialCAPEM []byte
 }
 
 func (views *peerViews) initialize() {
-	views.heardHosts.Store(&heardHosts{version: 1, message: &ovgatev1.HeardHosts{}})
+	views.heardHosts.Store(&heardHosts{version: 1, names: map[string]bool{}})
+	views.locatorHosts = map[string]bool{}
 	views.witnesses.Store(&witnessFrame{})
 	views.changed = wait.NewSignal()
 }
@@ -94,31 +86,6 @@ func (inc *incarnation) answerAddressQuery(host *mesh.Peer, query *ovgatev1.Addr
 		reply.Holder = inc.mesh.GetRegistration()
 	}
 	inc.mesh.Send(host, &ovgatev1.MeshMessage{Body: &ovgatev1.MeshMessage_AddressReply{AddressReply: reply}})
-}
-
-// refreshHeardHosts tells the locator which hosts are heard, and the brokers which of them also answer.
-func (inc *incarnation) refreshHeardHosts() {
-	version := inc.mesh.GetContactVersion()
-	if version == inc.peers.contactVersion {
-		return
-	}
-	inc.peers.contactVersion = version
-	hosts := inc.mesh.ListPeers(ovgatev1.Role_ROLE_HOST)
-	heard, names := make(map[string]bool, len(hosts)), make(map[string]bool, len(hosts))
-	for _, host := range hosts {
-		isAnswering := inc.mesh.IsAnswering(host)
-		if isAnswering {
-			names[host.Name] = true
-		}
-		if isAnswering || inc.mesh.IsHeard(host) {
-			heard[host.Name] = true
-		}
-	}
-	if previous := inc.peers.heardHosts.Load(); !maps.Equal(names, previous.names) {
-		inc.peers.heardHosts.Store(&heardHosts{version: previous.version + 1, names: names, message: &ovgatev1.HeardHosts{Names: slices.Collect(maps.Keys(names))}})
-		inc.reporter.Trigger()
-	}
-	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { table.SetHeardHosts(heard) })
 }
 
 // refreshWitnesses lists one incarnation for each node. The order differs between gateways and is

@@ -299,10 +299,11 @@ type ReportGatewayRequest struct {
 	FeedLagMs uint64 `protobuf:"varint,8,opt,name=feed_lag_ms,json=feedLagMs,proto3" json:"feed_lag_ms,omitempty"`
 	// The gateway has applied every overlay record up to this store revision.
 	OverlayRevision int64 `protobuf:"varint,9,opt,name=overlay_revision,json=overlayRevision,proto3" json:"overlay_revision,omitempty"`
-	// Changes whenever the set of heard hosts does. Never zero.
+	// Grows whenever the set of heard hosts changes. Never zero.
 	HeardHostsVersion uint64 `protobuf:"varint,10,opt,name=heard_hosts_version,json=heardHostsVersion,proto3" json:"heard_hosts_version,omitempty"`
-	// Absent if the previous response of this control node confirmed heard_hosts_version.
-	HeardHosts *HeardHosts `protobuf:"bytes,11,opt,name=heard_hosts,json=heardHosts,proto3" json:"heard_hosts,omitempty"`
+	// Absent if this control node has confirmed heard_hosts_version, or the base of heard_host_changes.
+	HeardHosts       *HeardHosts       `protobuf:"bytes,11,opt,name=heard_hosts,json=heardHosts,proto3" json:"heard_hosts,omitempty"`
+	HeardHostChanges *HeardHostChanges `protobuf:"bytes,170,opt,name=heard_host_changes,json=heardHostChanges,proto3" json:"heard_host_changes,omitempty"`
 	// Sessions that wait for a paused VM or a silent host.
 	StalledSessionCount uint32 `protobuf:"varint,12,opt,name=stalled_session_count,json=stalledSessionCount,proto3" json:"stalled_session_count,omitempty"`
 	// Bit p % 8 of byte p / 8 is set if the gateway listens on public port p.
@@ -435,6 +436,13 @@ func (x *ReportGatewayRequest) GetHeardHostsVersion() uint64 {
 func (x *ReportGatewayRequest) GetHeardHosts() *HeardHosts {
 	if x != nil {
 		return x.HeardHosts
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetHeardHostChanges() *HeardHostChanges {
+	if x != nil {
+		return x.HeardHostChanges
 	}
 	return nil
 }
@@ -693,6 +701,67 @@ func (x *HeardHosts) GetNames() []string {
 	return nil
 }
 
+// HeardHostChanges has the present state of each host that has changed since base_version.
+type HeardHostChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion   uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Heard         []string               `protobuf:"bytes,2,rep,name=heard,proto3" json:"heard,omitempty"`
+	Unheard       []string               `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardHostChanges) Reset() {
+	*x = HeardHostChanges{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardHostChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardHostChanges) ProtoMessage() {}
+
+func (x *HeardHostChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardHostChanges.ProtoReflect.Descriptor instead.
+func (*HeardHostChanges) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeardHostChanges) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *HeardHostChanges) GetHeard() []string {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *HeardHostChanges) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 type ReportGatewayResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the heard hosts that this control node holds.
@@ -707,7 +776,7 @@ type ReportGatewayResponse struct {
 
 func (x *ReportGatewayResponse) Reset() {
 	*x = ReportGatewayResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +788,7 @@ func (x *ReportGatewayResponse) String() string {
 func (*ReportGatewayResponse) ProtoMessage() {}
 
 func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +801,7 @@ func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayResponse.ProtoReflect.Descriptor instead.
 func (*ReportGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportGatewayResponse) GetHeardHostsVersion() uint64 {
@@ -769,7 +838,7 @@ type PublicationStatus struct {
 
 func (x *PublicationStatus) Reset() {
 	*x = PublicationStatus{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +850,7 @@ func (x *PublicationStatus) String() string {
 func (*PublicationStatus) ProtoMessage() {}
 
 func (x *PublicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +863,7 @@ func (x *PublicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationStatus.ProtoReflect.Descriptor instead.
 func (*PublicationStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublicationStatus) GetStalenessNs() int64 {
@@ -820,7 +889,7 @@ type ReportLocationsRequest struct {
 
 func (x *ReportLocationsRequest) Reset() {
 	*x = ReportLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +901,7 @@ func (x *ReportLocationsRequest) String() string {
 func (*ReportLocationsRequest) ProtoMessage() {}
 
 func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +914,7 @@ func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportLocationsRequest) GetLocations() []*Location {
@@ -869,7 +938,7 @@ type ReportLocationsResponse struct {
 
 func (x *ReportLocationsResponse) Reset() {
 	*x = ReportLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +950,7 @@ func (x *ReportLocationsResponse) String() string {
 func (*ReportLocationsResponse) ProtoMessage() {}
 
 func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +963,7 @@ func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportLocationsResponse) GetNewer() []*Location {
@@ -944,7 +1013,7 @@ type ReportDomainRequest struct {
 
 func (x *ReportDomainRequest) Reset() {
 	*x = ReportDomainRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1025,7 @@ func (x *ReportDomainRequest) String() string {
 func (*ReportDomainRequest) ProtoMessage() {}
 
 func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1038,7 @@ func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainRequest.ProtoReflect.Descriptor instead.
 func (*ReportDomainRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportDomainRequest) GetProviderId() string {
@@ -1041,7 +1110,7 @@ type DomainDeparture struct {
 
 func (x *DomainDeparture) Reset() {
 	*x = DomainDeparture{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1122,7 @@ func (x *DomainDeparture) String() string {
 func (*DomainDeparture) ProtoMessage() {}
 
 func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1135,7 @@ func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainDeparture.ProtoReflect.Descriptor instead.
 func (*DomainDeparture) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DomainDeparture) GetVmId() []byte {
@@ -1100,7 +1169,7 @@ type ReportDomainResponse struct {
 
 func (x *ReportDomainResponse) Reset() {
 	*x = ReportDomainResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1181,7 @@ func (x *ReportDomainResponse) String() string {
 func (*ReportDomainResponse) ProtoMessage() {}
 
 func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1194,7 @@ func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
 func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportDomainResponse) GetVm() *VMIdentity {
@@ -1144,7 +1213,7 @@ type ReportStopRequest struct {
 
 func (x *ReportStopRequest) Reset() {
 	*x = ReportStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1225,7 @@ func (x *ReportStopRequest) String() string {
 func (*ReportStopRequest) ProtoMessage() {}
 
 func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1238,7 @@ func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
 func (*ReportStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportStopRequest) GetDeletion() *Location {
@@ -1188,7 +1257,7 @@ type ReportStopResponse struct {
 
 func (x *ReportStopResponse) Reset() {
 	*x = ReportStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1269,7 @@ func (x *ReportStopResponse) String() string {
 func (*ReportStopResponse) ProtoMessage() {}
 
 func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1282,7 @@ func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
 func (*ReportStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
@@ -1232,7 +1301,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1313,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1326,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1277,7 +1346,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1358,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1371,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1321,7 +1390,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1402,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1415,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1364,7 +1433,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1445,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1458,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 type ReportRevocationsRequest struct {
@@ -1401,7 +1470,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1482,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1495,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1444,7 +1513,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1525,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1538,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 type CountHostRoutesRequest struct {
@@ -1481,7 +1550,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1562,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1575,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1525,7 +1594,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1606,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1619,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1578,7 +1647,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12(\n" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
-	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\xb8\a\n" +
+	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\"\x84\b\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1592,7 +1661,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x13heard_hosts_version\x18\n" +
 	" \x01(\x04R\x11heardHostsVersion\x126\n" +
 	"\vheard_hosts\x18\v \x01(\v2\x15.ovgate.v1.HeardHostsR\n" +
-	"heardHosts\x122\n" +
+	"heardHosts\x12J\n" +
+	"\x12heard_host_changes\x18\xaa\x01 \x01(\v2\x1b.ovgate.v1.HeardHostChangesR\x10heardHostChanges\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12!\n" +
 	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\x12%\n" +
 	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
@@ -1618,7 +1688,11 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x04uses\x18\x01 \x03(\v2\x17.ovgate.v1.ReleasedPortR\x04uses\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xa4\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"e\n" +
+	"\x10HeardHostChanges\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x14\n" +
+	"\x05heard\x18\x02 \x03(\tR\x05heard\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\"\xa4\x01\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12@\n" +
@@ -1695,7 +1769,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1706,81 +1780,83 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReleasedPort)(nil),              // 6: ovgate.v1.ReleasedPort
 	(*PortUses)(nil),                  // 7: ovgate.v1.PortUses
 	(*HeardHosts)(nil),                // 8: ovgate.v1.HeardHosts
-	(*ReportGatewayResponse)(nil),     // 9: ovgate.v1.ReportGatewayResponse
-	(*PublicationStatus)(nil),         // 10: ovgate.v1.PublicationStatus
-	(*ReportLocationsRequest)(nil),    // 11: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil),   // 12: ovgate.v1.ReportLocationsResponse
-	(*ReportDomainRequest)(nil),       // 13: ovgate.v1.ReportDomainRequest
-	(*DomainDeparture)(nil),           // 14: ovgate.v1.DomainDeparture
-	(*ReportDomainResponse)(nil),      // 15: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),         // 16: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),        // 17: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),    // 18: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 19: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 20: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 21: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 22: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 23: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 24: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 25: ovgate.v1.CountHostRoutesResponse
-	(*Registration)(nil),              // 26: ovgate.v1.Registration
-	(*Signed)(nil),                    // 27: ovgate.v1.Signed
-	(*Location)(nil),                  // 28: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 29: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 30: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 31: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 32: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 33: ovgate.v1.DeleteSessionResponse
+	(*HeardHostChanges)(nil),          // 9: ovgate.v1.HeardHostChanges
+	(*ReportGatewayResponse)(nil),     // 10: ovgate.v1.ReportGatewayResponse
+	(*PublicationStatus)(nil),         // 11: ovgate.v1.PublicationStatus
+	(*ReportLocationsRequest)(nil),    // 12: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil),   // 13: ovgate.v1.ReportLocationsResponse
+	(*ReportDomainRequest)(nil),       // 14: ovgate.v1.ReportDomainRequest
+	(*DomainDeparture)(nil),           // 15: ovgate.v1.DomainDeparture
+	(*ReportDomainResponse)(nil),      // 16: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 17: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 18: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),    // 19: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 20: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 21: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 22: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 23: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 24: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 25: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 26: ovgate.v1.CountHostRoutesResponse
+	(*Registration)(nil),              // 27: ovgate.v1.Registration
+	(*Signed)(nil),                    // 28: ovgate.v1.Signed
+	(*Location)(nil),                  // 29: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 30: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 31: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 32: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 33: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 34: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	26, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	27, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	27, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	27, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	28, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	28, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
-	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	6,  // 6: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	10, // 7: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
-	28, // 8: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	28, // 9: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	27, // 10: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	28, // 11: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	14, // 12: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	29, // 13: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	28, // 14: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	12, // 15: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	28, // 16: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	27, // 17: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	27, // 18: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	0,  // 19: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 20: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 21: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	11, // 22: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	13, // 23: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	16, // 24: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	18, // 25: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	20, // 26: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	22, // 27: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	30, // 28: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	31, // 29: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	24, // 30: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	1,  // 31: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 32: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 33: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	12, // 34: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	15, // 35: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	17, // 36: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	19, // 37: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	21, // 38: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	23, // 39: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	32, // 40: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	33, // 41: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	25, // 42: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 4: ovgate.v1.ReportGatewayRequest.heard_host_changes:type_name -> ovgate.v1.HeardHostChanges
+	4,  // 5: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
+	6,  // 6: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
+	6,  // 7: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
+	11, // 8: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
+	29, // 9: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	29, // 10: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	28, // 11: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	29, // 12: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	15, // 13: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
+	30, // 14: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	29, // 15: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	13, // 16: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	29, // 17: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	28, // 18: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	28, // 19: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	0,  // 20: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 21: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 22: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	12, // 23: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	14, // 24: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	17, // 25: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	19, // 26: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	21, // 27: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	23, // 28: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	31, // 29: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	32, // 30: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	25, // 31: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	1,  // 32: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 33: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	10, // 34: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	13, // 35: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	16, // 36: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	18, // 37: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	20, // 38: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 39: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 40: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	33, // 41: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	34, // 42: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	26, // 43: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -1797,7 +1873,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -301,7 +301,10 @@ func TestGapTracker(t *testing.T) {
 func TestReporterSendsHeardHostsOnlyWhenTheControlNodeLacksThem(t *testing.T) {
 	t.Parallel()
 	control := startControl(t, ovgatev1.Role_ROLE_GATEWAY)
-	reporter := NewReporter(newTestClient(t, control), func() *ovgatev1.ReportGatewayRequest {
+	reporter := NewReporter(newTestClient(t, control), func(heldVersion uint64) *ovgatev1.ReportGatewayRequest {
+		if heldVersion != 0 {
+			return &ovgatev1.ReportGatewayRequest{HeardHostsVersion: 3}
+		}
 		return &ovgatev1.ReportGatewayRequest{HeardHostsVersion: 3, HeardHosts: &ovgatev1.HeardHosts{Names: []string{"host"}}}
 	})
 	runUntilCleanup(t, reporter.Run)
@@ -318,5 +321,8 @@ func TestReporterSendsHeardHostsOnlyWhenTheControlNodeLacksThem(t *testing.T) {
 	requireReport(true)
 	requireReport(false)
 	control.heldVersion.Store(0) // The control node restarts.
+	requireReport(true)
+	requireReport(false)
+	control.heldVersion.Store(2) // It has ignored changes.
 	requireReport(true)
 }

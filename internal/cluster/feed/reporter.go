@@ -25,14 +25,14 @@ type Reporter struct {
 	Subscription *Subscription
 
 	client      *Client
-	build       func() *ovgatev1.ReportGatewayRequest
+	build       func(heldVersion uint64) *ovgatev1.ReportGatewayRequest
 	connections []*connection
 	triggers    []wait.Signal // one for each connection
 }
 
-// NewReporter returns a Reporter. build is called concurrently and returns a new, complete report.
-// Its HeardHosts is not modified, and is sent only to a control node that lacks that version.
-func NewReporter(client *Client, build func() *ovgatev1.ReportGatewayRequest) *Reporter {
+// NewReporter returns a Reporter. build is called concurrently and returns a new report for a
+// control node that holds at least heldVersion of the heard hosts. With 0, the report must have all of them.
+func NewReporter(client *Client, build func(heldVersion uint64) *ovgatev1.ReportGatewayRequest) *Reporter {
 	reporter := &Reporter{client: client, build: build, connections: newConnections(client.config)}
 	for range reporter.connections {
 		reporter.triggers = append(reporter.triggers, wait.NewSignal())
@@ -62,18 +62,19 @@ func (reporter *Reporter) sendReports(ctx context.Context, conn *connection, tri
 	var clock controlClock
 	for failing := false; ctx.Err() == nil; {
 		controlTime := clock.getLowerBound(time.Now())
-		report := reporter.build()
+		report := reporter.build(confirmedVersion)
 		report.ControlClockNs = controlTime
-		if report.HeardHostsVersion == confirmedVersion {
-			report.HeardHosts = nil
-		}
 		err := conn.callWithTimeout(ctx, reportTimeout, func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
 			sentAt := time.Now()
 			response, err := node.ReportGateway(ctx, report)
 			if reporter.Subscription != nil {
 				reporter.Subscription.ConfirmPublications(conn.endpoint, response.GetPublications(), sentAt)
 			}
-			confirmedVersion = response.GetHeardHostsVersion()
+			if response.GetHeardHostsVersion() == report.HeardHostsVersion {
+				confirmedVersion = report.HeardHostsVersion
+			} else if err == nil {
+				confirmedVersion = 0 // The control node has restarted, or is of 19bcf43 and ignores changes.
+			}
 			clock.addSample(response.GetClockNs(), time.Now())
 			return err
 		})

@@ -142,7 +142,7 @@ func (monitor *Monitor) RecordHeartbeatAnswer(id model.IncarnationID, port PortI
 		return []Action{monitor.startCheck(host, running)}
 	}
 	if running >= state.validUntil {
-		monitor.contactVersion++
+		monitor.recordContactChange(host)
 	}
 	state.validUntil = running + HeardThreshold
 	return nil

@@ -118,6 +118,7 @@ type Monitor struct {
 	mayBecomeSuspected bool
 	lastContact        time.Duration // running time
 	contactVersion     uint64
+	changedHosts       map[string]bool
 }
 
 // NewMonitor returns the Monitor of the incarnation self.
@@ -151,7 +152,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 	running := monitor.clock.Read(now)
 	added := &peer{Node: node, silentSince: running, lastSent: running - HostInterval, coverage: coverage{lastAnswer: running}}
 	monitor.peers[node.ID] = added
-	monitor.contactVersion++
+	monitor.recordContactChange(added)
 	list := monitor.getList(node.Role)
 	*list = append(*list, added)
 }
@@ -160,7 +161,7 @@ func (monitor *Monitor) Add(node Node, now time.Duration) {
 func (monitor *Monitor) Remove(id model.IncarnationID) {
 	if removed := monitor.peers[id]; removed != nil {
 		delete(monitor.peers, id)
-		monitor.contactVersion++
+		monitor.recordContactChange(removed)
 		list := monitor.getList(removed.Role)
 		*list = slices.DeleteFunc(*list, func(other *peer) bool { return other == removed })
 		monitor.updateMembership(&removed.Node, false)
@@ -185,7 +186,7 @@ func (monitor *Monitor) Hear(id model.IncarnationID, now time.Duration) bool {
 	running := monitor.clock.Read(now)
 	wasHeard := sender.isHeardWithin(HeardThreshold, running)
 	if !wasHeard {
-		monitor.contactVersion++
+		monitor.recordContactChange(sender)
 	}
 	sender.hasSpoken, sender.silentSince, sender.suspicion, sender.changes = true, running, nil, nil
 	monitor.lastContact = running
@@ -215,12 +216,28 @@ func (monitor *Monitor) GetSilence(id model.IncarnationID, now time.Duration) ti
 // IsHeard or IsAnswering. After a timeout it changes at the next Tick.
 func (monitor *Monitor) GetContactVersion() uint64 { return monitor.contactVersion }
 
+func (monitor *Monitor) recordContactChange(changed *peer) {
+	monitor.contactVersion++
+	if monitor.self.Role == ovgatev1.Role_ROLE_GATEWAY && changed.Role == ovgatev1.Role_ROLE_HOST {
+		if monitor.changedHosts == nil {
+			monitor.changedHosts = map[string]bool{}
+		}
+		monitor.changedHosts[changed.Name] = true
+	}
+}
+
+// TakeChangedHosts returns the names of the hosts that have changed a gateway's contact version since the last call.
+func (monitor *Monitor) TakeChangedHosts() (names map[string]bool) {
+	names, monitor.changedHosts = monitor.changedHosts, nil
+	return names
+}
+
 func (monitor *Monitor) updateContacts(peers []*peer, running time.Duration) {
 	for _, other := range peers {
 		current := contact{isHeard: other.isHeardWithin(HeardThreshold, running), isAnswering: running < other.coverage.validUntil}
 		if current != other.contact {
 			other.contact = current
-			monitor.contactVersion++
+			monitor.recordContactChange(other)
 		}
 	}
 }

@@ -60,9 +60,9 @@ func (mesh *Mesh) IsAnswering(host *Peer) bool {
 	return host != nil && mesh.monitor.IsAnswering(host.Incarnation, mesh.getTime())
 }
 
-// GetContactVersion returns a number that changes with the set of peers, and with any result of IsHeard or IsAnswering.
-func (mesh *Mesh) GetContactVersion() uint64 {
-	mesh.mutex.RLock()
-	defer mesh.mutex.RUnlock()
-	return mesh.monitor.GetContactVersion()
+// TakeChangedHosts returns the names of the hosts for which GetHost, IsHeard or IsAnswering may have changed since the last call.
+func (mesh *Mesh) TakeChangedHosts() map[string]bool {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	return mesh.monitor.TakeChangedHosts()
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +46,18 @@ type Observation struct {
 	HeardHosts map[string]bool
 	// ReachedAt is the last time at which the client listener accepted a connection.
 	ReachedAt time.Time
+}
+
+// applyHostChanges returns a changed copy of heardHosts, which must not be nil.
+func applyHostChanges(heardHosts map[string]bool, changes *ovgatev1.HeardHostChanges) map[string]bool {
+	heardHosts = maps.Clone(heardHosts)
+	for _, name := range changes.Heard {
+		heardHosts[name] = true
+	}
+	for _, name := range changes.Unheard {
+		delete(heardHosts, name)
+	}
+	return heardHosts
 }
 
 // Gateway holds every fact that the coverage of one incarnation depends on. Its methods do no I/O.

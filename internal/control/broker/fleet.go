@@ -108,6 +108,10 @@ func (fleet *Fleet) RecordReport(name string, report *ovgatev1.ReportGatewayRequ
 	if isCurrent && heardHosts != nil {
 		observed.HeardHosts, observed.heardHostsVersion = heardHosts, report.HeardHostsVersion
 	}
+	if changes := report.HeardHostChanges; isCurrent && changes != nil && observed.HeardHosts != nil &&
+		changes.BaseVersion <= observed.heardHostsVersion && observed.heardHostsVersion < report.HeardHostsVersion {
+		observed.HeardHosts, observed.heardHostsVersion = applyHostChanges(observed.HeardHosts, changes), report.HeardHostsVersion
+	}
 	// Without the matching set of hosts, the report is incomplete. The gateway repeats it at once.
 	if isCurrent && observed.heardHostsVersion == report.HeardHostsVersion {
 		observed.Report, observed.ReportedAt, observed.reportDelay = report, now, fleet.getReportDelay(report, now)
