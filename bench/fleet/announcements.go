@@ -49,7 +49,7 @@ func recordStorm(ctx context.Context, fleet *Fleet, load *sessionLoad, phase str
 	samples := load.takeSamples()
 	fleet.addFigure(phase+"_migrations", "count", float64(migrationCount))
 	fleet.addLimitedFigure(phase+"_dropped_messages", "count", dropCount, 0)
-	fleet.addFigure(phase+"_echo_p99", "ms", samples.mergeGateways().getEchoMs(99))
+	fleet.addFigureWithGoal(phase+"_echo_p99", "ms", samples.mergeGateways().getEchoMs(99), float64(2*blackout.Milliseconds()))
 	fleet.addLimitedFigure(phase+"_echo_max", "ms", samples.mergeGateways().getEchoMs(100), maxStallMs)
 	fleet.addLimitedFigure(phase+"_failed_dials", "count", float64(samples.failedDialCount), 0)
 	if samples.lastError != nil {

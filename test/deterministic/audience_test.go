@@ -67,7 +67,7 @@ func TestEachLocationPathReachesANewSession(t *testing.T) {
 				defer recoverViolation(seed, &err)
 				s := newWideSimulation(seed)
 				s.runWithoutMigrations(3 * time.Second)
-				s.isFeedDisabled = name != "feed"
+				s.isFeedDisabled, s.isForwardingDisabled = name != "feed", name != "forwarding"
 				s.isUpdateLost = func(update placement.Update) bool { return slices.Contains(lostCauses, update.Cause) }
 				if s.isFeedDisabled && seed%2 == 0 {
 					s.network.isBlocked = func(from, to *machine) bool { return from.role == roleControl || to.role == roleControl }

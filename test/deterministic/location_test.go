@@ -164,7 +164,9 @@ func (s *simulation) sendPacket(gateway, from *process, location model.Location)
 		case placement.ActionForward:
 			s.require(next.Epoch > location.Epoch, "%s forwards epoch %d as %d, which can loop", host.name, location.Epoch, next.Epoch)
 			s.counts.forwards++
-			s.sendPacket(gateway, host, next)
+			if !s.isForwardingDisabled {
+				s.sendPacket(gateway, host, next)
+			}
 		case placement.ActionUnknown:
 			s.sendUnknownVM(host, gateway, vm.id)
 		}

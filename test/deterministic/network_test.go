@@ -97,8 +97,8 @@ type simulation struct {
 	// hasSessions selects the VMs to which a gateway sends packets. nil selects all.
 	hasSessions func(gateway *machine, vm *virtualMachine) bool
 	// isUpdateLost sees every update of a host, and may be nil.
-	isUpdateLost   func(placement.Update) bool
-	isFeedDisabled bool
+	isUpdateLost                         func(placement.Update) bool
+	isFeedDisabled, isForwardingDisabled bool
 }
 
 // counts shows that a run has exercised what it checks.
