@@ -144,7 +144,8 @@ func (table *Table) repeatLocations(gateway model.IncarnationID, records []*reco
 	}
 }
 
-// AddGateway adds a live gateway incarnation. It sends only what the directory lacks or the gateway has subscribed to.
+// AddGateway adds a live gateway incarnation. It sends only what the gateway has subscribed to, and what the
+// directory lacks of the VMs whose chain it holds. Many gateways may start at once, while the directory is behind.
 func (table *Table) AddGateway(now time.Time, gateway model.IncarnationID) {
 	if table.gatewayStates[gateway] != nil {
 		return
@@ -155,7 +156,7 @@ func (table *Table) AddGateway(now time.Time, gateway model.IncarnationID) {
 		record := table.records[id]
 		switch {
 		case record.role == RoleNone, !record.isLeaving() && table.unreported[id] == nil:
-		case record.subscribers[gateway], record.recordedAt.IsZero():
+		case record.subscribers[gateway], record.recordedAt.IsZero() && slices.Contains(table.listChainHolders(id), gateway):
 			table.announceLocation(now, record, []model.IncarnationID{gateway}, record.chain)
 		default:
 			table.awaitGateways(record, gateway)

@@ -144,3 +144,16 @@ func TestNewGatewayGetsOnlyWhatTheDirectoryLacks(t *testing.T) {
 		t.Errorf("the updates are %+v and the recorded VM awaits %v, expected one update for %s and one gateway", updates, table.GetEntry(recorded).Awaited, unrecorded)
 	}
 }
+
+func TestWaveOfGatewaysGetsFewLocations(t *testing.T) {
+	const addedCount = 100
+	table, _ := newWideTable()
+	departVM(t, table, testVM)
+	table.TakeUpdates()
+	for index := range model.IncarnationID(addedCount) {
+		table.AddGateway(startTime, wideGatewayCount+1+index)
+	}
+	if count, awaitedCount := len(table.TakeUpdates()), len(table.GetEntry(testVM).Awaited); count > addedCount/5 || awaitedCount != wideGatewayCount+addedCount {
+		t.Errorf("%d gateways get an update and %d are awaited, expected at most %d and all", count, awaitedCount, addedCount/5)
+	}
+}
