@@ -99,8 +99,8 @@ func TestUpdatesFollowTheSessions(t *testing.T) {
 		s.runWithoutMigrations(3 * time.Second)
 		vm, recipients := s.vms[0], map[model.IncarnationID]bool{}
 		s.isUpdateLost = func(update placement.Update) bool {
-			// An Attach after an abandoned Pause goes to all gateways.
-			if update.Claim.Location.State == model.StatePaused {
+			// An Attach after an abandoned Pause goes to all gateways, and makes the pause optional for them.
+			if update.Claim.Location.State == model.StatePaused && !update.IsOptional {
 				recipients[update.Gateway] = true
 			}
 			return false

@@ -81,6 +81,9 @@ func (table *Table) setLocation(now time.Time, record *record, role Role, epoch 
 func (table *Table) startAnnouncing(now time.Time, record *record, grants []model.Grant) {
 	record.awaited, record.addressed = slices.Clone(table.gateways), nil
 	table.announceLocation(now, record, table.listRecipients(now, record), grants)
+	if record.lacksSubscribers {
+		table.notifyAll(record)
+	}
 }
 
 // announceToAll follows startAnnouncing for a rare event, or one after which the subscribers are unknown.

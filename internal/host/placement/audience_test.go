@@ -157,3 +157,17 @@ func TestWaveOfGatewaysGetsFewLocations(t *testing.T) {
 		t.Errorf("%d gateways get an update and %d are awaited, expected at most %d and all", count, awaitedCount, addedCount/5)
 	}
 }
+
+// A restarted agent with an empty disk learns of the gateways only after its VMs.
+func TestPauseAfterAnAttachNotifiesEveryGateway(t *testing.T) {
+	table := NewTable(newTestHost(0), skipSignature)
+	requireResult(t, table.Attach(startTime, testVM, 5), nil)
+	recordInDirectory(table, startTime, testVM)
+	for gateway := range model.IncarnationID(wideGatewayCount) {
+		table.AddGateway(startTime, gateway+1)
+	}
+	requireResult(t, table.Pause(startTime, testVM, newTestHost(1), 0), nil)
+	if count := len(table.TakeUpdates()); count != wideGatewayCount {
+		t.Errorf("the pause causes %d updates, expected %d", count, wideGatewayCount)
+	}
+}

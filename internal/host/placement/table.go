@@ -106,6 +106,8 @@ type record struct {
 	addressed []model.IncarnationID
 	// subscribers outlast location. They may include gateways that are not in Table.gateways.
 	subscribers map[model.IncarnationID]bool
+	// lacksSubscribers is set for a stay that began with the Attach of a running VM, whose idle connections may be unknown.
+	lacksSubscribers bool
 	// recordedAt is a time at which the directory had location or a newer one, or zero.
 	recordedAt time.Time
 	// scheduled is set while the record is in Table.announcing.
@@ -242,6 +244,7 @@ func (table *Table) Attach(now time.Time, id model.VMID, epoch model.Epoch) erro
 	if !isNew {
 		table.startAnnouncing(now, record, nil)
 		table.announceToAll(record, nil)
+		record.lacksSubscribers = true
 		record.repeatAt = now.Add(maxRepeatInterval)
 	}
 	return nil
@@ -365,7 +368,7 @@ func (table *Table) Resume(now time.Time, handoff Transfer) error {
 	case record.role == RoleRunning, record.role == RoleDeleted, record.isOutdated(handoff):
 		return record.newConflict("resume", handoff.Epoch)
 	}
-	record.offeredEpoch = 0
+	record.offeredEpoch, record.lacksSubscribers = 0, false
 	table.runHandoff(now, record, handoff, handoff.Epoch)
 	if handoff.IsOffer {
 		table.notifyAll(record)
