@@ -12,6 +12,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/host/hypervisor/libvirt"
+	"github.com/ovgate/ovgate/internal/host/hypervisor/redirect"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
@@ -68,6 +69,7 @@ func (config *Config) validate() (netip.AddrPort, error) {
 	require(config.Credentials != "", "credentials", "", "the directory with the host's certificate")
 	require(config.DataDirectory != "", "data-dir", "", "a directory")
 	validator.RequireControls(config.Controls)
+	validator.RequireZone(config.Zone)
 	require(endpoint.Addr().Is4() && !endpoint.Addr().IsUnspecified(), "tunnel-listen", config.TunnelListen, "this machine's underlay IPv4 address, with an optional port")
 	require(config.MTU >= minMTU && config.MTU <= maxMTU, "mtu", fmt.Sprint(config.MTU), fmt.Sprint(minMTU, " to ", maxMTU))
 	require(!config.Libvirt || config.LibvirtSocket != "", "libvirt-socket", "", "the path of libvirt's socket")
@@ -82,11 +84,15 @@ func (config *Config) requireIngressRanges(validator *daemon.Validator) {
 	}, "ingress-range", config.IngressRanges, "an IPv4 prefix such as "+model.DefaultIngressRange)
 }
 
-// NewLibvirtHook checks only the settings that the hook uses.
+// NewLibvirtHook checks only the settings that the hook uses. With an error, the hook has what remains valid.
 func (config *Config) NewLibvirtHook() (libvirt.Hook, error) {
 	var validator daemon.Validator
 	config.requireIngressRanges(&validator)
-	return libvirt.Hook{IngressRanges: config.parseIngressRanges(), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs, FollowsDomains: config.Libvirt}, validator.Err()
+	hook := libvirt.Hook{Record: redirect.NewRangeRecord(config.DataDirectory), AcceptsPersistentTAPs: config.AcceptsPersistentTAPs}
+	if validator.Err() == nil {
+		hook.IngressRanges, hook.FollowsDomains = config.parseIngressRanges(), config.Libvirt
+	}
+	return hook, validator.Err()
 }
 
 // parseIngressRanges returns the zero Prefix for an invalid element.

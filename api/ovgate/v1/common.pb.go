@@ -607,6 +607,8 @@ type Registration struct {
 	DataPorts []uint32 `protobuf:"varint,8,rep,packed,name=data_ports,json=dataPorts,proto3" json:"data_ports,omitempty"`
 	// The program's version, for listings.
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The failure domain that the operator has given the node, or empty.
+	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Gateways: the address on which published services listen, if there is one.
 	PublicAddress string `protobuf:"bytes,10,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Gateways with a public address: the most services that the process can serve. Zero from an older version.
@@ -720,6 +722,13 @@ func (x *Registration) GetDataPorts() []uint32 {
 func (x *Registration) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *Registration) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -987,8 +996,10 @@ type Failure struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=ovgate.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// If nonzero, the client should not retry earlier.
-	RetryAfterMs  uint32       `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Cause         FailureCause `protobuf:"varint,4,opt,name=cause,proto3,enum=ovgate.v1.FailureCause" json:"cause,omitempty"`
+	RetryAfterMs uint32       `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Cause        FailureCause `protobuf:"varint,4,opt,name=cause,proto3,enum=ovgate.v1.FailureCause" json:"cause,omitempty"`
+	// From a broker: the client may call its WaitForHost instead of waiting for retry_after_ms.
+	AcceptsWait   bool `protobuf:"varint,180,opt,name=accepts_wait,json=acceptsWait,proto3" json:"accepts_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1062,13 @@ func (x *Failure) GetCause() FailureCause {
 	return FailureCause_FAILURE_CAUSE_UNSPECIFIED
 }
 
+func (x *Failure) GetAcceptsWait() bool {
+	if x != nil {
+		return x.AcceptsWait
+	}
+	return false
+}
+
 var File_ovgate_v1_common_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_common_proto_rawDesc = "" +
@@ -1088,7 +1106,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xfe\x05\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x93\x06\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1100,7 +1118,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x0fingress_address\x18\a \x01(\tR\x0eingressAddress\x12\x1d\n" +
 	"\n" +
 	"data_ports\x18\b \x03(\rR\tdataPorts\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\x12%\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0epublic_address\x18\n" +
 	" \x01(\tR\rpublicAddress\x122\n" +
 	"\x15public_listener_limit\x18< \x01(\rR\x13publicListenerLimit\x12!\n" +
@@ -1125,12 +1144,13 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x12issued_before_unix\x18\x02 \x01(\x03R\x10issuedBeforeUnix\x12\x1b\n" +
 	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"I\n" +
 	"\x0eRevocationList\x127\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xa2\x01\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x15.ovgate.v1.RevocationR\vrevocations\"\xc6\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.ovgate.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12-\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause*|\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x17.ovgate.v1.FailureCauseR\x05cause\x12\"\n" +
+	"\faccepts_wait\x18\xb4\x01 \x01(\bR\vacceptsWait*|\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +

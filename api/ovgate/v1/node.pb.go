@@ -308,10 +308,11 @@ type ReportGatewayRequest struct {
 	FeedLagMs uint64 `protobuf:"varint,8,opt,name=feed_lag_ms,json=feedLagMs,proto3" json:"feed_lag_ms,omitempty"`
 	// The gateway has applied every overlay record up to this store revision.
 	OverlayRevision int64 `protobuf:"varint,9,opt,name=overlay_revision,json=overlayRevision,proto3" json:"overlay_revision,omitempty"`
-	// Changes whenever the set of heard hosts does. Never zero.
+	// Grows whenever the set of heard hosts changes. Never zero.
 	HeardHostsVersion uint64 `protobuf:"varint,10,opt,name=heard_hosts_version,json=heardHostsVersion,proto3" json:"heard_hosts_version,omitempty"`
-	// Absent if the previous response of this control node confirmed heard_hosts_version.
-	HeardHosts *HeardHosts `protobuf:"bytes,11,opt,name=heard_hosts,json=heardHosts,proto3" json:"heard_hosts,omitempty"`
+	// Absent if this control node has confirmed heard_hosts_version, or the base of heard_host_changes.
+	HeardHosts       *HeardHosts       `protobuf:"bytes,11,opt,name=heard_hosts,json=heardHosts,proto3" json:"heard_hosts,omitempty"`
+	HeardHostChanges *HeardHostChanges `protobuf:"bytes,170,opt,name=heard_host_changes,json=heardHostChanges,proto3" json:"heard_host_changes,omitempty"`
 	// Sessions that wait for a paused VM or a silent host.
 	StalledSessionCount uint32 `protobuf:"varint,12,opt,name=stalled_session_count,json=stalledSessionCount,proto3" json:"stalled_session_count,omitempty"`
 	// Bit p % 8 of byte p / 8 is set if the gateway listens on public port p.
@@ -447,6 +448,13 @@ func (x *ReportGatewayRequest) GetHeardHostsVersion() uint64 {
 func (x *ReportGatewayRequest) GetHeardHosts() *HeardHosts {
 	if x != nil {
 		return x.HeardHosts
+	}
+	return nil
+}
+
+func (x *ReportGatewayRequest) GetHeardHostChanges() *HeardHostChanges {
+	if x != nil {
+		return x.HeardHostChanges
 	}
 	return nil
 }
@@ -719,6 +727,67 @@ func (x *HeardHosts) GetNames() []string {
 	return nil
 }
 
+// HeardHostChanges has the present state of each host that has changed since base_version.
+type HeardHostChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion   uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Heard         []string               `protobuf:"bytes,2,rep,name=heard,proto3" json:"heard,omitempty"`
+	Unheard       []string               `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardHostChanges) Reset() {
+	*x = HeardHostChanges{}
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardHostChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardHostChanges) ProtoMessage() {}
+
+func (x *HeardHostChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardHostChanges.ProtoReflect.Descriptor instead.
+func (*HeardHostChanges) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeardHostChanges) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *HeardHostChanges) GetHeard() []string {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *HeardHostChanges) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 type ReportGatewayResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the heard hosts that this control node holds.
@@ -735,7 +804,7 @@ type ReportGatewayResponse struct {
 
 func (x *ReportGatewayResponse) Reset() {
 	*x = ReportGatewayResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +816,7 @@ func (x *ReportGatewayResponse) String() string {
 func (*ReportGatewayResponse) ProtoMessage() {}
 
 func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[9]
+	mi := &file_ovgate_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +829,7 @@ func (x *ReportGatewayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportGatewayResponse.ProtoReflect.Descriptor instead.
 func (*ReportGatewayResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportGatewayResponse) GetHeardHostsVersion() uint64 {
@@ -804,7 +873,7 @@ type PublicationStatus struct {
 
 func (x *PublicationStatus) Reset() {
 	*x = PublicationStatus{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +885,7 @@ func (x *PublicationStatus) String() string {
 func (*PublicationStatus) ProtoMessage() {}
 
 func (x *PublicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[10]
+	mi := &file_ovgate_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +898,7 @@ func (x *PublicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationStatus.ProtoReflect.Descriptor instead.
 func (*PublicationStatus) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublicationStatus) GetStalenessNs() int64 {
@@ -855,7 +924,7 @@ type ReportLocationsRequest struct {
 
 func (x *ReportLocationsRequest) Reset() {
 	*x = ReportLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +936,7 @@ func (x *ReportLocationsRequest) String() string {
 func (*ReportLocationsRequest) ProtoMessage() {}
 
 func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[11]
+	mi := &file_ovgate_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +949,7 @@ func (x *ReportLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportLocationsRequest) GetLocations() []*Location {
@@ -904,7 +973,7 @@ type ReportLocationsResponse struct {
 
 func (x *ReportLocationsResponse) Reset() {
 	*x = ReportLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +985,7 @@ func (x *ReportLocationsResponse) String() string {
 func (*ReportLocationsResponse) ProtoMessage() {}
 
 func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[12]
+	mi := &file_ovgate_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +998,7 @@ func (x *ReportLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportLocationsResponse) GetNewer() []*Location {
@@ -979,7 +1048,7 @@ type ReportDomainRequest struct {
 
 func (x *ReportDomainRequest) Reset() {
 	*x = ReportDomainRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1060,7 @@ func (x *ReportDomainRequest) String() string {
 func (*ReportDomainRequest) ProtoMessage() {}
 
 func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[13]
+	mi := &file_ovgate_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1073,7 @@ func (x *ReportDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainRequest.ProtoReflect.Descriptor instead.
 func (*ReportDomainRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportDomainRequest) GetProviderId() string {
@@ -1076,7 +1145,7 @@ type DomainDeparture struct {
 
 func (x *DomainDeparture) Reset() {
 	*x = DomainDeparture{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1157,7 @@ func (x *DomainDeparture) String() string {
 func (*DomainDeparture) ProtoMessage() {}
 
 func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[14]
+	mi := &file_ovgate_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1170,7 @@ func (x *DomainDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainDeparture.ProtoReflect.Descriptor instead.
 func (*DomainDeparture) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DomainDeparture) GetVmId() []byte {
@@ -1135,7 +1204,7 @@ type ReportDomainResponse struct {
 
 func (x *ReportDomainResponse) Reset() {
 	*x = ReportDomainResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1216,7 @@ func (x *ReportDomainResponse) String() string {
 func (*ReportDomainResponse) ProtoMessage() {}
 
 func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[15]
+	mi := &file_ovgate_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1229,7 @@ func (x *ReportDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDomainResponse.ProtoReflect.Descriptor instead.
 func (*ReportDomainResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportDomainResponse) GetVm() *VMIdentity {
@@ -1179,7 +1248,7 @@ type ReportStopRequest struct {
 
 func (x *ReportStopRequest) Reset() {
 	*x = ReportStopRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1260,7 @@ func (x *ReportStopRequest) String() string {
 func (*ReportStopRequest) ProtoMessage() {}
 
 func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[16]
+	mi := &file_ovgate_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1273,7 @@ func (x *ReportStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopRequest.ProtoReflect.Descriptor instead.
 func (*ReportStopRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportStopRequest) GetDeletion() *Location {
@@ -1223,7 +1292,7 @@ type ReportStopResponse struct {
 
 func (x *ReportStopResponse) Reset() {
 	*x = ReportStopResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1304,7 @@ func (x *ReportStopResponse) String() string {
 func (*ReportStopResponse) ProtoMessage() {}
 
 func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[17]
+	mi := &file_ovgate_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1317,7 @@ func (x *ReportStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStopResponse.ProtoReflect.Descriptor instead.
 func (*ReportStopResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportStopResponse) GetAnswer() *ReportLocationsResponse {
@@ -1267,7 +1336,7 @@ type LookupLocationsRequest struct {
 
 func (x *LookupLocationsRequest) Reset() {
 	*x = LookupLocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1348,7 @@ func (x *LookupLocationsRequest) String() string {
 func (*LookupLocationsRequest) ProtoMessage() {}
 
 func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[18]
+	mi := &file_ovgate_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1361,7 @@ func (x *LookupLocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsRequest.ProtoReflect.Descriptor instead.
 func (*LookupLocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupLocationsRequest) GetVmIds() [][]byte {
@@ -1312,7 +1381,7 @@ type LookupLocationsResponse struct {
 
 func (x *LookupLocationsResponse) Reset() {
 	*x = LookupLocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1393,7 @@ func (x *LookupLocationsResponse) String() string {
 func (*LookupLocationsResponse) ProtoMessage() {}
 
 func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[19]
+	mi := &file_ovgate_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1406,7 @@ func (x *LookupLocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupLocationsResponse.ProtoReflect.Descriptor instead.
 func (*LookupLocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupLocationsResponse) GetLocations() []*Location {
@@ -1356,7 +1425,7 @@ type ReportVerdictRequest struct {
 
 func (x *ReportVerdictRequest) Reset() {
 	*x = ReportVerdictRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1437,7 @@ func (x *ReportVerdictRequest) String() string {
 func (*ReportVerdictRequest) ProtoMessage() {}
 
 func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[20]
+	mi := &file_ovgate_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1450,7 @@ func (x *ReportVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictRequest.ProtoReflect.Descriptor instead.
 func (*ReportVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportVerdictRequest) GetVerdict() *Signed {
@@ -1399,7 +1468,7 @@ type ReportVerdictResponse struct {
 
 func (x *ReportVerdictResponse) Reset() {
 	*x = ReportVerdictResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1480,7 @@ func (x *ReportVerdictResponse) String() string {
 func (*ReportVerdictResponse) ProtoMessage() {}
 
 func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[21]
+	mi := &file_ovgate_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1493,7 @@ func (x *ReportVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportVerdictResponse.ProtoReflect.Descriptor instead.
 func (*ReportVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 type ReportRevocationsRequest struct {
@@ -1436,7 +1505,7 @@ type ReportRevocationsRequest struct {
 
 func (x *ReportRevocationsRequest) Reset() {
 	*x = ReportRevocationsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1517,7 @@ func (x *ReportRevocationsRequest) String() string {
 func (*ReportRevocationsRequest) ProtoMessage() {}
 
 func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[22]
+	mi := &file_ovgate_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1530,7 @@ func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportRevocationsRequest) GetRevocationList() *Signed {
@@ -1479,7 +1548,7 @@ type ReportRevocationsResponse struct {
 
 func (x *ReportRevocationsResponse) Reset() {
 	*x = ReportRevocationsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1560,7 @@ func (x *ReportRevocationsResponse) String() string {
 func (*ReportRevocationsResponse) ProtoMessage() {}
 
 func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[23]
+	mi := &file_ovgate_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1573,7 @@ func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 type CountHostRoutesRequest struct {
@@ -1516,7 +1585,7 @@ type CountHostRoutesRequest struct {
 
 func (x *CountHostRoutesRequest) Reset() {
 	*x = CountHostRoutesRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1597,7 @@ func (x *CountHostRoutesRequest) String() string {
 func (*CountHostRoutesRequest) ProtoMessage() {}
 
 func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[24]
+	mi := &file_ovgate_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1610,7 @@ func (x *CountHostRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesRequest.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountHostRoutesRequest) GetHost() string {
@@ -1560,7 +1629,7 @@ type CountHostRoutesResponse struct {
 
 func (x *CountHostRoutesResponse) Reset() {
 	*x = CountHostRoutesResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1641,7 @@ func (x *CountHostRoutesResponse) String() string {
 func (*CountHostRoutesResponse) ProtoMessage() {}
 
 func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[25]
+	mi := &file_ovgate_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1654,7 @@ func (x *CountHostRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountHostRoutesResponse.ProtoReflect.Descriptor instead.
 func (*CountHostRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountHostRoutesResponse) GetVmCount() uint32 {
@@ -1603,7 +1672,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1684,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[26]
+	mi := &file_ovgate_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1697,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 type GetLoadResponse struct {
@@ -1642,7 +1711,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	mi := &file_ovgate_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1723,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[27]
+	mi := &file_ovgate_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1736,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetLoadResponse) GetIncarnation() uint64 {
@@ -1701,7 +1770,7 @@ type TransferSessionsRequest struct {
 
 func (x *TransferSessionsRequest) Reset() {
 	*x = TransferSessionsRequest{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[28]
+	mi := &file_ovgate_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1782,7 @@ func (x *TransferSessionsRequest) String() string {
 func (*TransferSessionsRequest) ProtoMessage() {}
 
 func (x *TransferSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[28]
+	mi := &file_ovgate_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1795,7 @@ func (x *TransferSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferSessionsRequest.ProtoReflect.Descriptor instead.
 func (*TransferSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransferSessionsRequest) GetQuotas() map[uint64]uint32 {
@@ -1744,7 +1813,7 @@ type TransferSessionsResponse struct {
 
 func (x *TransferSessionsResponse) Reset() {
 	*x = TransferSessionsResponse{}
-	mi := &file_ovgate_v1_node_proto_msgTypes[29]
+	mi := &file_ovgate_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1825,7 @@ func (x *TransferSessionsResponse) String() string {
 func (*TransferSessionsResponse) ProtoMessage() {}
 
 func (x *TransferSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_node_proto_msgTypes[29]
+	mi := &file_ovgate_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1838,7 @@ func (x *TransferSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferSessionsResponse.ProtoReflect.Descriptor instead.
 func (*TransferSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_ovgate_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 var File_ovgate_v1_node_proto protoreflect.FileDescriptor
@@ -1791,7 +1860,7 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12&\n" +
 	"\x0fdecided_unix_us\x18\x05 \x01(\x03R\rdecidedUnixUs\x127\n" +
 	"\x18deadline_decided_unix_us\x18\x06 \x01(\x03R\x15deadlineDecidedUnixUs\x12\x1b\n" +
-	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xab\b\n" +
+	"\btransfer\x18\x87\x01 \x01(\bR\btransfer\"\xf7\b\n" +
 	"\x14ReportGatewayRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x04R\buptimeMs\x12\x14\n" +
@@ -1805,7 +1874,8 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x13heard_hosts_version\x18\n" +
 	" \x01(\x04R\x11heardHostsVersion\x126\n" +
 	"\vheard_hosts\x18\v \x01(\v2\x15.ovgate.v1.HeardHostsR\n" +
-	"heardHosts\x122\n" +
+	"heardHosts\x12J\n" +
+	"\x12heard_host_changes\x18\xaa\x01 \x01(\v2\x1b.ovgate.v1.HeardHostChangesR\x10heardHostChanges\x122\n" +
 	"\x15stalled_session_count\x18\f \x01(\rR\x13stalledSessionCount\x12!\n" +
 	"\fpublic_ports\x18\r \x01(\fR\vpublicPorts\x12%\n" +
 	"\x0eticket_issuers\x18\x0e \x03(\x06R\rticketIssuers\x12\x1e\n" +
@@ -1833,7 +1903,11 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x04uses\x18\x01 \x03(\v2\x17.ovgate.v1.ReleasedPortR\x04uses\"\"\n" +
 	"\n" +
 	"HeardHosts\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xd0\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"e\n" +
+	"\x10HeardHostChanges\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x14\n" +
+	"\x05heard\x18\x02 \x03(\tR\x05heard\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\"\xd0\x01\n" +
 	"\x15ReportGatewayResponse\x12.\n" +
 	"\x13heard_hosts_version\x18\x01 \x01(\x04R\x11heardHostsVersion\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12@\n" +
@@ -1924,7 +1998,7 @@ func file_ovgate_v1_node_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_node_proto_rawDescData
 }
 
-var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ovgate_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ovgate_v1_node_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil),    // 0: ovgate.v1.RegisterGatewayRequest
 	(*RegisterGatewayResponse)(nil),   // 1: ovgate.v1.RegisterGatewayResponse
@@ -1935,94 +2009,96 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*ReleasedPort)(nil),              // 6: ovgate.v1.ReleasedPort
 	(*PortUses)(nil),                  // 7: ovgate.v1.PortUses
 	(*HeardHosts)(nil),                // 8: ovgate.v1.HeardHosts
-	(*ReportGatewayResponse)(nil),     // 9: ovgate.v1.ReportGatewayResponse
-	(*PublicationStatus)(nil),         // 10: ovgate.v1.PublicationStatus
-	(*ReportLocationsRequest)(nil),    // 11: ovgate.v1.ReportLocationsRequest
-	(*ReportLocationsResponse)(nil),   // 12: ovgate.v1.ReportLocationsResponse
-	(*ReportDomainRequest)(nil),       // 13: ovgate.v1.ReportDomainRequest
-	(*DomainDeparture)(nil),           // 14: ovgate.v1.DomainDeparture
-	(*ReportDomainResponse)(nil),      // 15: ovgate.v1.ReportDomainResponse
-	(*ReportStopRequest)(nil),         // 16: ovgate.v1.ReportStopRequest
-	(*ReportStopResponse)(nil),        // 17: ovgate.v1.ReportStopResponse
-	(*LookupLocationsRequest)(nil),    // 18: ovgate.v1.LookupLocationsRequest
-	(*LookupLocationsResponse)(nil),   // 19: ovgate.v1.LookupLocationsResponse
-	(*ReportVerdictRequest)(nil),      // 20: ovgate.v1.ReportVerdictRequest
-	(*ReportVerdictResponse)(nil),     // 21: ovgate.v1.ReportVerdictResponse
-	(*ReportRevocationsRequest)(nil),  // 22: ovgate.v1.ReportRevocationsRequest
-	(*ReportRevocationsResponse)(nil), // 23: ovgate.v1.ReportRevocationsResponse
-	(*CountHostRoutesRequest)(nil),    // 24: ovgate.v1.CountHostRoutesRequest
-	(*CountHostRoutesResponse)(nil),   // 25: ovgate.v1.CountHostRoutesResponse
-	(*GetLoadRequest)(nil),            // 26: ovgate.v1.GetLoadRequest
-	(*GetLoadResponse)(nil),           // 27: ovgate.v1.GetLoadResponse
-	(*TransferSessionsRequest)(nil),   // 28: ovgate.v1.TransferSessionsRequest
-	(*TransferSessionsResponse)(nil),  // 29: ovgate.v1.TransferSessionsResponse
-	nil,                               // 30: ovgate.v1.TransferSessionsRequest.QuotasEntry
-	(*Registration)(nil),              // 31: ovgate.v1.Registration
-	(*Signed)(nil),                    // 32: ovgate.v1.Signed
-	(*TransferStatus)(nil),            // 33: ovgate.v1.TransferStatus
-	(*Location)(nil),                  // 34: ovgate.v1.Location
-	(*VMIdentity)(nil),                // 35: ovgate.v1.VMIdentity
-	(*ListSessionsRequest)(nil),       // 36: ovgate.v1.ListSessionsRequest
-	(*DeleteSessionRequest)(nil),      // 37: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 38: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 39: ovgate.v1.DeleteSessionResponse
+	(*HeardHostChanges)(nil),          // 9: ovgate.v1.HeardHostChanges
+	(*ReportGatewayResponse)(nil),     // 10: ovgate.v1.ReportGatewayResponse
+	(*PublicationStatus)(nil),         // 11: ovgate.v1.PublicationStatus
+	(*ReportLocationsRequest)(nil),    // 12: ovgate.v1.ReportLocationsRequest
+	(*ReportLocationsResponse)(nil),   // 13: ovgate.v1.ReportLocationsResponse
+	(*ReportDomainRequest)(nil),       // 14: ovgate.v1.ReportDomainRequest
+	(*DomainDeparture)(nil),           // 15: ovgate.v1.DomainDeparture
+	(*ReportDomainResponse)(nil),      // 16: ovgate.v1.ReportDomainResponse
+	(*ReportStopRequest)(nil),         // 17: ovgate.v1.ReportStopRequest
+	(*ReportStopResponse)(nil),        // 18: ovgate.v1.ReportStopResponse
+	(*LookupLocationsRequest)(nil),    // 19: ovgate.v1.LookupLocationsRequest
+	(*LookupLocationsResponse)(nil),   // 20: ovgate.v1.LookupLocationsResponse
+	(*ReportVerdictRequest)(nil),      // 21: ovgate.v1.ReportVerdictRequest
+	(*ReportVerdictResponse)(nil),     // 22: ovgate.v1.ReportVerdictResponse
+	(*ReportRevocationsRequest)(nil),  // 23: ovgate.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 24: ovgate.v1.ReportRevocationsResponse
+	(*CountHostRoutesRequest)(nil),    // 25: ovgate.v1.CountHostRoutesRequest
+	(*CountHostRoutesResponse)(nil),   // 26: ovgate.v1.CountHostRoutesResponse
+	(*GetLoadRequest)(nil),            // 27: ovgate.v1.GetLoadRequest
+	(*GetLoadResponse)(nil),           // 28: ovgate.v1.GetLoadResponse
+	(*TransferSessionsRequest)(nil),   // 29: ovgate.v1.TransferSessionsRequest
+	(*TransferSessionsResponse)(nil),  // 30: ovgate.v1.TransferSessionsResponse
+	nil,                               // 31: ovgate.v1.TransferSessionsRequest.QuotasEntry
+	(*Registration)(nil),              // 32: ovgate.v1.Registration
+	(*Signed)(nil),                    // 33: ovgate.v1.Signed
+	(*TransferStatus)(nil),            // 34: ovgate.v1.TransferStatus
+	(*Location)(nil),                  // 35: ovgate.v1.Location
+	(*VMIdentity)(nil),                // 36: ovgate.v1.VMIdentity
+	(*ListSessionsRequest)(nil),       // 37: ovgate.v1.ListSessionsRequest
+	(*DeleteSessionRequest)(nil),      // 38: ovgate.v1.DeleteSessionRequest
+	(*ListSessionsResponse)(nil),      // 39: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 40: ovgate.v1.DeleteSessionResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
-	31, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
-	32, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
-	32, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
+	32, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
+	33, // 1: ovgate.v1.RegisterGatewayResponse.registration:type_name -> ovgate.v1.Signed
+	33, // 2: ovgate.v1.RegisterHostRequest.registration:type_name -> ovgate.v1.Signed
 	8,  // 3: ovgate.v1.ReportGatewayRequest.heard_hosts:type_name -> ovgate.v1.HeardHosts
-	4,  // 4: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
-	6,  // 5: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
-	33, // 6: ovgate.v1.ReportGatewayRequest.transfer_status:type_name -> ovgate.v1.TransferStatus
-	6,  // 7: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
-	10, // 8: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
-	34, // 9: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
-	34, // 10: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
-	32, // 11: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
-	34, // 12: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
-	14, // 13: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
-	35, // 14: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
-	34, // 15: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
-	12, // 16: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
-	34, // 17: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
-	32, // 18: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
-	32, // 19: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
-	33, // 20: ovgate.v1.GetLoadResponse.transfer_status:type_name -> ovgate.v1.TransferStatus
-	30, // 21: ovgate.v1.TransferSessionsRequest.quotas:type_name -> ovgate.v1.TransferSessionsRequest.QuotasEntry
-	0,  // 22: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
-	2,  // 23: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
-	5,  // 24: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
-	11, // 25: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
-	13, // 26: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
-	16, // 27: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
-	18, // 28: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
-	20, // 29: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
-	22, // 30: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
-	36, // 31: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
-	37, // 32: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
-	24, // 33: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	26, // 34: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
-	28, // 35: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
-	1,  // 36: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 37: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	9,  // 38: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	12, // 39: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	15, // 40: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	17, // 41: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	19, // 42: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	21, // 43: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	23, // 44: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	38, // 45: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	39, // 46: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	25, // 47: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	27, // 48: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
-	29, // 49: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
-	36, // [36:50] is the sub-list for method output_type
-	22, // [22:36] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 4: ovgate.v1.ReportGatewayRequest.heard_host_changes:type_name -> ovgate.v1.HeardHostChanges
+	4,  // 5: ovgate.v1.ReportGatewayRequest.drain:type_name -> ovgate.v1.Drain
+	6,  // 6: ovgate.v1.ReportGatewayRequest.lost_ports:type_name -> ovgate.v1.ReleasedPort
+	34, // 7: ovgate.v1.ReportGatewayRequest.transfer_status:type_name -> ovgate.v1.TransferStatus
+	6,  // 8: ovgate.v1.PortUses.uses:type_name -> ovgate.v1.ReleasedPort
+	11, // 9: ovgate.v1.ReportGatewayResponse.publications:type_name -> ovgate.v1.PublicationStatus
+	35, // 10: ovgate.v1.ReportLocationsRequest.locations:type_name -> ovgate.v1.Location
+	35, // 11: ovgate.v1.ReportLocationsResponse.newer:type_name -> ovgate.v1.Location
+	33, // 12: ovgate.v1.ReportLocationsResponse.grants:type_name -> ovgate.v1.Signed
+	35, // 13: ovgate.v1.ReportDomainRequest.claim:type_name -> ovgate.v1.Location
+	15, // 14: ovgate.v1.ReportDomainRequest.departure:type_name -> ovgate.v1.DomainDeparture
+	36, // 15: ovgate.v1.ReportDomainResponse.vm:type_name -> ovgate.v1.VMIdentity
+	35, // 16: ovgate.v1.ReportStopRequest.deletion:type_name -> ovgate.v1.Location
+	13, // 17: ovgate.v1.ReportStopResponse.answer:type_name -> ovgate.v1.ReportLocationsResponse
+	35, // 18: ovgate.v1.LookupLocationsResponse.locations:type_name -> ovgate.v1.Location
+	33, // 19: ovgate.v1.ReportVerdictRequest.verdict:type_name -> ovgate.v1.Signed
+	33, // 20: ovgate.v1.ReportRevocationsRequest.revocation_list:type_name -> ovgate.v1.Signed
+	34, // 21: ovgate.v1.GetLoadResponse.transfer_status:type_name -> ovgate.v1.TransferStatus
+	31, // 22: ovgate.v1.TransferSessionsRequest.quotas:type_name -> ovgate.v1.TransferSessionsRequest.QuotasEntry
+	0,  // 23: ovgate.v1.NodeService.RegisterGateway:input_type -> ovgate.v1.RegisterGatewayRequest
+	2,  // 24: ovgate.v1.NodeService.RegisterHost:input_type -> ovgate.v1.RegisterHostRequest
+	5,  // 25: ovgate.v1.NodeService.ReportGateway:input_type -> ovgate.v1.ReportGatewayRequest
+	12, // 26: ovgate.v1.NodeService.ReportLocations:input_type -> ovgate.v1.ReportLocationsRequest
+	14, // 27: ovgate.v1.NodeService.ReportDomain:input_type -> ovgate.v1.ReportDomainRequest
+	17, // 28: ovgate.v1.NodeService.ReportStop:input_type -> ovgate.v1.ReportStopRequest
+	19, // 29: ovgate.v1.NodeService.LookupLocations:input_type -> ovgate.v1.LookupLocationsRequest
+	21, // 30: ovgate.v1.NodeService.ReportVerdict:input_type -> ovgate.v1.ReportVerdictRequest
+	23, // 31: ovgate.v1.NodeService.ReportRevocations:input_type -> ovgate.v1.ReportRevocationsRequest
+	37, // 32: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
+	38, // 33: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
+	25, // 34: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
+	27, // 35: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
+	29, // 36: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
+	1,  // 37: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 38: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	10, // 39: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	13, // 40: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	16, // 41: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	18, // 42: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	20, // 43: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 44: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 45: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	39, // 46: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	40, // 47: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	26, // 48: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	28, // 49: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
+	30, // 50: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
+	37, // [37:51] is the sub-list for method output_type
+	23, // [23:37] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_node_proto_init() }
@@ -2039,7 +2115,7 @@ func file_ovgate_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_node_proto_rawDesc), len(file_ovgate_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -12,7 +12,7 @@ import (
 // accepts only heartbeats, so it checks no signature on the goroutine of an event loop.
 func (mesh *Mesh) HandleOnDataPort(index int, source netip.AddrPort, payload []byte) {
 	if isEnvelope(payload) {
-		mesh.handleEnvelope(source, liveness.PortIndex(index+1), payload)
+		mesh.handleEnvelope(source, liveness.PortIndex(index+1), payload, mesh.handleMessage)
 	} else {
 		mesh.reportDrop(dropWrongPort)
 	}
@@ -32,8 +32,15 @@ func (mesh *Mesh) handleHeartbeat(sender *Peer, source netip.AddrPort, port live
 	if heartbeat.ReplyRequested {
 		answer := mesh.newHeartbeat(false)
 		answer.GetHeartbeat().CheckIndex = heartbeat.CheckIndex
+		answer.GetHeartbeat().ClockNs = uint64(mesh.getTime())
 		mesh.sendMessage(mesh.socket, sender, source, answer)
+		if sender.Role == ovgatev1.Role_ROLE_GATEWAY && mesh.callbacks.GatewayHeartbeat != nil {
+			mesh.callbacks.GatewayHeartbeat(sender, heartbeat.FeedStatus)
+		}
 		return
+	}
+	if heartbeat.ClockNs != 0 {
+		sender.clockOffset.Store(int64(heartbeat.ClockNs) - int64(mesh.getTime()))
 	}
 	mesh.mutex.Lock()
 	mesh.monitor.SetLacksMajority(sender.Incarnation, heartbeat.LacksMajority)
@@ -55,9 +62,9 @@ func (mesh *Mesh) IsAnswering(host *Peer) bool {
 	return host != nil && mesh.monitor.IsAnswering(host.Incarnation, mesh.getTime())
 }
 
-// GetContactVersion returns a number that changes with the set of peers, and with any result of IsHeard or IsAnswering.
-func (mesh *Mesh) GetContactVersion() uint64 {
-	mesh.mutex.RLock()
-	defer mesh.mutex.RUnlock()
-	return mesh.monitor.GetContactVersion()
+// TakeChangedHosts returns the names of the hosts for which GetHost, IsHeard or IsAnswering may have changed since the last call.
+func (mesh *Mesh) TakeChangedHosts() map[string]bool {
+	mesh.mutex.Lock()
+	defer mesh.mutex.Unlock()
+	return mesh.monitor.TakeChangedHosts()
 }

@@ -8,7 +8,6 @@ package mesh
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,6 +48,8 @@ type Callbacks struct {
 	Verdict func(verdict *ovgatev1.Verdict, signed *ovgatev1.Signed)
 	// Message receives every message that is not part of the liveness protocol.
 	Message func(sender *Peer, message *ovgatev1.MeshMessage)
+	// GatewayHeartbeat follows the answer to a gateway's heartbeat request. status may be nil.
+	GatewayHeartbeat func(gateway *Peer, status *ovgatev1.FeedStatus)
 	// AddressConflict is called when witness hears another gateway with the local ingress address.
 	AddressConflict func(witness *Peer)
 	// TraceSessions answers a client's session query. It reports false while the node's list of gateways may be incomplete.
@@ -67,7 +68,9 @@ type Config struct {
 	Socket *tunnel.Socket
 	// DataSockets are a gateway's other sockets, in the order of its registration. Their readers call HandleOnDataPort.
 	DataSockets []*tunnel.Socket
-	Callbacks   Callbacks
+	// GetFeedLag is set for a gateway.
+	GetFeedLag FeedLagFunc
+	Callbacks  Callbacks
 }
 
 // Mesh is safe for concurrent use.
@@ -81,6 +84,7 @@ type Mesh struct {
 	credentials  *pki.Credentials
 	socket       *tunnel.Socket
 	dataSockets  []*tunnel.Socket
+	getFeedLag   FeedLagFunc
 	callbacks    Callbacks
 	startTime    time.Time
 	registration atomic.Pointer[ovgatev1.Signed]
@@ -89,6 +93,7 @@ type Mesh struct {
 	refused      refusedEndpoints
 	// These copy the monitor's, for readers that must not wait for the mutex.
 	mayBeSuspected, mayBecomeSuspected, isNewlyCutOff atomic.Bool
+	hostCount                                         atomic.Int64
 
 	mutex    sync.RWMutex
 	peers    peerTable
@@ -110,6 +115,7 @@ func New(config Config) (*Mesh, error) {
 		credentials: config.Credentials,
 		socket:      config.Socket,
 		dataSockets: config.DataSockets,
+		getFeedLag:  config.GetFeedLag,
 		callbacks:   config.Callbacks,
 		startTime:   time.Now(),
 		helloInput:  rate.NewLimiter(helloRate, helloRate),
@@ -138,6 +144,7 @@ func (mesh *Mesh) Run(ctx context.Context) {
 		mesh.mayBeSuspected.Store(mesh.monitor.MayBeSuspected())
 		mesh.isNewlyCutOff.Store(mesh.monitor.IsNewlyCutOff())
 		mesh.mayBecomeSuspected.Store(mesh.monitor.MayBecomeSuspected())
+		mesh.hostCount.Store(int64(len(mesh.peers.byRole[ovgatev1.Role_ROLE_HOST])))
 		repeated := mesh.tickVerdictsLocked()
 		version := mesh.monitor.GetContactVersion()
 		mesh.mutex.Unlock()
@@ -155,18 +162,6 @@ func (mesh *Mesh) Run(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// Serve handles the datagrams of a socket that carries only control messages, until it is closed.
-func (mesh *Mesh) Serve() {
-	var header tunnel.Header
-	mesh.socket.NewReceiver(receiveBatchSize).Run(func(source netip.AddrPort, datagram []byte) {
-		if payload, err := tunnel.Parse(datagram, &header); err == nil && header.Control {
-			mesh.Handle(source, payload)
-		} else {
-			mesh.reportDrop(errMalformed.Error())
-		}
-	}, nil)
 }
 
 // Send transmits message once, without a delivery guarantee. A nil peer is ignored.
@@ -237,7 +232,7 @@ func (mesh *Mesh) reportDrop(reason string) {
 func (mesh *Mesh) Handle(source netip.AddrPort, payload []byte) {
 	switch {
 	case isEnvelope(payload):
-		mesh.handleEnvelope(source, liveness.ControlPort, payload)
+		mesh.handleEnvelope(source, liveness.ControlPort, payload, mesh.handleMessage)
 	case len(payload) > prefixSize && payload[0] == protocolVersion && payload[1] == kindHello:
 		mesh.handleHello(source, payload[prefixSize:])
 	default:
@@ -274,8 +269,8 @@ func (mesh *Mesh) handleHello(source netip.AddrPort, body []byte) {
 	}
 }
 
-func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex, payload []byte) {
-	senderID := model.IncarnationID(binary.BigEndian.Uint64(payload[prefixSize:]))
+func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex, payload []byte, handleOther messageHandler) {
+	senderID := getSenderID(payload)
 	sender := mesh.GetPeer(senderID)
 	var pending *candidate
 	if sender == nil {
@@ -314,11 +309,11 @@ func (mesh *Mesh) handleEnvelope(source netip.AddrPort, port liveness.PortIndex,
 		mesh.reportDrop("unconfirmed_sender")
 		return
 	}
-	mesh.deliverMessage(sender, source, port, message)
+	mesh.deliverMessage(sender, source, port, message, handleOther)
 }
 
 // deliverMessage handles an authenticated message of a peer.
-func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liveness.PortIndex, message *ovgatev1.MeshMessage) {
+func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liveness.PortIndex, message *ovgatev1.MeshMessage, handleOther messageHandler) {
 	if message.GetAddressConflict() != nil {
 		if mesh.callbacks.AddressConflict != nil {
 			mesh.callbacks.AddressConflict(sender)
@@ -338,8 +333,8 @@ func (mesh *Mesh) deliverMessage(sender *Peer, source netip.AddrPort, port liven
 		mesh.handleHeartbeat(sender, source, port, heartbeat)
 		return
 	}
-	if !mesh.handleLiveness(sender, message) && !mesh.handleDiscovery(sender, message) && mesh.callbacks.Message != nil {
-		mesh.callbacks.Message(sender, message)
+	if !mesh.handleLiveness(sender, message) {
+		handleOther(sender, message)
 	}
 }
 

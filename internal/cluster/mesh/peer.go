@@ -65,12 +65,22 @@ type Peer struct {
 	storedAddresses  atomic.Uint64
 	hasSentHeartbeat atomic.Bool
 	createdAt        time.Duration
+	// clockOffset is a lower bound on a host's clock minus the local one, or 0 before its first answer.
+	clockOffset atomic.Int64
 	// getChannel derives the keys at first use: most pairs of nodes never exchange a message.
 	getChannel func() (*channel, error)
 }
 
 // GetSigned returns the registration with its newest known signature.
 func (peer *Peer) GetSigned() *ovgatev1.Signed { return peer.signed.Load() }
+
+// GetZone returns the peer's zone. It is empty if the peer has none, or is nil.
+func (peer *Peer) GetZone() string {
+	if peer == nil {
+		return ""
+	}
+	return peer.Registration.GetZone()
+}
 
 // GetDataEndpoint returns the endpoint at which a gateway receives the packets for its TCP port.
 func (peer *Peer) GetDataEndpoint(gatewayPort uint16) netip.AddrPort {

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ const overlayRevision = 7
 // Red also has db on another host, and the service pool with both.
 type fixture struct {
 	t           *testing.T
+	stateMutex  sync.RWMutex
 	state       *directory.State
 	fleet       *Fleet
 	secrets     map[string]string
@@ -44,7 +46,12 @@ type fixture struct {
 	handler     http.Handler
 }
 
-func (f *fixture) Read(read func(*directory.State))    { read(f.state) }
+func (f *fixture) Read(read func(*directory.State)) {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	read(f.state)
+}
+
 func (f *fixture) CheckQuorum() (time.Duration, error) { return 0, f.quorumErr }
 func (f *fixture) SynchronizePaced(context.Context) error {
 	if f.synchronize != nil {
@@ -67,6 +74,8 @@ func encodeUnsigned(document proto.Message) (*ovgatev1.Signed, error) {
 
 func (f *fixture) commit(mutation directory.Mutation) {
 	f.t.Helper()
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
 	transaction := f.state.Begin()
 	if err := mutation(transaction); err != nil {
 		f.t.Fatal(err)
@@ -115,7 +124,7 @@ func newFixture(t *testing.T, tenantTicketRate int) *fixture {
 	f.addGateway("gateway-0", 1, 1000)
 	_, f.handler = ovgatev1connect.NewBrokerServiceHandler(New(Config{
 		Directory: f, Fleet: f.fleet, IssueTicket: func(ticket *ovgatev1.Ticket, _ []uint64) (*ovgatev1.Signed, error) { return encodeUnsigned(ticket) }, TenantTicketRate: tenantTicketRate,
-		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&f.audit, nil)),
+		MaxWaiterCount: 2, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&f.audit, nil)),
 	}))
 	return f
 }
@@ -273,6 +282,35 @@ func listTargetNames(ticket *ovgatev1.Ticket) (names []string) {
 	return names
 }
 
+func TestNameWithoutItsCaseSelectsNoneOfTwoSpellings(t *testing.T) {
+	f := newFixture(t, 1000)
+	f.createVM("red", "Mail", "host-0")
+	f.createVM("blue", "mail", "host-0")
+	// Release fc94469 accepted DB beside db.
+	f.createVM("red", "renamed", "host-0")
+	for key, entry := range f.state.CloneEntries() {
+		if entry.Record.GetVm().GetName() == "renamed" {
+			entry.Record = proto.CloneOf(entry.Record)
+			entry.Record.GetVm().Name = "DB"
+			f.state.SetEntry(key, entry)
+		}
+	}
+	for _, test := range []struct {
+		target      string
+		ignoresCase bool
+		expected    []string
+	}{{"mail", true, []string{"Mail"}}, {"db", false, []string{"db"}}, {"DB", false, []string{"DB"}}, {"db", true, nil}} {
+		tickets, failure := f.requestTickets("red", &ovgatev1.IssueTicketsRequest{Target: test.target, Port: 22, IgnoresCase: test.ignoresCase})
+		var names []string
+		if len(tickets) > 0 {
+			names = listTargetNames(tickets[0])
+		}
+		if !slices.Equal(names, test.expected) || strings.Contains(failure.GetMessage(), "differ only in case") != (test.expected == nil) {
+			t.Errorf("%+v selected %q with failure %v", test, names, failure)
+		}
+	}
+}
+
 func TestUnknownNameIsCheckedWithTheQuorum(t *testing.T) {
 	f := newFixture(t, 1000)
 	f.synchronize = func() { f.createVM("red", "new", "host-0") }
@@ -327,7 +365,7 @@ func TestSelectionFollowsFreeCapacityAndPrefersDistinctNodes(t *testing.T) {
 	const drawCount = 20000
 	random, firstCounts := rand.New(rand.NewPCG(1, 2)), map[uint64]float64{}
 	for range drawCount {
-		selected := selectGateways(candidates, random)
+		selected := selectGateways(candidates, "", random)
 		if len(selected) != 3 || selected[0].hasSameNode(selected[1]) || selected[0].hasSameNode(selected[2]) || selected[1].hasSameNode(selected[2]) {
 			t.Fatalf("selected %v, expected three distinct nodes", selected)
 		}

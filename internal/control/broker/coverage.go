@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +46,18 @@ type Observation struct {
 	HeardHosts map[string]bool
 	// ReachedAt is the last time at which the client listener accepted a connection.
 	ReachedAt time.Time
+}
+
+// applyHostChanges returns a changed copy of heardHosts, which must not be nil.
+func applyHostChanges(heardHosts map[string]bool, changes *ovgatev1.HeardHostChanges) map[string]bool {
+	heardHosts = maps.Clone(heardHosts)
+	for _, name := range changes.Heard {
+		heardHosts[name] = true
+	}
+	for _, name := range changes.Unheard {
+		delete(heardHosts, name)
+	}
+	return heardHosts
 }
 
 // Gateway holds every fact that the coverage of one incarnation depends on. Its methods do no I/O.
@@ -155,20 +168,12 @@ func (gateway *Gateway) computeTicketExpiry(now time.Time) uint64 {
 
 // selectGateways draws up to maxOfferCount of candidates without replacement, in proportion to
 // their weights. A second incarnation of a node is drawn only if no other node is left.
-// It reorders candidates.
-func selectGateways(candidates []*Gateway, random *rand.Rand) []*Gateway {
+// vmZone, which may be empty, narrows each draw further. It reorders candidates.
+func selectGateways(candidates []*Gateway, vmZone string, random *rand.Rand) []*Gateway {
 	for index := range min(len(candidates), maxOfferCount) {
 		selected, remaining := candidates[:index], candidates[index:]
-		eligibleCount := 0
-		for other, candidate := range remaining {
-			if !slices.ContainsFunc(selected, candidate.hasSameNode) {
-				remaining[eligibleCount], remaining[other] = candidate, remaining[eligibleCount]
-				eligibleCount++
-			}
-		}
-		if eligibleCount > 0 {
-			remaining = remaining[:eligibleCount]
-		}
+		remaining, _ = narrowCandidates(remaining, func(candidate *Gateway) bool { return !slices.ContainsFunc(selected, candidate.hasSameNode) })
+		remaining = narrowByZone(remaining, selected, vmZone)
 		drawn := drawByWeight(remaining, random)
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 	}

@@ -33,6 +33,9 @@ type refusal struct {
 	isMiss bool
 	// isPending is set if a report that is probably on its way would change the answer.
 	isPending bool
+	// unreachableVMs is set if no broker has a gateway for the target until a host returns or a VM moves.
+	unreachableVMs []*ovgatev1.StoredVM
+	acceptsWait    bool
 }
 
 // newMiss converts an error of the directory.
@@ -94,6 +97,9 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 		}
 	} else {
 		vm, err := state.ResolveVM(caller, tenant, request.Target)
+		if err == nil && request.IgnoresCase {
+			err = state.CheckOnlySpelling(caller, vm)
+		}
 		if err != nil {
 			return destination{}, newMiss(err)
 		}
@@ -112,7 +118,7 @@ func resolveDestination(state *directory.State, caller directory.Caller, request
 }
 
 // planOffers selects the covering gateways. A paused VM is as eligible as a running one.
-func planOffers(target destination, caller directory.Caller, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
+func planOffers(state *directory.State, target destination, caller directory.Caller, gateways []Gateway, now time.Time, random *rand.Rand) ([]plannedOffer, *refusal) {
 	candidates := make([]*Gateway, 0, len(gateways))
 	for index := range gateways {
 		gateway := &gateways[index]
@@ -123,10 +129,14 @@ func planOffers(target destination, caller directory.Caller, gateways []Gateway,
 		}
 	}
 	if len(candidates) == 0 {
-		return nil, explainNoCoverage(target, gateways, now)
+		denied := explainNoCoverage(target, gateways, now)
+		if denied.cause == ovgatev1.FailureCause_FAILURE_CAUSE_HOST_UNREACHABLE && isUnreachable(target.vms, gateways, now) {
+			denied.unreachableVMs = target.vms[:min(len(target.vms), maxTargetCount)]
+		}
+		return nil, denied
 	}
 	var offers []plannedOffer
-	for _, gateway := range selectGateways(candidates, random) {
+	for _, gateway := range selectGateways(candidates, findTargetZone(state, target, candidates), random) {
 		ticket := &ovgatev1.Ticket{
 			Id: random.Uint64(), Incarnation: gateway.Record.Registration.Incarnation, ExpiresUptimeMs: gateway.computeTicketExpiry(now),
 			Tenant: target.vms[0].Tenant, TenantId: target.tenantID, User: caller.User, Token: caller.Name, Port: target.port, Service: target.service,
