@@ -83,6 +83,10 @@ An adopted leg has another gateway's address, so a loop finds legs in a map by V
 
 So a port is now unique only for one port of one VM, and nothing in a loop limits a process to 60,000 sessions. The limit itself stays until a larger process has been measured. `loop.MaxSessionCount` is its only definition. The default of `--max-sessions`, the huge page range in `memory.go`, `maxEndedCount` and `public.maxCheckCount` refer to it.
 
+## Steady state
+
+A message meets one lookup in that map instead of an array, and each iteration checks an empty table. Together they took 50 to 57 ns with 18,750 legs, against about 35 µs for a round trip on the same cores. The benchmark's `round_trips` could not resolve that on a busy machine: 27,782, 28,285 and 26,929 per CPU-second before, and 21,918, 33,063 and 28,885 after, in alternating runs.
+
 ## The stream
 
 The cluster port already had mutual TLS for control nodes. A second ALPN name selects a configuration that accepts only gateways and reaches no HTTP handler. The client port was no option: its admission would queue transfers behind the handshakes that they cause.

@@ -182,8 +182,9 @@ type restartedFleet struct {
 	staleState []byte
 }
 
+// With three hosts, a verdict does not wait until the restarted agent has observed the silence itself.
 func startRestartedFleet(t *testing.T, gatewayCount int) *restartedFleet {
-	fleet := &restartedFleet{t: t, Fleet: duplex.StartFleet(t, "--controls", "1", "--gateways", fmt.Sprint(gatewayCount), "--hosts", "2", "--standalone-agents")}
+	fleet := &restartedFleet{t: t, Fleet: duplex.StartFleet(t, "--controls", "1", "--gateways", fmt.Sprint(gatewayCount), "--hosts", "3", "--standalone-agents")}
 	fleet.sessions, fleet.host = fleet.OpenEachState("gateway-0"), fleet.ListVMs()[0].Host
 	fleet.killAgent()
 	fleet.RunSim("node", "start", fleet.host)
@@ -233,8 +234,9 @@ func TestTombstoneResetsTheGuestDespiteAStaleRecord(t *testing.T) {
 	moveSessions(fleet.Cluster, "gateway-0")
 	requireGateway(t, fleet.sessions, "gateway-1")
 	fleet.killAgent()
+	successor := fleet.GetNode("gateway-1").PID
 	start := time.Now()
-	fleet.RunSim("node", "kill", "gateway-1")
+	requireSuccess(t, syscall.Kill(successor, syscall.SIGKILL))
 	fleet.startAgent(fleet.staleState)
 	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
 }
