@@ -38,7 +38,7 @@ An independent check opened bursts of 90 sessions to guests with an accept queue
 | The late ACK of a refused handshake opened a socket just before the next handshake's ACK. That socket answered every probe with its own numbers, and the session hung. | Such an answer repeats the handshake, whose SYN gets that socket reset. |
 | The late SYN of a refused handshake made the guest's netfilter track that one again. | The agent drops it. |
 
-The first two repairs left 2 of 2,880 sessions, and all three 3 of 8,640, each a hang behind a firewall. In the one capture of that kind, the RST for a late SYN-ACK and a duplicate of the SYN had returned netfilter to SYN_SENT, where it dropped every ACK and probe. Repeating the handshake after some unanswered probes would end that, but would also reset the socket of a guest that is only slow. It was not tried.
+The first two repairs left 2 of 2,880 sessions, and all three 3 of 8,640, each a hang behind a firewall. In the one capture of that kind, the RST for a late SYN-ACK and a duplicate of the SYN had returned netfilter to SYN_SENT, where it dropped every ACK and probe. Repeating the handshake after some unanswered probes would end that, but would also reset the socket of a guest that is only slow. [handshake-order.md](handshake-order.md) has the later repair.
 
 Giving the first probe its own acknowledgment number would need no timer. By Linux's source, a request socket then answers with a RST, so `TCP_DEFER_ACCEPT` would never connect.
 

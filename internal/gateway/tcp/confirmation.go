@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // A guest drops the last ACK of a handshake if its accept queue is full. With a SYN cookie it then has no
@@ -15,6 +18,8 @@ const (
 	maxHandshakeCount = 64
 	// maxRefusalDelay is the time after a handshake in which the network may still deliver the RST for a probe.
 	maxRefusalDelay = 10 * time.Second
+	// probeAnswerTimeout covers at least ten probes from the handshake on. A resume restarts it.
+	probeAnswerTimeout = 2 * time.Second
 )
 
 // sendConfirmationProbe follows each copy of the handshake's ACK. Its byte from before the stream exempts the
@@ -38,6 +43,22 @@ func (c *Conn) handleProbeAnswer() {
 // isProbeRefusal reports whether in, a RST in sequence, comes from a listener. A socket's abort has the ACK flag.
 func (c *Conn) isProbeRefusal(in *incoming) bool {
 	return c.send.awaitsProbeAnswer && !in.flags.Contains(header.TCPFlagAck) && c.handshakeCount < maxHandshakeCount
+}
+
+// isHandshakeIgnored reports whether the guest has answered no probe for probeAnswerTimeout, although its host answers.
+// Its stateful firewall may track another handshake, or await a SYN-ACK, and then drops every ACK.
+func (c *Conn) isHandshakeIgnored(now time.Duration) bool {
+	return c.send.awaitsProbeAnswer && now >= c.probeAnswerDeadline && c.handshakeCount < maxHandshakeCount &&
+		!c.owner.IsInTransit(c.probeAnswerDeadline-probeAnswerTimeout/2)
+}
+
+// abandonIgnoredHandshake resets the last handshakes, any of which the firewall may track. Netfilter ignores
+// a SYN whose sequence number is below that of an open handshake.
+func (c *Conn) abandonIgnoredHandshake(now time.Duration) {
+	for index := range seqnum.Value(min(c.handshakeCount, packet.MaxAbandonedHandshakeCount)) {
+		c.emitSegment(segment{sequence: c.send.next + index*handshakeDistance, flags: header.TCPFlagRst}, now)
+	}
+	c.repeatHandshake(now)
 }
 
 // mayBeLateRefusal reports whether in, a RST, can be a listener's answer to a probe that had overtaken the handshake's ACK.

@@ -22,6 +22,7 @@ func TestOnlyAckAndProbePrecedeTheAnswer(t *testing.T) {
 			if s.now = s.GetDeadline(); step == 20 {
 				s.Resume(s.now)
 			}
+			s.queuedAt = s.probeAnswerDeadline - probeAnswerTimeout/2 // The host does not answer either.
 			s.RunTimers(s.now)
 			timeoutCount += len(s.events)
 			s.events = nil
@@ -116,6 +117,38 @@ func TestSocketOfAnEarlierHandshakeIsReset(t *testing.T) {
 	s.expectTimer(2*minProbeTimeout, fmt.Sprintf("S %d+0", 2*start-1))
 	s.inject(ack, 0, 0, nil, nil)
 	s.expect("R 0+0")
+}
+
+func TestIgnoredProbesRepeatTheHandshakeWithoutPayload(t *testing.T) {
+	const start = -handshakeDistance
+	s := runHandshake(t)
+	s.Write([]byte("request"))
+	s.inject(rst, 0, 0, nil, nil)
+	s.expectTimer(minProbeTimeout, fmt.Sprintf("S %d+0", start-1))
+	s.inject(syn|ack, -1, start, nil, mssOption)
+	s.Flush(s.now)
+	s.Pause(s.now)
+	s.now += time.Minute
+	s.Resume(s.now)
+	s.packets = nil
+	for end := s.now + probeAnswerTimeout; s.now < end; s.now = s.GetDeadline() {
+		s.RunTimers(s.now)
+		s.events = nil
+		s.expect(fmt.Sprintf("A %d+0 ack 0, A %d+1 ack 0", start, start-8))
+	}
+	s.RunTimers(s.now)
+	s.expect(fmt.Sprintf("R %d+0, R 0+0", start))
+	s.expectTimer(2*minProbeTimeout, fmt.Sprintf("S %d+0", 2*start-1))
+}
+
+func TestSynAfterARefusalIsRepeatedAtHalfOfItsAge(t *testing.T) {
+	s := runHandshake(t)
+	s.inject(rst, 0, 0, nil, nil)
+	repeatedSyn := fmt.Sprintf("S %d+0", -handshakeDistance-1)
+	s.expectTimer(minProbeTimeout, repeatedSyn)
+	for _, delay := range []time.Duration{33, 49, 73, 110, 165, 247, 370, 500} {
+		s.expectTimer(delay*time.Millisecond, "timeout, "+repeatedSyn)
+	}
 }
 
 func TestRepeatedSynOffersTheSameMSS(t *testing.T) {

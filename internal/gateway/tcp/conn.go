@@ -67,6 +67,8 @@ type Conn struct {
 	keepaliveAt time.Duration
 	// socketProbeAt is the earliest time of the next probe of ProbeSocket.
 	socketProbeAt time.Duration
+	// probeAnswerDeadline ends the wait for the answer to the handshake's probe.
+	probeAnswerDeadline time.Duration
 	// preloadEnd is the argument of Preload, until Resume.
 	preloadEnd time.Duration
 	// cookieDistance is RCV.NXT minus SND.UNA at the end of the handshake.
@@ -129,6 +131,7 @@ func (c *Conn) Resume(now time.Duration) {
 		c.send.handleResume()
 	}
 	c.preloadEnd, c.socketCheck = 0, socketUnchecked
+	c.probeAnswerDeadline = now + probeAnswerTimeout
 	c.resumeRepair(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
@@ -193,6 +196,9 @@ func (c *Conn) GetDeadline() time.Duration {
 func (c *Conn) RunTimers(now time.Duration) {
 	if c.isPaused || c.state == stateClosed {
 		return
+	}
+	if c.isHandshakeIgnored(now) {
+		c.abandonIgnoredHandshake(now)
 	}
 	c.runRepairTimer(now)
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {

@@ -40,7 +40,16 @@ func (c *Conn) flushSyn(now time.Duration) {
 		send.flights[0].isRetransmitted = true
 		send.retransmissionCount++
 	}
-	send.timer, send.timerAt = timerRetransmission, now+c.spreadInterval(min(synTimeout<<send.backoff, MaxRetransmissionTimeout))
+	send.timer, send.timerAt = timerRetransmission, now+c.spreadInterval(c.getSynTimeout(now))
+}
+
+// getSynTimeout doubles at each timeout. After a refused handshake, the SYN waits for room in an accept
+// queue, and its repeats take the place of the ACK's, which follow at half of their age.
+func (c *Conn) getSynTimeout(now time.Duration) time.Duration {
+	if c.handshakeCount > 0 {
+		return min(max(repeatInterval, (now-c.receive.lastData)/2), MaxRetransmissionTimeout)
+	}
+	return min(synTimeout<<c.send.backoff, MaxRetransmissionTimeout)
 }
 
 // handleSynSent follows RFC 9293, section 3.10.7.3.
@@ -72,7 +81,7 @@ func (c *Conn) handleSynSent(in *incoming, now time.Duration) {
 	}
 	send.open(in)
 	send.isUnconfirmed, send.awaitsProbeAnswer = true, true
-	c.keepaliveAt = now + keepaliveDelay
+	c.keepaliveAt, c.probeAnswerDeadline = now+keepaliveDelay, now+probeAnswerTimeout
 	c.state = stateSynchronized
 	if c.handshakeCount++; c.handshakeCount == 1 {
 		c.owner.OnConnected()

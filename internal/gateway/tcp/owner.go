@@ -52,7 +52,7 @@ type Owner interface {
 	// GetMinTimeout is asked when a timer would retransmit. It returns the time for which a segment and
 	// its ACK may wait in a congested network, or zero. One connection has too few samples to know that.
 	GetMinTimeout() time.Duration
-	// IsInTransit is asked before a guestTimerRepair repeats its packets. It reports whether those sent at sentAt
+	// IsInTransit is asked before a guestTimerRepair or a handshake is repeated. It reports whether the packets sent at sentAt
 	// may still wait in a queue on their way to the guest's host.
 	IsInTransit(sentAt time.Duration) bool
 	// OnTimeout reports each expiry of the retransmission timer.

@@ -1,9 +1,7 @@
 package tcp_test
 
 import (
-	"errors"
 	"fmt"
-	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +11,7 @@ import (
 )
 
 func (d *driver) setBacklog(backlog int) {
-	raw, err := d.peer.listener.(*net.TCPListener).SyscallConn()
-	if err != nil {
-		d.t.Fatal(err)
-	}
-	controlErr := raw.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), backlog) })
-	if err := errors.Join(controlErr, err); err != nil {
-		d.t.Fatal(err)
-	}
+	d.controlListener(func(descriptor int) error { return unix.Listen(descriptor, backlog) })
 }
 
 // splitHandshake withholds the SYN-ACKs, and returns one with a cookie and a later one from a request socket.

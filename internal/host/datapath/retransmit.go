@@ -50,7 +50,10 @@ func (attached *Attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	if retransmissionDelay >= minGuestTimeout {
 		r.lossUntil = now + lossPeriod
 	}
-	return isTracked && now < max(r.lossUntil, time.Duration(attached.plane.lossUntil.Load())), retransmissionDelay > 0
+	isLossy := now < max(r.lossUntil, time.Duration(attached.plane.lossUntil.Load()))
+	// Without timestamps, a SYN cookie or a repeated SYN-ACK gives Linux no RTT sample, and its first timeout is then 3 s.
+	mayLackRoundTrip := start != end && outbound.GetTimestampValue() == 0 && attached.connections.IsFirstFlight(key, start)
+	return isTracked && (isLossy || mayLackRoundTrip), retransmissionDelay > 0
 }
 
 // cacheSegment takes a packet of the connection key as it enters the tunnel.

@@ -22,6 +22,9 @@ var (
 // HandshakeDistance is the amount by which a gateway lowers its initial sequence number when it repeats a handshake.
 const HandshakeDistance = 1 << 26
 
+// MaxAbandonedHandshakeCount bounds the initial sequence numbers that count as abandoned, because they recur after 64 handshakes.
+const MaxAbandonedHandshakeCount = 8
+
 // Address is an IPv4 address.
 type Address = [4]byte
 

@@ -31,6 +31,7 @@ type abortRecord struct {
 	// requiresMatch limits the record to segments with its numbers. One from a handoff or a file may be older
 	// than the key's present connection, and a RST that precedes the gateway's first segment may be a firewall's.
 	requiresMatch bool
+	handshake
 }
 
 func (table *Table) addAbort(key Key, record abortRecord) {

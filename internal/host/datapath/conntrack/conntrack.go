@@ -184,7 +184,7 @@ func (table *Table) TrackSYN(key Key, sequence seqnum.Value) {
 	if value, found := table.entries[key]; found {
 		value.initialSequence = sequence
 		table.entries[key] = value
-		table.addAbort(key, abortRecord{state: stateOpen, initialSequence: sequence, remainingSweepCount: abortedSweepCount})
+		table.addAbort(key, abortRecord{state: stateOpen, initialSequence: sequence, remainingSweepCount: abortedSweepCount, handshake: handshake{isOpening: true}})
 	}
 }
 

@@ -3,8 +3,6 @@ package conntrack
 import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
-
-	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
 // The last ACK of a handshake matches a SYN cookie for two minutes. Once the guest has closed its socket,
@@ -27,21 +25,11 @@ const (
 // cookieSequenceRange covers the sequence numbers that Linux takes for the same cookie with another MSS.
 const cookieSequenceRange = 8
 
-// maxAbandonedCount bounds the initial sequence numbers that count as abandoned, because they recur after 64 handshakes.
-const maxAbandonedCount = 8
-
-// isAbandonedSYN reports whether sequence is that of an earlier handshake of the record's connection. A stateful
-// firewall in the guest would track that handshake again, and drop the segments of the present one.
-func (record abortRecord) isAbandonedSYN(sequence seqnum.Value) bool {
-	distance := sequence - record.initialSequence
-	return record.initialSequence != 0 && distance != 0 && distance%packet.HandshakeDistance == 0 && distance <= maxAbandonedCount*packet.HandshakeDistance
-}
-
 // IsLateDuplicate reports whether a gateway's segment repeats the SYN of an abandoned handshake or of an established
-// connection, or matches the cookie of an ended one. A gateway's tickles never match.
+// connection, is out of order in a handshake, or matches the cookie of an ended connection. A gateway's tickles never match.
 func (table *Table) IsLateDuplicate(key Key, flags header.TCPFlags, sequence, ack seqnum.Value) bool {
 	switch record := table.aborted[key]; {
-	case flags.Contains(header.TCPFlagSyn) && record.isAbandonedSYN(sequence):
+	case flags.Contains(header.TCPFlagSyn) && record.isAbandonedSYN(sequence), record.isOutOfOrder(flags, sequence, ack):
 		return true
 	case record.gatewayAck == 0 || flags.Contains(header.TCPFlagRst):
 		return false

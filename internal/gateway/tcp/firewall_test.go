@@ -1,0 +1,70 @@
+package tcp_test
+
+import (
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/ovgate/ovgate/internal/protocol/packet"
+	"github.com/ovgate/ovgate/test/testenv"
+)
+
+func (d *driver) controlListener(control func(descriptor int) error) {
+	d.t.Helper()
+	raw, err := d.peer.listener.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
+	if err := errors.Join(controlErr, err); err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+// startFirewall makes a Linux peer drop the packets that its connection tracking finds invalid.
+func (d *driver) startFirewall() {
+	const rules = "table inet filter { chain input { type filter hook input priority 0; ct state invalid drop; }; }"
+	command := exec.Command("nsenter", "--net=/proc/self/fd/3", testenv.RequireProgram(d.t, "nft"), rules)
+	d.controlListener(func(descriptor int) error {
+		namespace, err := unix.IoctlRetInt(descriptor, unix.SIOCGSKNS)
+		if err != nil {
+			return err
+		}
+		command.ExtraFiles = []*os.File{os.NewFile(uintptr(namespace), "namespace")}
+		return errors.Join(command.Run(), command.ExtraFiles[0].Close())
+	})
+}
+
+// Between the SYN-ACK and its ACK, a late RST and a duplicate of the SYN arrive. The
+// listener drops that SYN, as with a full accept queue, so the firewall waits for another SYN-ACK.
+func TestHandshakeThatAFirewallHasForgottenIsRepeated(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, newLinuxPeerFactory("tcp_syncookies=2"), guestEndpoint.Port())
+	d.startFirewall()
+	var syn []byte
+	d.filter = func(direction int, data []byte) bool {
+		if direction == toGuest {
+			syn = data
+		}
+		return true
+	}
+	d.runUntil(func() bool { return d.isConnected })
+	segment := header.TCP(header.IPv4(syn).Payload())
+	reset := packet.EmptySegment{
+		Source: gatewayAddress.As4(), Destination: guestEndpoint.Addr().As4(), SourcePort: segment.SourcePort(), DestinationPort: guestEndpoint.Port(),
+		Flags: header.TCPFlagRst, Sequence: segment.SequenceNumber() + 1,
+	}.Encode()
+	d.controlListener(func(descriptor int) error {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+		err := unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		d.peer.deliver(reset[:])
+		d.peer.deliver(syn)
+		return errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	})
+	d.requireGreetingAndEcho("")
+}
