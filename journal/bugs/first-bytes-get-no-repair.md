@@ -1,4 +1,4 @@
-# A guest's first bytes get no timer repair (open)
+# A guest's first bytes get no timer repair
 
 **Found by** the independent test of the core. 4926c63 has it too.
 
@@ -13,6 +13,8 @@
 - Begin the repair when the guest's first segment shows a gap. That helps only if the client also writes, and the reported case has no such segment.
 - Probe eight sequence numbers back with an old acknowledgment number, so that a listener's RST is out of sequence. This is the most promising one. It needs tests against request sockets, netfilter and gVisor, and the agent must not record that RST as an abort.
 
-**Test.** `tcp.TestKnownGuestsFirstBytesGetNoTimerRepair` shows that no probe or ICMP error follows the resume.
+**Narrowed since.** Each handshake now ends with [a probe](../syn-cookies.md), and a D-SACK block in the answer shows the socket. Only a guest without such blocks was left.
 
-**Narrowed since.** Each handshake now ends with [a probe](../syn-cookies.md), and a D-SACK block in the answer shows the socket. Only a guest without such blocks is left.
+**Fix.** The objection to the first option had lapsed: no probe matches a cookie any more, and any answer shows at least a request socket. So a repair begins from that answer on. An answer without data ends it, and the handshake's ACK follows. If the outage has lost the first answer too, a gap in the guest's first segment begins the repair.
+
+**Test.** `tcp.TestLostFirstBytesContinueAfterAnOutage` stalled for 5.8 s before, and `tcp.TestUnconfirmedIdleGuestGetsItsAckAgainAfterAPause` has the idle guest.

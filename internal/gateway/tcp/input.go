@@ -29,6 +29,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	}
 	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(&in) {
 		c.handleProbeAnswer()
+		c.observeEmptyAnswer()
 		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
 		return
 	}

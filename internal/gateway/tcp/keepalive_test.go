@@ -71,6 +71,17 @@ func TestHandshakeAckIsRepeatedUntilTheGuestAnswers(t *testing.T) {
 	}
 }
 
+func TestUnconfirmedIdleGuestGetsItsAckAgainAfterAPause(t *testing.T) {
+	s := runHandshake(t)
+	s.inject(ack, 0, 0, nil, nil)
+	s.Pause(s.now)
+	s.now += 14 * time.Second
+	s.Resume(s.now)
+	s.expect("A -8+1 ack 0")
+	s.inject(ack, 0, 0, nil, nil) // A request socket may have sent this answer.
+	s.expect("A 0+0 ack 0")
+}
+
 func TestHalfClosedKeepalivePrecedesNetfiltersTimeout(t *testing.T) {
 	s := connect(t)
 	s.CloseWrite()

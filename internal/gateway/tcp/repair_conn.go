@@ -51,8 +51,8 @@ func (c *Conn) discardFinishedRepair() {
 
 // beginRepair holds the ACK, because an outage may have begun. It reports false if the guest has no sender to repair.
 func (c *Conn) beginRepair(isEchoOnly bool) bool {
-	// A listener with SYN cookies could take a probe for the handshake's last ACK.
-	if c.state != stateSynchronized || !c.isGuestEstablished || c.receive.hasFin {
+	// Until the guest has answered, it may lack the handshake's last ACK, which a repair would hold.
+	if c.state != stateSynchronized || (c.send.awaitsProbeAnswer && !c.isGuestEstablished) || c.receive.hasFin {
 		return false
 	}
 	view := c.getRepairView()
@@ -86,14 +86,26 @@ func (c *Conn) resumeRepair(now time.Duration) {
 	}
 }
 
+// observeEmptyAnswer takes a segment for which mayBeFromRequestSocket. A guest that has sent no byte has no timer to repair.
+func (c *Conn) observeEmptyAnswer() {
+	if c.repair != nil && c.repair.attemptCount > 0 {
+		c.repair, c.receive.isRepeatDue = nil, true
+	}
+}
+
 // observeSegment takes each segment of the guest before it is processed.
 func (c *Conn) observeSegment(in *incoming, now time.Duration) {
 	const flagMask = header.TCPFlagSyn | header.TCPFlagRst | header.TCPFlagAck
 	if c.state != stateSynchronized || c.receive.hasFin || in.flags&flagMask != header.TCPFlagAck {
 		return
 	}
+	isFirst := !c.isGuestEstablished
 	c.isGuestEstablished = true
 	receive, kind := &c.receive, c.classifySegment(in)
+	// The outage has begun before the answer to the handshake's probe, and has lost the guest's first bytes.
+	if isFirst && c.repair == nil && c.pausedAt > receive.lastData && in.sequence.InRange(receive.next+1, receive.edge+1) {
+		c.beginRepair(false)
+	}
 	if delay := c.guestPackets.addPacket(in, kind == segmentDuplicate, now); delay != 0 {
 		c.owner.OnPacingDelay(delay)
 	}
