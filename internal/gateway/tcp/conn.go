@@ -8,7 +8,7 @@
 //
 //   - There is no passive or simultaneous open, and urgent data is ordinary data.
 //   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout, unless Owner.GetMinTimeout is longer.
-//   - A tail loss probe is repeated twice before that timeout.
+//   - A tail loss probe is repeated twice before that timeout, with the first segment.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (repair.go).
 //   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).

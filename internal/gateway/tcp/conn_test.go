@@ -161,8 +161,9 @@ func TestProbeThenTimeoutWithBoundedBackoff(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.Write(make([]byte, 1500))
 	s.expect("A 0+1000 ack 0, A 1000+500 ack 0")
-	for _, delay := range []time.Duration{5, 25, 50} {
-		s.expectTimer(delay*time.Millisecond, "A 500+1000 ack 0")
+	s.expectTimer(5*time.Millisecond, "A 500+1000 ack 0")
+	for _, delay := range []time.Duration{25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+500 ack 0")
 	}
 	for _, delay := range []time.Duration{200, 400, 500, 500} {
 		s.expectTimer(delay*time.Millisecond, "timeout, A 0+500 ack 0")
@@ -173,10 +174,23 @@ func TestSACKAfterProbeRestartsProbes(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.Write(make([]byte, 2000))
 	s.expect("A 0+1000 ack 0, A 1000+1000 ack 0")
-	for _, delay := range []time.Duration{5, 25, 50} {
-		s.expectTimer(delay*time.Millisecond, "A 1000+1000 ack 0")
+	s.expectTimer(5*time.Millisecond, "A 1000+1000 ack 0")
+	for _, delay := range []time.Duration{25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+1000 ack 0")
 	}
 	s.inject(ack, 0, 0, nil, encodeSACK(1000, 2000))
+	s.expect("") // The first segment was sent later.
+	for _, delay := range []time.Duration{5, 25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+1000 ack 0")
+	}
+}
+
+func TestProbeAfterASACKRepeatsTheFirstSegment(t *testing.T) {
+	s := connect(t, sackOption...)
+	s.Write(make([]byte, 5000))
+	s.Flush(s.now)
+	s.packets = nil
+	s.inject(ack, 0, 0, nil, encodeSACK(1000, 4000))
 	s.expect("A 0+1000 ack 0")
 	s.expectTimer(5*time.Millisecond, "A 0+1000 ack 0")
 }

@@ -1,12 +1,14 @@
 package tcp_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ovgate/ovgate/internal/gateway/tcp"
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
@@ -21,6 +23,14 @@ const (
 	lossOnlySegment lossKind = "only segment"
 )
 
+// crossingKind names the packet of a repair that a retransmission of the guest crosses.
+type crossingKind string
+
+const (
+	crossingProbe crossingKind = "probe of the request"
+	crossingAck   crossingKind = "final ACK"
+)
+
 // lossCase describes a pause that follows a lost packet.
 type lossCase struct {
 	algorithm string
@@ -30,10 +40,11 @@ type lossCase struct {
 	idleTime        time.Duration
 	disabledOptions []string
 	dropsICMP       bool
+	crossing        crossingKind
 }
 
 func (c lossCase) String() string {
-	return fmt.Sprintf("%s,%s,pause=%s,idle=%s,disabled=%v,ICMP=%t", c.algorithm, c.loss, c.pause, c.idleTime, c.disabledOptions, !c.dropsICMP)
+	return fmt.Sprintf("%s,%s,pause=%s,idle=%s,disabled=%v,ICMP=%t,crossing=%s", c.algorithm, c.loss, c.pause, c.idleTime, c.disabledOptions, !c.dropsICMP, c.crossing)
 }
 
 // loseSegment returns when the guest has sent the segment at which the pause begins.
@@ -66,12 +77,95 @@ func (c lossCase) loseSegment(g *pacedGuest) {
 	g.runUntil(func() bool { return path.isPaused })
 }
 
+// crossRetransmission makes the guest retransmit just before it gets c.crossing. ICMP errors stand for the expiry of its timer.
+// The caller passes the retransmission to the connection.
+func (c lossCase) crossRetransmission(g *pacedGuest) (retransmission []byte) {
+	var unreachable []byte
+	hasCrossed := false
+	g.filter = func(direction int, data []byte) bool {
+		var parsed packet.Packet
+		if hasCrossed && direction != toGuest {
+			retransmission = data
+			return false
+		}
+		if hasCrossed || direction != toGuest || packet.Parse(data, &parsed) != nil || parsed.TCP == nil {
+			return true
+		}
+		switch segment := parsed.TCP; {
+		case len(parsed.ListSACKBlocks()) > 0:
+			message := packet.EmptySegment{
+				Source: parsed.Destination, Destination: parsed.Source,
+				SourcePort: segment.DestinationPort(), DestinationPort: segment.SourcePort(), Sequence: segment.AckNumber(),
+			}.EncodeUnreachable()
+			unreachable = message[:]
+		case unreachable != nil && (len(segment.Payload()) > 0) == (c.crossing == crossingProbe):
+			for range 8 {
+				g.peer.deliver(unreachable)
+			}
+			hasCrossed = true
+		}
+		return true
+	}
+	g.runUntil(func() bool { return retransmission != nil })
+	g.filter = nil
+	return retransmission
+}
+
+// The guest replies to each byte at once, so the byte must not arrive before the small window.
+func TestDataWaitsUntilNoRetransmissionCanCrossTheFinalAck(t *testing.T) {
+	t.Parallel()
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, crossing: crossingAck}
+	g := c.startGuest(t)
+	c.resumeAfterLoss(g, false)
+	retransmission := c.crossRetransmission(g)
+	start, hasInput := g.now, false
+	g.filter = func(direction int, data []byte) bool {
+		if direction == toGuest && !hasInput && bytes.HasSuffix(data, []byte("request")) {
+			hasInput = true
+			g.writeBytes(40 * g.mss)
+			time.Sleep(20 * time.Millisecond) // The write must precede the gateway's next packet.
+		}
+		return true
+	}
+	g.conn.Write([]byte("request"))
+	g.stack.Flush()
+	g.conn.Input(retransmission)
+	g.runUntil(func() bool { return hasInput })
+	g.receiveUpTo(g.writtenSize)
+	if stall := g.now - start; stall > stallLimit {
+		t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
+	}
+}
+
+// A lossy path can fall silent and recover at any time, which is a further resume.
+func TestDataAfterASecondResumeKeepsTheSmallWindow(t *testing.T) {
+	t.Parallel()
+	c := lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: 5 * time.Second, crossing: crossingProbe}
+	g := c.startGuest(t)
+	g.conn.GrantWindow(tcp.InitialWindow) // With such a window, no older ACK can be held.
+	c.resumeAfterLoss(g, false)
+	g.conn.Input(c.crossRetransmission(g))
+	g.runFor(1200 * time.Millisecond)
+	g.filter = func(direction int, _ []byte) bool { return direction == toGuest }
+	g.conn.Write([]byte("x"))
+	g.conn.Resume()
+	g.runFor(5 * time.Millisecond)
+	start := g.now
+	g.writeBytes(40 * g.mss)
+	g.runFor(20 * time.Millisecond)
+	g.filter = nil
+	g.receiveUpTo(g.writtenSize)
+	if stall := g.now - start; stall > stallLimit {
+		t.Errorf("the reply ended after %s, expected at most %s", stall, stallLimit)
+	}
+}
+
 func (c lossCase) startGuest(t *testing.T) *pacedGuest {
 	return startPacedGuest(t, c.algorithm, c.disabledOptions, &pausePath{dropsICMP: c.dropsICMP, exchangeDelay: 10 * time.Millisecond})
 }
 
-// measureStall returns the time from the resume, or from a later write, to the end of a reply.
-func (c lossCase) measureStall(g *pacedGuest) time.Duration {
+// resumeAfterLoss returns the time of the resume. With hasReply, the guest writes at the end of the pause.
+func (c lossCase) resumeAfterLoss(g *pacedGuest, hasReply bool) time.Duration {
 	path := g.path
 	path.edge = 0
 	g.conn.Write([]byte("x")) // Its packet restores the window.
@@ -79,7 +173,7 @@ func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 	c.loseSegment(g)
 	g.conn.Pause()
 	g.runFor(c.pause)
-	if c.idleTime == 0 {
+	if hasReply {
 		g.writeBytes(40 * g.mss)
 		g.runFor(10 * time.Millisecond)
 	}
@@ -91,6 +185,15 @@ func (c lossCase) measureStall(g *pacedGuest) time.Duration {
 	}
 	g.runUntil(func() bool { return len(g.incoming) == 0 })
 	g.conn.Resume()
+	return start
+}
+
+// measureStall returns the time from the resume, or from a later write, to the end of a reply.
+func (c lossCase) measureStall(g *pacedGuest) time.Duration {
+	start := c.resumeAfterLoss(g, c.idleTime == 0)
+	if c.crossing != "" {
+		g.conn.Input(c.crossRetransmission(g))
+	}
 	if c.idleTime != 0 {
 		g.runFor(c.idleTime)
 		start = g.now
@@ -124,6 +227,9 @@ func TestLostPacketBeforeAPauseDoesNotPaceTheGuest(t *testing.T) {
 	}
 	cases = append(cases,
 		lossCase{algorithm: "bbr", loss: lossFirstSegment, pause: 15 * time.Second},
+		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingProbe},
+		lossCase{algorithm: "bbr", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
+		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, idleTime: time.Second, crossing: crossingAck},
 		lossCase{algorithm: "cubic", loss: lossOnlySegment, pause: pause, disabledOptions: []string{"tcp_sack"}},
 	)
 	var group sync.WaitGroup

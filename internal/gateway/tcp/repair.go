@@ -183,6 +183,9 @@ type guestTimerRepair struct {
 	// isAckUnconfirmed postpones that on a lossy path, until the guest echoes releaseTimestamp or acknowledges more than sendNext.
 	isAckUnconfirmed bool
 	releaseTimestamp uint32
+	// reliesOnReports means that only the reports of a request raise an idle guest's rate sample, and that the small window could replace
+	// them. Data waits for the first repeat of the release, since the guest's reply would precede that window after a late retransmission.
+	reliesOnReports bool
 }
 
 // newGuestTimerRepair starts from the connection's last ACK. previous is nil, or the released repair of an earlier outage.
@@ -227,9 +230,12 @@ func (r *guestTimerRepair) enterPhase(phase repairPhase) {
 
 func (r *guestTimerRepair) isHoldingAck() bool { return r.phase < repairReleased }
 
-// isHoldingData reports whether the ACK field of a data packet would disturb the repair.
+// isHoldingData reports whether a data packet would disturb the repair.
 func (r *guestTimerRepair) isHoldingData() bool {
-	return r.isHoldingAck() && (r.phase == repairResampled || (r.isHeldAckUnsafe && !r.hasTimedOut))
+	if !r.isHoldingAck() {
+		return r.reliesOnReports && r.isAckUnconfirmed && r.attemptCount == 0
+	}
+	return r.phase == repairResampled || (r.isHeldAckUnsafe && !r.hasTimedOut)
 }
 
 // isHoldingSACK excludes SACKs whose RTT sample could be the whole outage, and would delay the persist timer.

@@ -187,11 +187,12 @@ func (c *Conn) getAcknowledgment(isProbe bool, now time.Duration) seqnum.Value {
 // advertiseRepairWindow returns the window field of a packet that is being sent during a repair.
 func (c *Conn) advertiseRepairWindow(isProbe bool) uint16 {
 	r, receive := c.repair, &c.receive
-	if isProbe || r.isHoldingAck() {
-		return uint16(receive.getWindow() >> receive.windowScale)
+	window := uint16(receive.getWindow() >> receive.windowScale)
+	if !isProbe && !r.isHoldingAck() {
+		_, window = receive.advertiseWindow()
 	}
-	_, window := receive.advertiseWindow()
-	if r.window != 0 {
+	// A held ACK can equal the guest's SND.UNA, and must not open the window that an earlier outage has left.
+	if !isProbe && r.window != 0 {
 		window = min(window, receive.encodeWindow(r.window))
 	}
 	return window

@@ -34,6 +34,9 @@ func (r *guestTimerRepair) handleSegment(view *repairView, in *incoming, kind se
 		if r.sendNext.LessThan(in.acknowledgment) || (in.hasTimestamp && subtractTimestamps(in.timestampEcho, r.releaseTimestamp) >= 0) {
 			r.isAckUnconfirmed = false
 		}
+		if kind == segmentDuplicate {
+			r.handleLateRetransmission(view, in)
+		}
 		return false
 	}
 	// In an open run, new data may instead be the tail loss probe for earlier data whose ACK was lost.

@@ -59,6 +59,24 @@ func (r *guestTimerRepair) requestSegment(conn repairConn, view *repairView, now
 	}
 }
 
+// hasVoidReports reports whether the guest has retransmitted after the reports of requestSegment.
+// Its rate sample counts deliveries only from that retransmission on, and would be one segment for the whole outage.
+func (r *guestTimerRepair) hasVoidReports() bool {
+	return r.followsLoss && r.requestCount > 0 && r.unreportedCount > 0
+}
+
+// handleLateRetransmission takes a duplicate after the release, which it may have crossed. It repeats the
+// choice of the window if the guest has sent no new data since, so that hasVoidReports can still prevent the stall.
+func (r *guestTimerRepair) handleLateRetransmission(view *repairView, in *incoming) {
+	isCopy := int16(in.identification-r.identification) <= 0
+	// A release that was delayed has an old echo, and the guest's persist timer then takes as long.
+	isEchoRecent := subtractTimestamps(in.timestamp, r.timestamp) < MaxRetransmissionTimeout
+	if !isCopy && r.reliesOnReports && isEchoRecent && view.next == r.outageEnd {
+		r.unreportedCount, r.timestamp = 1, in.timestamp
+		r.enterPhase(repairAnswered)
+	}
+}
+
 func (r *guestTimerRepair) getProbeSize() int {
 	if r.phase == repairRequesting {
 		return requestProbeSize

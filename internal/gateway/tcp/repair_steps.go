@@ -135,7 +135,7 @@ func (r *guestTimerRepair) chooseWindow(conn repairConn, view *repairView, now t
 		// Unlike the small window, a request costs a guest without BBR only a round trip.
 		r.beginRequest()
 		return 0, false
-	case r.hasSentForRequest && segmentCount > 0 && r.hasShortTimeout(view):
+	case (r.hasSentForRequest || r.hasVoidReports()) && segmentCount > 0 && r.hasShortTimeout(view):
 		return smallRepairWindow, true
 	case hasLostData:
 		r.revertBackoffAfterLostAcks(conn, view)
@@ -207,6 +207,10 @@ func (r *guestTimerRepair) chooseWindowWithoutFlight(view *repairView, now time.
 
 // releaseAck acknowledges all data, with the guest's current timestamp.
 func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window seqnum.Size, now time.Duration) {
+	if r.hasVoidReports() && window != 0 && window < r.window {
+		// The guest may have had an earlier release. Without a higher acknowledgment number, Linux shrinks a window only to zero.
+		conn.emitRepairAck(repairAck{acknowledgment: view.next, timestampEcho: r.timestamp, hasTimestampEcho: true}, now)
+	}
 	if r.window == 0 || (window != 0 && window < r.window) {
 		r.window = window
 	}
@@ -223,6 +227,7 @@ func (r *guestTimerRepair) releaseAck(conn repairConn, view *repairView, window 
 		return
 	}
 	r.phase = repairReleased
+	r.reliesOnReports = r.followsLoss && r.requestCount > 0 && !r.hasSentForRequest && !hasLostData && r.window > smallRepairWindow && r.hasShortTimeout(view)
 	r.attemptCount = 0
 	r.segmentsLeft = 2
 	r.exactAckEnd = now + exactAckPeriod

@@ -307,15 +307,18 @@ func (c *Conn) emitProbe(distance seqnum.Value, size int, now time.Duration) {
 	c.emitSegment(probe, now)
 }
 
-// sendTailProbe retransmits the last segment (RFC 8985, section 7.3).
+// sendTailProbe retransmits the last segment (RFC 8985, section 7.3). After a SACK or an unanswered
+// probe it retransmits the first one, for which the guest's application waits.
 func (c *Conn) sendTailProbe(now time.Duration) {
 	s := &c.send
+	if s.sackedBytes > 0 || s.probeCount > 1 {
+		s.splitFlight(0, s.unacknowledged.Add(seqnum.Size(s.mss)))
+		c.retransmitFlight(0, now)
+		return
+	}
 	index := len(s.flights) - 1
 	// A bare FIN is no probe for earlier data, because not every guest acknowledges it selectively.
 	if index > 0 && s.hasSentFin && s.getFlightSize(index) == 1 {
-		index--
-	}
-	for index > 0 && s.flights[index].isSacked {
 		index--
 	}
 	if s.splitFlight(index, s.flights[index].end-seqnum.Value(s.mss)) {

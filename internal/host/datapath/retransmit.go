@@ -45,7 +45,7 @@ func (attached *Attachment) shouldCacheLocked(key conntrack.Key, outbound *packe
 	if outbound.TCP.Flags().Contains(header.TCPFlagRst) {
 		r.cache.Remove(key)
 	}
-	r.cache.UpdateTimestamp(key, outbound)
+	r.cache.UpdateTimestamp(key, outbound, now)
 	isTracked, retransmissionDelay := attached.connections.TrackGuestSequence(key, start, end, now)
 	if retransmissionDelay >= minGuestTimeout {
 		r.lossUntil = now + lossPeriod

@@ -31,9 +31,13 @@ const (
 	lifetime = 130 * time.Second
 	// maxEchoAge is the longest wait in the Cache that may enter the guest's RTT estimate.
 	maxEchoAge = 150 * time.Millisecond
+	// maxReplacementAge is the highest age of a guest's timestamp that replaces an older echo. Without any echo,
+	// the guest keeps its backoff, and waits up to two minutes to fill a gateway's small window.
+	maxReplacementAge = time.Second
 
 	// Each stored segment earns one credit, and each retransmission with a timeout below maxTimeout
 	// costs retransmissionCost. That bounds the extra load on a gateway that is late, not lossy.
+	// A SACK shows a loss and a packet that has left the network, so it earns one retransmission.
 	retransmissionCost = 4
 	creditOverdraft    = 64 * retransmissionCost
 	maxCredit          = 1024 * retransmissionCost
@@ -57,6 +61,8 @@ type connection struct {
 	highestSACK seqnum.Value
 	// timestamp is the guest's newest TSval. The gateway rejects older ones (RFC 7323, section 5.3).
 	timestamp uint32
+	// timestampAt is the time at which this host got timestamp from the guest, or 0.
+	timestampAt time.Duration
 	// storedAt and storedTimestamp are the time and the TSval of the newest segment.
 	storedTimestamp     uint32
 	storedAt, deadline  time.Duration
@@ -103,7 +109,7 @@ func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.D
 		c = &connection{highestSACK: start, deadline: now + tailTimeout}
 	}
 	c.timestamp, c.storedAt = outbound.GetTimestampValue(), now
-	c.storedTimestamp = c.timestamp
+	c.storedTimestamp, c.timestampAt = c.timestamp, now
 	c.awaitsGuest = false
 	index := len(c.segments)
 	if index > 0 && start.LessThan(c.segments[index-1].end) {
@@ -129,9 +135,9 @@ func (cache *Cache) Store(key conntrack.Key, outbound *packet.Packet, now time.D
 
 // UpdateTimestamp takes any TCP packet that the guest has sent. After a pause, a gateway takes the
 // timestamp of a bare ACK, and would from then on reject the older copies.
-func (cache *Cache) UpdateTimestamp(key conntrack.Key, outbound *packet.Packet) {
+func (cache *Cache) UpdateTimestamp(key conntrack.Key, outbound *packet.Packet, now time.Duration) {
 	if c, timestamp := cache.connections[key], outbound.GetTimestampValue(); c != nil && timestamp != 0 {
-		c.timestamp = timestamp
+		c.timestamp, c.timestampAt = timestamp, now
 	}
 }
 
@@ -175,11 +181,14 @@ func (cache *Cache) Acknowledge(key conntrack.Key, inbound *packet.Packet, now t
 		cache.removeSegments(c, func(s segment) bool { return s.end.LessThanEq(acknowledgment) })
 		// A newer echo is from the gateway's probe, and ends the guest's backoff.
 		if now-c.storedAt > maxEchoAge && int32(inbound.GetTimestampEcho()-c.storedTimestamp) <= 0 {
-			inbound.ClearTimestampEcho()
+			c.replaceEcho(inbound, now)
 		}
 	}
 	if c.highestSACK.LessThan(acknowledgment) && hasAdvanced && len(c.segments) > 0 {
 		c.highestSACK = c.segments[0].start
+	}
+	if len(inbound.ListSACKBlocks()) > 0 {
+		cache.credit = min(cache.credit+retransmissionCost, maxCredit)
 	}
 	for _, block := range inbound.ListSACKBlocks() {
 		cache.removeRange(c, block.Start, block.End)
@@ -191,12 +200,23 @@ func (cache *Cache) Acknowledge(key conntrack.Key, inbound *packet.Packet, now t
 		cache.Remove(key)
 		return 0
 	}
-	c.awaitsGuest = c.retransmissionCount > 0 && acknowledgment.LessThan(c.segments[0].start) && len(inbound.ListSACKBlocks()) == 0
+	// Data is no answer to a copy. After an outage it has an old acknowledgment number, while the guest's timer has backed off.
+	isBareAck := len(inbound.TCP.Payload())+len(inbound.ListSACKBlocks()) == 0
+	c.awaitsGuest = c.retransmissionCount > 0 && acknowledgment.LessThan(c.segments[0].start) && isBareAck
 	if hasAdvanced || (!hadHole && c.hasHole()) {
 		c.retransmissionCount = 0
 		c.deadline = now + c.getTimeout()
 	}
 	return c.deadline
+}
+
+// replaceEcho keeps the wait in the Cache out of the guest's RTT sample.
+func (c *connection) replaceEcho(inbound *packet.Packet, now time.Duration) {
+	if c.timestampAt != 0 && now-c.timestampAt < maxReplacementAge {
+		inbound.SetTimestampEcho(c.timestamp)
+	} else {
+		inbound.ClearTimestampEcho()
+	}
 }
 
 // SendFunc sends a packet of the connection key. It must not retain data or call the Cache.
@@ -247,7 +267,7 @@ func (cache *Cache) Import(key conntrack.Key, outbound *packet.Packet, now time.
 		return 0
 	}
 	c := cache.connections[key]
-	c.isImported = true
+	c.isImported, c.timestampAt = true, 0
 	c.storedAt = now - maxTimeout // The segment is older than maxEchoAge.
 	c.deadline = now + maxTimeout
 	return c.deadline

@@ -153,7 +153,7 @@ func TestCopyCarriesTheTimestampOfALaterAck(t *testing.T) {
 	s := newScript(t)
 	s.store(0, 100)
 	s.now += 20 * time.Millisecond
-	s.UpdateTimestamp(s.key, s.newPacket(header.TCPFlagAck, 100, 0, nil))
+	s.UpdateTimestamp(s.key, s.newPacket(header.TCPFlagAck, 100, 0, nil), s.now)
 	s.expectTimer(30, "0+100@20")
 }
 
@@ -273,6 +273,47 @@ func TestOnlyAnOldEchoIsClearedAfterALongWait(t *testing.T) {
 			t.Errorf("TSecr is %d for a segment with TSval %d, expected %d", echo, storedTimestamp, expected)
 		}
 	}
+}
+
+// Without an echo, the guest would keep the backoff of an outage.
+func TestOldEchoIsReplacedByARecentTimestamp(t *testing.T) {
+	s := newScript(t)
+	s.now += 77 * time.Millisecond
+	s.store(0, 100)
+	s.now += 8 * time.Second
+	s.UpdateTimestamp(s.key, s.newPacket(header.TCPFlagAck, 100, 0, nil), s.now)
+	s.now += 300 * time.Millisecond
+	if echo := s.acknowledge(100); echo != 8077 {
+		t.Errorf("TSecr is %d, expected the guest's newest TSval 8077", echo)
+	}
+}
+
+// An imported timestamp is from before the pause.
+func TestEchoOfAnImportedSegmentIsCleared(t *testing.T) {
+	s := newScript(t)
+	s.now += 77 * time.Millisecond
+	s.Import(s.key, s.newPacket(header.TCPFlagAck, 0, 100, nil), s.now)
+	if echo := s.acknowledge(100); echo != 0 {
+		t.Errorf("TSecr is %d, expected 0", echo)
+	}
+}
+
+func TestDataWithAnOldAckStopsNoCopy(t *testing.T) {
+	s := newScript(t)
+	s.store(100, 100)
+	s.expectTimer(50, "100+100@0")
+	s.Acknowledge(s.key, s.newPacket(header.TCPFlagAck, 0, 10, nil), s.now)
+	s.expectTimer(50, "100+100@0")
+}
+
+func TestSACKEarnsOneRetransmission(t *testing.T) {
+	s := newScript(t)
+	s.store(0, 100)
+	s.credit = -creditOverdraft
+	s.expectTimer(50, "")
+	s.acknowledge(0, 100, 200)
+	s.expectTimer(4, "0+100@0")
+	s.expectTimer(8, "")
 }
 
 // Linux keeps the options of a SYN cookie in the timestamp that the handshake's ACK echoes.
