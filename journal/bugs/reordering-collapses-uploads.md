@@ -10,6 +10,6 @@
 
 **Cost.** After reordering, a real loss is repaired up to one round trip later. Each connection can miss one reduction of its window.
 
-**Still open.** A gVisor guest's own sender collapses on such a path. It has no undo, and a DSACK does not help it.
+**The other direction.** A gVisor guest's own sender collapsed on such a path. It has no undo, and a DSACK does not help it, but [a later SACK does](../gvisor-senders.md).
 
 **Test.** `tcp.TestReorderingOnAPathThatHasBecomeLongerKeepsTheWindow`.

@@ -12,6 +12,7 @@
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (repair.go).
 //   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).
+//   - A gVisor guest gets an older timestamp echo, and later SACKs (gvisor_sender.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the Owner. Flush then emits the packets.
@@ -84,6 +85,7 @@ type Conn struct {
 	write      guestWrite
 
 	guestPackets guestPackets
+	gvisor       gvisorSender
 	// repair is not nil from a sign of an outage until the guest has recovered from it.
 	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
@@ -189,7 +191,7 @@ func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
 		return 0
 	}
-	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.getRepairDeadline())
+	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), timerwheel.GetEarlier(c.getRepairDeadline(), c.gvisor.reportAt))
 }
 
 // RunTimers handles the timers that have expired.
@@ -201,6 +203,7 @@ func (c *Conn) RunTimers(now time.Duration) {
 		c.abandonIgnoredHandshake(now)
 	}
 	c.runRepairTimer(now)
+	c.runGapTimer(now)
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}

@@ -124,7 +124,9 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 		c.owner.OnAcknowledged(count)
 	}
 	if c.state == stateSynchronized && (len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin)) {
+		c.observeSender(in)
 		c.receiveData(in, now)
+		c.updateGapTimer(now)
 	}
 	if c.state == stateSynchronized && c.receive.hasFin && c.send.isFinAcknowledged {
 		final := stateTimeWait

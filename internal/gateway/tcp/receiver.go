@@ -171,7 +171,7 @@ func (c *Conn) flushAck(now time.Duration) {
 // appendSACKOption starts with the fragment that grew last, and goes on with those before it (RFC 2018, section 4).
 func (c *Conn) appendSACKOption(option []byte) []byte {
 	stored := c.receive.reassembly
-	if !c.hasSACK || stored == nil || c.isHoldingSACK() {
+	if !c.hasSACK || stored == nil || c.isHoldingSACK() || c.isHidingGap() {
 		return nil
 	}
 	fragments := stored.fragments
@@ -203,10 +203,14 @@ func (c *Conn) receiveData(in *incoming, now time.Duration) {
 	}
 	r.lastData = now
 	if start != r.next {
+		hasGrown := r.storeFragment(start, data)
+		if c.updateGapTimer(now); c.isHidingGap() {
+			return
+		}
 		r.isSACKDue = true
 		// Some guests count duplicate ACKs even with SACK (RFC 5681, section 4.2). Repeated segments share
 		// the ACK of the next Flush, because no window bounds their number, and their ACKs would flood the host.
-		if r.storeFragment(start, data) && !c.isPaused {
+		if hasGrown && !c.isPaused {
 			c.flushAck(now)
 		}
 		return

@@ -108,7 +108,7 @@ func (c *Conn) emitSegment(outgoing segment, now time.Duration) []byte {
 	binary.BigEndian.PutUint32(data[16:], 0)
 	if hasTimestamp {
 		binary.BigEndian.PutUint32(data[20:], timestampPrefix)
-		binary.BigEndian.PutUint64(data[24:], uint64(c.timestamps.read(now))<<32|uint64(c.timestamps.recent))
+		binary.BigEndian.PutUint64(data[24:], uint64(c.timestamps.read(now))<<32|uint64(c.getEcho()))
 	}
 	copy(data[headerSize-len(outgoing.options):], outgoing.options)
 	sum := checksum.Sum(data[:headerSize], c.sumPseudoHeader(len(data)))

@@ -1,0 +1,86 @@
+package tcp
+
+import (
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// gVisor's sender has two faults that a receiver can avoid (journal/gvisor-senders.md):
+//
+//   - After a timeout, the ACK for the first retransmission makes RACK begin a fast recovery, which counts the lost
+//     flight as in transit and sends two segments for each further timeout. RACK ignores the ACK for a
+//     retransmission if its echo is older than that segment, so each echo is one tick old.
+//   - It takes reordering for loss, and never undoes that reduction of its window. So a gap is reported only
+//     once it has outlasted the reordering that the connection has seen.
+
+// maxReorderingDelay bounds the wait for a late segment. It is half of the guest's shortest timeout.
+const maxReorderingDelay = minGuestTimeout / 2
+
+// gvisorSender is the receiver's state for such a guest.
+type gvisorSender struct {
+	// hasIdentification excludes Linux, whose options gVisor shares. gVisor's IP identification is always 0.
+	hasIdentification bool
+	// isDetected is false until the guest has sent data, since a listener checks the echo in a handshake.
+	isDetected bool
+	// newestTimestamp is the highest TSval of the guest's data, and reorderingDelay the time by which older data has followed it.
+	newestTimestamp uint32
+	reorderingDelay time.Duration
+	// reportAt, unless it is 0, is the time at which the gap at gapStart counts as a loss.
+	reportAt time.Duration
+	gapStart seqnum.Value
+	// isReporting lasts from then until the data before reportedEnd, which had arrived by then, has no gap.
+	isReporting bool
+	reportedEnd seqnum.Value
+}
+
+// observeSender takes each acceptable segment with data, before receiveData.
+func (c *Conn) observeSender(in *incoming) {
+	g := &c.gvisor
+	g.hasIdentification = g.hasIdentification || in.identification != 0
+	isFirst := !g.isDetected
+	if g.isDetected = c.isGuestLinux && !g.hasIdentification && in.hasTimestamp; !g.isDetected {
+		return
+	}
+	// A retransmission or a host's copy has a current timestamp. A duplicate may be arbitrarily late.
+	switch age := subtractTimestamps(g.newestTimestamp, in.timestamp); {
+	case isFirst || age < 0:
+		g.newestTimestamp = in.timestamp
+	case age > 0 && c.receive.reassembly != nil && c.receive.next.LessThan(in.getPayloadEnd()):
+		g.reorderingDelay = min(max(g.reorderingDelay, 2*age), maxReorderingDelay)
+	}
+}
+
+// getEcho returns the TSecr of the next packet.
+func (c *Conn) getEcho() uint32 {
+	if c.gvisor.isDetected {
+		return c.timestamps.recent - 1
+	}
+	return c.timestamps.recent
+}
+
+// updateGapTimer follows each change of the reassembly.
+func (c *Conn) updateGapTimer(now time.Duration) {
+	g, r := &c.gvisor, &c.receive
+	g.isReporting = g.isReporting && r.next.LessThan(g.reportedEnd)
+	switch {
+	case r.reassembly == nil:
+		g.reportAt = 0
+	case g.reorderingDelay > 0 && !g.isReporting && (g.reportAt == 0 || g.gapStart != r.next):
+		g.reportAt, g.gapStart = now+g.reorderingDelay, r.next
+	}
+}
+
+func (c *Conn) isHidingGap() bool { return c.gvisor.reportAt != 0 }
+
+func (c *Conn) runGapTimer(now time.Duration) {
+	g := &c.gvisor
+	if g.reportAt == 0 || now < g.reportAt {
+		return
+	}
+	g.reportAt = 0
+	if stored := c.receive.reassembly; stored != nil {
+		g.isReporting, g.reportedEnd = true, stored.fragments[len(stored.fragments)-1].end
+		c.receive.isSACKDue = true
+	}
+}
