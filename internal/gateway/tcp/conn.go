@@ -8,10 +8,11 @@
 //
 //   - There is no passive or simultaneous open, and urgent data is ordinary data.
 //   - The retransmission timeout lies between 200 ms and MaxRetransmissionTimeout, unless Owner.GetMinTimeout is longer.
-//   - A tail loss probe is repeated twice before that timeout.
+//   - A tail loss probe is repeated twice before that timeout, with the first segment.
 //   - An idle period does not shrink the congestion window, and a resume is not a congestion signal.
 //   - After an outage, the acknowledgment number can be old, and the window can shrink (repair.go).
 //   - The stream begins after a probe, and a segment can repeat acknowledged bytes (confirmation.go, cookie_match.go).
+//   - A gVisor guest gets an older timestamp echo, and later SACKs (gvisor_sender.go).
 //   - A segment without a timestamp is accepted, as in Linux.
 //
 // Input and RunTimers change the state and call the Owner. Flush then emits the packets.
@@ -67,6 +68,8 @@ type Conn struct {
 	keepaliveAt time.Duration
 	// socketProbeAt is the earliest time of the next probe of ProbeSocket.
 	socketProbeAt time.Duration
+	// probeAnswerDeadline ends the wait for the answer to the handshake's probe.
+	probeAnswerDeadline time.Duration
 	// preloadEnd is the argument of Preload, until Resume.
 	preloadEnd time.Duration
 	// cookieDistance is RCV.NXT minus SND.UNA at the end of the handshake.
@@ -82,6 +85,7 @@ type Conn struct {
 	write      guestWrite
 
 	guestPackets guestPackets
+	gvisor       gvisorSender
 	// repair is not nil from a sign of an outage until the guest has recovered from it.
 	repair *guestTimerRepair
 	// otherSynAcks is nil unless the connection is unconfirmed, and the guest has stated several initial sequence numbers.
@@ -129,6 +133,7 @@ func (c *Conn) Resume(now time.Duration) {
 		c.send.handleResume()
 	}
 	c.preloadEnd, c.socketCheck = 0, socketUnchecked
+	c.probeAnswerDeadline = now + probeAnswerTimeout
 	c.resumeRepair(now)
 	// The guest's timestamp clock may have stepped.
 	c.timestamps.validUntil = 0
@@ -186,7 +191,7 @@ func (c *Conn) GetDeadline() time.Duration {
 	if c.isPaused || c.state == stateClosed {
 		return 0
 	}
-	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), c.getRepairDeadline())
+	return timerwheel.GetEarlier(timerwheel.GetEarlier(c.send.timerAt, c.receive.timerAt), timerwheel.GetEarlier(c.getRepairDeadline(), c.gvisor.reportAt))
 }
 
 // RunTimers handles the timers that have expired.
@@ -194,7 +199,11 @@ func (c *Conn) RunTimers(now time.Duration) {
 	if c.isPaused || c.state == stateClosed {
 		return
 	}
+	if c.isHandshakeIgnored(now) {
+		c.abandonIgnoredHandshake(now)
+	}
 	c.runRepairTimer(now)
+	c.runGapTimer(now)
 	if c.receive.timerAt != 0 && c.receive.timerAt <= now {
 		c.receive.handleTimer()
 	}

@@ -161,8 +161,9 @@ func TestProbeThenTimeoutWithBoundedBackoff(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.Write(make([]byte, 1500))
 	s.expect("A 0+1000 ack 0, A 1000+500 ack 0")
-	for _, delay := range []time.Duration{5, 25, 50} {
-		s.expectTimer(delay*time.Millisecond, "A 500+1000 ack 0")
+	s.expectTimer(5*time.Millisecond, "A 500+1000 ack 0")
+	for _, delay := range []time.Duration{25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+500 ack 0")
 	}
 	for _, delay := range []time.Duration{200, 400, 500, 500} {
 		s.expectTimer(delay*time.Millisecond, "timeout, A 0+500 ack 0")
@@ -173,10 +174,23 @@ func TestSACKAfterProbeRestartsProbes(t *testing.T) {
 	s := connect(t, sackOption...)
 	s.Write(make([]byte, 2000))
 	s.expect("A 0+1000 ack 0, A 1000+1000 ack 0")
-	for _, delay := range []time.Duration{5, 25, 50} {
-		s.expectTimer(delay*time.Millisecond, "A 1000+1000 ack 0")
+	s.expectTimer(5*time.Millisecond, "A 1000+1000 ack 0")
+	for _, delay := range []time.Duration{25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+1000 ack 0")
 	}
 	s.inject(ack, 0, 0, nil, encodeSACK(1000, 2000))
+	s.expect("") // The first segment was sent later.
+	for _, delay := range []time.Duration{5, 25, 50} {
+		s.expectTimer(delay*time.Millisecond, "A 0+1000 ack 0")
+	}
+}
+
+func TestProbeAfterASACKRepeatsTheFirstSegment(t *testing.T) {
+	s := connect(t, sackOption...)
+	s.Write(make([]byte, 5000))
+	s.Flush(s.now)
+	s.packets = nil
+	s.inject(ack, 0, 0, nil, encodeSACK(1000, 4000))
 	s.expect("A 0+1000 ack 0")
 	s.expectTimer(5*time.Millisecond, "A 0+1000 ack 0")
 }
@@ -201,9 +215,9 @@ func TestResumeRetransmitsAtOnce(t *testing.T) {
 	s.RunTimers(s.now)
 	s.expect("")
 	s.Resume(s.now)
-	s.expect("A 0+10 ack 3, A 10+5 ack 3")
+	s.expect("A -2+1 ack 3, A 0+10 ack 0, A 10+5 ack 0")
 	s.inject(ack, 3, 10, nil, nil)
-	s.expect("acked 10")
+	s.expect("acked 10, A 8+1 ack 3")
 	if s.send.roundTrip.smoothed > time.Second {
 		t.Errorf("the pause entered the RTT estimate: %s", s.send.roundTrip.smoothed)
 	}

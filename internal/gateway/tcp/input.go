@@ -29,6 +29,7 @@ func (c *Conn) Input(packet []byte, now time.Duration) {
 	}
 	if c.send.isUnconfirmed && !c.isGuestEstablished && c.mayBeFromRequestSocket(&in) {
 		c.handleProbeAnswer()
+		c.observeEmptyAnswer()
 		c.send.handleAck(&in, c.hasSACK, now) // It may open the window.
 		return
 	}
@@ -123,7 +124,9 @@ func (c *Conn) handleSegment(in *incoming, now time.Duration) {
 		c.owner.OnAcknowledged(count)
 	}
 	if c.state == stateSynchronized && (len(in.payload) > 0 || in.flags.Contains(header.TCPFlagFin)) {
+		c.observeSender(in)
 		c.receiveData(in, now)
+		c.updateGapTimer(now)
 	}
 	if c.state == stateSynchronized && c.receive.hasFin && c.send.isFinAcknowledged {
 		final := stateTimeWait
