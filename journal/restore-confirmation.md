@@ -61,7 +61,7 @@ The receipts and run times also served a single member's old disk and an externa
 - A host's report of a domain can precede every node's evidence. So each start would have to admit nothing for some seconds.
 - A node that was down during the confirmation would raise the fence again with its old evidence.
 
-It needs a record that identifies the history and that every catalog write advances, signed in the feed so that one faulty node cannot fence the fleet. That was reasoned, and not built. `TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant` shows the gap.
+It needs a record that identifies the history and that every catalog write advances, signed in the feed so that one faulty node cannot fence the fleet. [store-history.md](store-history.md) has that record, and the hosts' exact confirmation.
 
 ## Damage before the first checksums
 

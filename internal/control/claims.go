@@ -28,9 +28,6 @@ func (service nodeService) ReportLocations(ctx context.Context, request *ovgatev
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if _, err := service.mirror.CheckQuorum(); err != nil {
-		return nil, err // Hosts retry during an outage, so this precedes the signature checks.
-	}
 	for index := range claims {
 		claims[index].Grants = service.selectVerifiedGrants(claims[index])
 	}

@@ -61,3 +61,15 @@ func TestExternalStoreIsFencedByAnEmptyKey(t *testing.T) {
 	requireSuccess(t, getError(cluster.newOperator(0).ConfirmRestore(t.Context(), &ovgatev1.ConfirmRestoreRequest{Inventory: &ovgatev1.VMInventory{}})))
 	requireCode(t, "a ticket for an unknown VM", getError(cluster.requestTickets(0, cluster.operatorToken, "web")), connect.CodeNotFound)
 }
+
+// The node's own last mark is the only evidence here.
+func TestExternalSnapshotIsFencedByARunningControlNode(t *testing.T) {
+	cluster, etcd := startExternalCluster(t)
+	restoreSnapshot := etcd.SaveSnapshot()
+	waitUntil(t, "a write", func() error {
+		_, err := cluster.newOperator(0).CreateToken(t.Context(), &ovgatev1.CreateTokenRequest{Role: "operator"})
+		return err
+	})
+	restoreSnapshot()
+	waitUntil(t, "the fence", func() error { return cluster.checkFence(0, true) })
+}

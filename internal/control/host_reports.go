@@ -16,7 +16,7 @@ import (
 const (
 	// registrationDelay covers a host's longest wait before it subscribes again. It registers after each snapshot.
 	registrationDelay = 3 * time.Second
-	// reportDelay covers the reports that follow a registration on the same connection.
+	// reportDelay covers the reports that follow a registration on the same connection. It applies only where 19bcf43 prevents a confirmation.
 	reportDelay = time.Second
 	// remoteReportDelay replaces both for a host that is only heard. It may report to another control node, or have yet to notice that its connections are dead.
 	remoteReportDelay = 25 * time.Second
@@ -25,6 +25,8 @@ const (
 // storeListing describes a listing of the store by the mirror.
 type storeListing struct {
 	listedAt time.Time
+	// reportsSinceUnixUs is the lowest StoredNode.ReportedUnixUs that counts as a host's report.
+	reportsSinceUnixUs int64
 	// mayLackWrites is set for a restored store, and for one whose disk no other member has checked, until every host has reported.
 	mayLackWrites atomic.Bool
 	// hasVerdicts is set once adoptDeadGateways is complete.
@@ -35,11 +37,16 @@ type storeListing struct {
 	reportTimes map[string]time.Time
 }
 
+// isStoreUnchecked reports whether no other member can have compared the store's disk with its own. A new store has nothing to lose.
+func (n *node) isStoreUnchecked(state *directory.State) bool {
+	return len(n.storeConfig.Members) < 2 && len(state.Controls) > 0
+}
+
 func (n *node) recordListing() {
 	listing := &storeListing{listedAt: time.Now(), reportTimes: map[string]time.Time{}}
 	n.mirror.Read(func(state *directory.State) {
-		isNew := len(state.Controls) == 0
-		if state.AwaitsHostReports() || (len(n.storeConfig.Members) < 2 && !isNew) {
+		listing.reportsSinceUnixUs = state.GetHistoryMark().GetReportsSinceUnixUs()
+		if state.AwaitsHostReports() || n.isStoreUnchecked(state) {
 			listing.mayLackWrites.Store(true)
 			for name := range state.Hosts {
 				listing.reportTimes[name] = time.Time{}
@@ -59,11 +66,20 @@ func (listing *storeListing) recordContact(name string, reportedAt time.Time) {
 }
 
 // removeReportedHosts returns the sorted names of the hosts that are registered and have not reported at now.
-func (listing *storeListing) removeReportedHosts(registered map[string]*ovgatev1.StoredNode, now time.Time) []string {
+// A host confirms its reports. Only if it or one of controls cannot take part in that does the time of a contact count.
+func (listing *storeListing) removeReportedHosts(registered, controls map[string]*ovgatev1.StoredNode, now time.Time) []string {
+	canConfirm := true
+	for _, control := range controls {
+		canConfirm = canConfirm && control.Registration.GetKnowsHistory()
+	}
 	listing.mutex.Lock()
 	defer listing.mutex.Unlock()
 	maps.DeleteFunc(listing.reportTimes, func(name string, reportedAt time.Time) bool {
-		return registered[name] == nil || (!reportedAt.IsZero() && !now.Before(reportedAt))
+		host := registered[name]
+		if host == nil || host.ReportedUnixUs >= listing.reportsSinceUnixUs {
+			return true
+		}
+		return !(canConfirm && host.Registration.GetKnowsHistory()) && !reportedAt.IsZero() && !now.Before(reportedAt)
 	})
 	// The delay is for the hosts that the store lacks.
 	if len(listing.reportTimes) == 0 && now.Sub(listing.listedAt) >= registrationDelay+reportDelay {
@@ -77,7 +93,7 @@ func (n *node) listUnreportedHosts() (names []string) {
 	listing, now := n.lastListing.Load(), time.Now()
 	var hasOtherControls bool
 	n.mirror.Read(func(state *directory.State) {
-		names, hasOtherControls = listing.removeReportedHosts(state.Hosts, now), len(state.Controls) > 1
+		names, hasOtherControls = listing.removeReportedHosts(state.Hosts, state.Controls, now), len(state.Controls) > 1
 	})
 	for _, name := range names {
 		if host := n.mesh.GetHost(name); hasOtherControls && host != nil && n.mesh.IsHeardWithin(host, now.Sub(listing.listedAt)) {

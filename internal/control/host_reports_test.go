@@ -10,12 +10,12 @@ import (
 
 func TestHostIsAwaitedUntilItsEarliestReportOrItsRemoval(t *testing.T) {
 	start := time.Now()
-	listing := &storeListing{listedAt: start, reportTimes: map[string]time.Time{"late": {}, "removed": {}}}
+	listing := &storeListing{listedAt: start, reportsSinceUnixUs: 1, reportTimes: map[string]time.Time{"late": {}, "removed": {}}}
 	listing.mayLackWrites.Store(true)
 	registered := map[string]*ovgatev1.StoredNode{"late": {}, "removed": {}, "new": {}}
 	requireHosts := func(elapsed time.Duration, expected ...string) {
 		t.Helper()
-		if names := listing.removeReportedHosts(registered, start.Add(elapsed)); !slices.Equal(names, expected) || listing.mayLackWrites.Load() != (expected != nil) {
+		if names := listing.removeReportedHosts(registered, nil, start.Add(elapsed)); !slices.Equal(names, expected) || listing.mayLackWrites.Load() != (expected != nil) {
 			t.Fatalf("after %s the unreported hosts are %v and mayLackWrites is %t, expected %v", elapsed, names, listing.mayLackWrites.Load(), expected)
 		}
 	}
@@ -27,4 +27,26 @@ func TestHostIsAwaitedUntilItsEarliestReportOrItsRemoval(t *testing.T) {
 	}
 	requireHosts(2*time.Hour-1, "late")
 	requireHosts(2 * time.Hour)
+}
+
+func TestOnlyItsConfirmationEndsTheWaitForACurrentAgent(t *testing.T) {
+	start := time.Now()
+	current := &ovgatev1.StoredNode{Registration: &ovgatev1.Registration{KnowsHistory: true}}
+	for _, test := range []struct {
+		name           string
+		control        *ovgatev1.StoredNode
+		reportedUnixUs int64
+		isAwaited      bool
+	}{
+		{"contact without a confirmation", current, 0, true},
+		{"confirmation of an earlier term", current, 4, true},
+		{"confirmation", current, 5, false},
+		{"contact beside a control node of 19bcf43", &ovgatev1.StoredNode{}, 0, false},
+	} {
+		listing := &storeListing{listedAt: start, reportsSinceUnixUs: 5, reportTimes: map[string]time.Time{"host": start}}
+		hosts := map[string]*ovgatev1.StoredNode{"host": {Registration: current.Registration, ReportedUnixUs: test.reportedUnixUs}}
+		if names := listing.removeReportedHosts(hosts, map[string]*ovgatev1.StoredNode{"control": test.control}, start.Add(time.Hour)); (len(names) > 0) != test.isAwaited {
+			t.Errorf("%s: the unreported hosts are %v, expected the host to be among them: %t", test.name, names, test.isAwaited)
+		}
+	}
 }

@@ -101,12 +101,17 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 		}
 	}
 	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribeAdmissions(changes)...) })
-	if isListing {
+	// Hosts report again only after a snapshot.
+	if isListing || slices.ContainsFunc(changes, directory.Change.StartsHostReports) {
 		n.recordListing()
+		n.marks.changed.Notify()
 		n.hub.PublishListing(published...)
 		n.isRenewalPending.Store(true) // The store may have lost this node's registration.
 	} else {
 		n.hub.Publish(published...)
+	}
+	if slices.ContainsFunc(changes, directory.Change.IsCatalogWrite) {
+		n.publishHistoryMark()
 	}
 	if slices.ContainsFunc(changes, func(change directory.Change) bool { return change.Current.Record.GetRevocation() != nil }) {
 		n.publishRevocationList()

@@ -43,6 +43,10 @@ func (n *node) authenticatePeer(next http.Handler) http.Handler {
 			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the peer is gone.
 			return
 		}
+		if err := n.checkCallerHistory(request, pki.GetIdentity(certificate)); err != nil {
+			_ = connect.NewErrorWriter().Write(writer, request, err) // It fails only if the peer is gone.
+			return
+		}
 		// During a replacement of the CA, a gateway's next report must show whether it has been renewed.
 		if request.URL.Path == ovgatev1connect.NodeServiceReportGatewayProcedure && !bytes.Equal(certificate.RawIssuer, n.credentials.GetKeyPair().Leaf.RawIssuer) {
 			writer.Header().Set("Connection", "close")
@@ -143,9 +147,6 @@ func (service nodeService) RegisterGateway(ctx context.Context, request *ovgatev
 }
 
 func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.RegisterHostRequest) (*ovgatev1.RegisterHostResponse, error) {
-	if _, err := service.mirror.CheckQuorum(); err != nil {
-		return nil, err // Thousands of hosts retry while the store opens, so this precedes the signature check.
-	}
 	if err := checkRegistrationSize(request); err != nil {
 		return nil, err
 	}
@@ -158,6 +159,7 @@ func (service nodeService) RegisterHost(ctx context.Context, request *ovgatev1.R
 	}
 	if err := service.mirror.Reports.Write(ctx, newPeerMutation(ctx, func(transaction *directory.Transaction) error {
 		transaction.RegisterNode(&ovgatev1.StoredNode{Registration: registration, Signed: request.Registration})
+		transaction.RecordReportsOfHost(registration.Name, request.ReportedUnixUs)
 		return nil
 	})); err != nil {
 		return nil, err

@@ -86,6 +86,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 		Controls:    config.Controls,
 		Credentials: credentials,
 		PortUsePath: filepath.Join(config.Credentials, feed.PortUseFile),
+		HistoryPath: filepath.Join(config.Credentials, feed.HistoryFile),
 		TLS:         credentials.NewMutualClientTLS(ovgatev1.Role_ROLE_CONTROL),
 		DialContext: options.DialContext,
 	})

@@ -52,21 +52,23 @@ import (
 
 // Agent is a running host agent. Its methods are safe for concurrent use.
 type Agent struct {
-	self         model.Host
-	logger       *slog.Logger
-	metrics      *metrics
-	registry     *prometheus.Registry
-	plane        *datapath.Plane
-	mesh         *mesh.Mesh
-	controls     *feed.Client
-	subscription *feed.Subscription
-	answers      answerWaiters
-	guestQueries guestQueries
-	state        *statefile.File
-	deletions    deletionFiles
-	followers    *qemu.Set
-	domains      *libvirt.Manager
-	usesLibvirt  bool
+	self     model.Host
+	logger   *slog.Logger
+	metrics  *metrics
+	registry *prometheus.Registry
+	plane    *datapath.Plane
+	mesh     *mesh.Mesh
+	controls *feed.Client
+	// unconfirmedReports is the feed's last Handler.ReportsSince until it is answered, and otherwise 0.
+	unconfirmedReports atomic.Int64
+	subscription       *feed.Subscription
+	answers            answerWaiters
+	guestQueries       guestQueries
+	state              *statefile.File
+	deletions          deletionFiles
+	followers          *qemu.Set
+	domains            *libvirt.Manager
+	usesLibvirt        bool
 
 	announcerSignal, reporterSignal wait.Signal
 	isRegistered, hasSnapshot       atomic.Bool
@@ -205,6 +207,7 @@ func (agent *Agent) joinMesh(credentials *pki.Credentials, socket *tunnel.Socket
 	}
 	unsigned := identity.NewRegistration(credentials.Identity, agent.self.Endpoint)
 	unsigned.Zone = zone
+	unsigned.KnowsHistory = true
 	registration, err := credentials.Sign(unsigned)
 	if err != nil {
 		return err

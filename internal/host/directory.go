@@ -61,6 +61,12 @@ func (agent *Agent) renewRegistration() {
 	agent.reporterSignal.Notify()
 }
 
+// handleReportsSince makes the next complete round of reports end with their confirmation.
+func (agent *Agent) handleReportsSince(unixUs int64) {
+	agent.unconfirmedReports.Store(unixUs)
+	agent.reporterSignal.Notify()
+}
+
 // reporter has one request in flight. The locations that are issued meanwhile form the next one.
 type reporter struct {
 	agent *Agent
@@ -78,7 +84,10 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 		}
 		agent.isRegistered.Store(true)
 	}
-	maps.DeleteFunc(reporter.retryAt, func(_ model.Location, retryAt time.Time) bool { return !time.Now().Before(retryAt) })
+	reportsSince := agent.unconfirmedReports.Load()
+	maps.DeleteFunc(reporter.retryAt, func(_ model.Location, retryAt time.Time) bool {
+		return reportsSince != 0 || !time.Now().Before(retryAt)
+	})
 	agent.mutex.Lock()
 	reports := agent.table.ListReports()
 	agent.mutex.Unlock()
@@ -99,6 +108,12 @@ func (reporter *reporter) sendReports(ctx context.Context) (next time.Time, err 
 		}
 		reporter.handleAnswers(reports[:count], answers)
 		reports = reports[count:]
+	}
+	if reportsSince != 0 {
+		if err := agent.controls.ConfirmReports(ctx, agent.mesh.GetRegistration(), reportsSince); err != nil {
+			return next, err
+		}
+		agent.unconfirmedReports.CompareAndSwap(reportsSince, 0)
 	}
 	// A stop that no control node supports must not hold up the other reports.
 	for _, stop := range stops {

@@ -130,6 +130,7 @@ func (agent *Agent) newFeedHandler() feed.Handler {
 		Revocation:      agent.handleRevocation,
 		ControlNames:    agent.mesh.RemoveUnlistedControls,
 		SnapshotApplied: agent.handleSnapshot,
+		ReportsSince:    agent.handleReportsSince,
 	}
 }
 

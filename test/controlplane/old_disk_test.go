@@ -2,15 +2,16 @@ package controlplane
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/test/harness"
 )
 
-// Both gateways and both hosts outlive the rollback. A fix fences the old disk. Remove the known issue then.
-func TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant(t *testing.T) {
+// Both gateways and both hosts outlive the rollback.
+func TestOldDiskRevivesNoTokenAndNoFormerTenantOfADomain(t *testing.T) {
 	test := startWebTest(t)
 	const formerVNI, laterVNI = 76, 77
 	importDomain := func(tenant string, vni int) {
@@ -25,8 +26,9 @@ func TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant(t *testing.T) {
 	}
 	importDomain("former", formerVNI)
 	deleted := test.createHolder(test.NewClient(client.Options{}), &ovgatev1.CreateTokenRequest{Tenant: "demo", User: "alice"})
-	rollBack := test.copyDisk()
+	rollBack := test.copyUnconfirmedDisk()
 	test.RunOvgate("token", "delete", deleted.name)
+	test.RunOvgate("gateway", "drain", "gateway-1") // This waits for the gateway's feed.
 	test.RunOvgate("vm", "delete", "db", "--tenant=former")
 	importDomain("later", laterVNI)
 	if vni := reportRun(); vni != laterVNI {
@@ -34,10 +36,49 @@ func TestKnownBugOldDiskRevivesATokenAndADomainsFormerTenant(t *testing.T) {
 	}
 
 	rollBack()
-	time.Sleep(4 * time.Second) // The nodes report what they know.
-	if vni := reportRun(); vni != formerVNI {
-		t.Errorf("the run has VNI %d, expected %d of its former tenant", vni, formerVNI)
+	if vm, err := test.reportRun("host-1", 1, nil); err == nil || !strings.Contains(err.Error(), "confirm-restore") {
+		t.Errorf("the run has VNI %d with error %v, expected a refusal until the confirmation", vm.GetVni(), err)
 	}
-	_, err := deleted.Admin().GetIdentity(t.Context(), &ovgatev1.GetIdentityRequest{})
-	requireSuccess(t, err)
+	if _, err := deleted.Admin().GetIdentity(t.Context(), &ovgatev1.GetIdentityRequest{}); err == nil || !strings.Contains(err.Error(), "confirm-restore") {
+		t.Errorf("a call with the deleted token ended with %v, expected a refusal until the confirmation", err)
+	}
+}
+
+const fenceNotice = "restored from a backup or an old disk"
+
+func TestOneSurvivingNodeFencesAnOldDisk(t *testing.T) {
+	t.Parallel()
+	t.Run("host", func(t *testing.T) {
+		test := startWebTest(t)
+		restartOnCopy := test.copyUnconfirmedDisk()
+		test.RunSim("node", "kill", "gateways")
+		restartOnCopy()
+		test.waitForStatus(fenceNotice, true)
+	})
+	t.Run("gateway's file", func(t *testing.T) {
+		test := startWebTest(t)
+		test.RunSim("node", "kill", "controls")
+		restoreDisk := saveDisk(t, test.GetNode("control-0").DataDirectory, false)
+		test.RunSim("node", "start", "controls")
+		test.RunOvgate("gateway", "drain", "gateway-1")
+		test.RunSim("node", "stop", "gateways")
+		test.RunSim("node", "kill", "hosts", "controls")
+		restoreDisk()
+		test.RunSim("node", "start", "controls")
+		_, _ = harness.Run(test.NewSimCommand("node", "start", "gateway-1", "--timeout=1s")) // It gets no lease.
+		test.waitForStatus(fenceNotice, true)
+	})
+}
+
+func TestNodeThatMissedAConfirmationFencesNothing(t *testing.T) {
+	test := startWebTest(t)
+	restartOnCopy := test.copyUnconfirmedDisk()
+	test.RunSim("node", "freeze", "host-1")
+	restartOnCopy()
+	test.waitForStatus(fenceNotice, true)
+	test.RunOvgate("confirm-restore", "--force")
+	test.RunSim("node", "unfreeze", "host-1")
+	test.waitForStatus("have not reported", false)
+	test.RunOvgate("overlay", "create", "new", "--tenant=demo", "--cidr=10.8.0.0/24")
+	test.waitForEcho("web")
 }

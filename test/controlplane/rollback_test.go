@@ -57,11 +57,22 @@ func (test webTest) takeUnconfirmedBackup() (restoreBackup func()) {
 	}
 }
 
-// copyDisk returns the function that restarts the control node on the copy.
+// copyDisk returns the function that restarts the control node on the copy, and confirms that without repeating any change.
 func (test webTest) copyDisk() (rollBack func()) {
+	restartOnCopy := test.copyUnconfirmedDisk()
+	return func() {
+		restartOnCopy()
+		test.waitForStatus(fenceNotice, true)
+		test.RunOvgate("confirm-restore", "--force", "--ports")
+	}
+}
+
+// copyUnconfirmedDisk returns the function that only restarts the control node on the copy.
+func (test webTest) copyUnconfirmedDisk() (restartOnCopy func()) {
 	test.RunSim("node", "kill", "controls")
 	restoreDisk := saveDisk(test.t, test.GetNode("control-0").DataDirectory, false)
 	test.RunSim("node", "start", "controls")
+	test.waitForStatus("have not reported", false) // The hosts then have a history mark that the copy lacks.
 	return func() {
 		test.RunSim("node", "kill", "controls")
 		restoreDisk()

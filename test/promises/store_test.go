@@ -88,7 +88,10 @@ func rollBackStore(r *run, _ *rand.Rand, record *faultRecord) func() {
 		r.reportError(replaceDirectory(r.dataDirectories[name], r.dataDirectories[name]+rollbackSuffix))
 	}
 	r.recordStoreOperation(operationRestore, record.Outer.Start)
-	return func() { r.startNodes("controls") }
+	return func() {
+		r.startNodes("controls")
+		r.retryOvgate("confirm-restore", "--force")
+	}
 }
 
 func (r *run) eraseControls() {

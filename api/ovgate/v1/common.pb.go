@@ -627,8 +627,10 @@ type Registration struct {
 	FencesSessions bool `protobuf:"varint,70,opt,name=fences_sessions,json=fencesSessions,proto3" json:"fences_sessions,omitempty"`
 	// Gateways: the incarnation may send SessionClaims, and answers every HolderQuery.
 	AdoptsSessions bool `protobuf:"varint,71,opt,name=adopts_sessions,json=adoptsSessions,proto3" json:"adopts_sessions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Hosts and control nodes: the node knows HistoryMark, and RegisterHostRequest.reported_unix_us.
+	KnowsHistory  bool `protobuf:"varint,150,opt,name=knows_history,json=knowsHistory,proto3" json:"knows_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -790,6 +792,13 @@ func (x *Registration) GetFencesSessions() bool {
 func (x *Registration) GetAdoptsSessions() bool {
 	if x != nil {
 		return x.AdoptsSessions
+	}
+	return false
+}
+
+func (x *Registration) GetKnowsHistory() bool {
+	if x != nil {
+		return x.KnowsHistory
 	}
 	return false
 }
@@ -1097,7 +1106,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xd6\x05\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xfc\x05\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1120,7 +1129,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x17certificate_issued_unix\x18\x1e \x01(\x03R\x15certificateIssuedUnix\x128\n" +
 	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\x12'\n" +
 	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
-	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\"\xa9\x01\n" +
+	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\x12$\n" +
+	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistory\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

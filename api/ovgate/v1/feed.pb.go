@@ -91,8 +91,11 @@ type FeedResponse struct {
 	// Set in the response that ends the snapshot.
 	SnapshotComplete bool           `protobuf:"varint,2,opt,name=snapshot_complete,json=snapshotComplete,proto3" json:"snapshot_complete,omitempty"`
 	Heartbeat        *FeedHeartbeat `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A signed HistoryMark, if it has changed since the stream's previous one. The subscriber
+	// presents the last one in the header Ovgate-History of each of its calls, encoded in base64.
+	HistoryMark   *Signed `protobuf:"bytes,150,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
@@ -146,6 +149,84 @@ func (x *FeedResponse) GetHeartbeat() *FeedHeartbeat {
 	return nil
 }
 
+func (x *FeedResponse) GetHistoryMark() *Signed {
+	if x != nil {
+		return x.HistoryMark
+	}
+	return nil
+}
+
+// HistoryMark names a committed catalog write. A store that lacks it has rolled back. A control node signs it.
+type HistoryMark struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	TermId            uint64                 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	TermStartedUnixUs int64                  `protobuf:"varint,2,opt,name=term_started_unix_us,json=termStartedUnixUs,proto3" json:"term_started_unix_us,omitempty"`
+	// The store revision of the write.
+	Revision int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Whenever this changes, a host sends RegisterHostRequest.reported_unix_us.
+	ReportsSinceUnixUs int64 `protobuf:"varint,4,opt,name=reports_since_unix_us,json=reportsSinceUnixUs,proto3" json:"reports_since_unix_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *HistoryMark) Reset() {
+	*x = HistoryMark{}
+	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMark) ProtoMessage() {}
+
+func (x *HistoryMark) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMark.ProtoReflect.Descriptor instead.
+func (*HistoryMark) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryMark) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetTermStartedUnixUs() int64 {
+	if x != nil {
+		return x.TermStartedUnixUs
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *HistoryMark) GetReportsSinceUnixUs() int64 {
+	if x != nil {
+		return x.ReportsSinceUnixUs
+	}
+	return 0
+}
+
 type NumberedRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -156,7 +237,7 @@ type NumberedRecord struct {
 
 func (x *NumberedRecord) Reset() {
 	*x = NumberedRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +249,7 @@ func (x *NumberedRecord) String() string {
 func (*NumberedRecord) ProtoMessage() {}
 
 func (x *NumberedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +262,7 @@ func (x *NumberedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberedRecord.ProtoReflect.Descriptor instead.
 func (*NumberedRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NumberedRecord) GetSequence() uint64 {
@@ -213,7 +294,7 @@ type FeedHeartbeat struct {
 
 func (x *FeedHeartbeat) Reset() {
 	*x = FeedHeartbeat{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +306,7 @@ func (x *FeedHeartbeat) String() string {
 func (*FeedHeartbeat) ProtoMessage() {}
 
 func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +319,7 @@ func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeartbeat.ProtoReflect.Descriptor instead.
 func (*FeedHeartbeat) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedHeartbeat) GetSentAtNs() int64 {
@@ -287,7 +368,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +380,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +393,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedRecord) GetBody() isFeedRecord_Body {
@@ -554,7 +635,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +647,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +660,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccessRecord) GetDigest() []byte {
@@ -608,7 +689,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +701,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +714,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeRecord) GetRole() Role {
@@ -674,7 +755,7 @@ type OverlayRecord struct {
 
 func (x *OverlayRecord) Reset() {
 	*x = OverlayRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +767,7 @@ func (x *OverlayRecord) String() string {
 func (*OverlayRecord) ProtoMessage() {}
 
 func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +780,7 @@ func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayRecord.ProtoReflect.Descriptor instead.
 func (*OverlayRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OverlayRecord) GetVni() uint32 {
@@ -753,11 +834,17 @@ const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12)\n" +
 	"\x10applied_sequence\x18\x02 \x01(\x04R\x0fappliedSequence\x12+\n" +
-	"\x11missing_sequences\x18\x03 \x03(\x04R\x10missingSequences\"\xa8\x01\n" +
+	"\x11missing_sequences\x18\x03 \x03(\x04R\x10missingSequences\"\xdf\x01\n" +
 	"\fFeedResponse\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.ovgate.v1.NumberedRecordR\arecords\x12+\n" +
 	"\x11snapshot_complete\x18\x02 \x01(\bR\x10snapshotComplete\x126\n" +
-	"\theartbeat\x18\x03 \x01(\v2\x18.ovgate.v1.FeedHeartbeatR\theartbeat\"[\n" +
+	"\theartbeat\x18\x03 \x01(\v2\x18.ovgate.v1.FeedHeartbeatR\theartbeat\x125\n" +
+	"\fhistory_mark\x18\x96\x01 \x01(\v2\x11.ovgate.v1.SignedR\vhistoryMark\"\xa6\x01\n" +
+	"\vHistoryMark\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12/\n" +
+	"\x14term_started_unix_us\x18\x02 \x01(\x03R\x11termStartedUnixUs\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\x121\n" +
+	"\x15reports_since_unix_us\x18\x04 \x01(\x03R\x12reportsSinceUnixUs\"[\n" +
 	"\x0eNumberedRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.ovgate.v1.FeedRecordR\x06record\"\x81\x01\n" +
@@ -815,47 +902,49 @@ func file_ovgate_v1_feed_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_feed_proto_rawDescData
 }
 
-var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),       // 0: ovgate.v1.FeedRequest
 	(*FeedResponse)(nil),      // 1: ovgate.v1.FeedResponse
-	(*NumberedRecord)(nil),    // 2: ovgate.v1.NumberedRecord
-	(*FeedHeartbeat)(nil),     // 3: ovgate.v1.FeedHeartbeat
-	(*FeedRecord)(nil),        // 4: ovgate.v1.FeedRecord
-	(*AccessRecord)(nil),      // 5: ovgate.v1.AccessRecord
-	(*NodeRecord)(nil),        // 6: ovgate.v1.NodeRecord
-	(*OverlayRecord)(nil),     // 7: ovgate.v1.OverlayRecord
-	(*Signed)(nil),            // 8: ovgate.v1.Signed
-	(*Location)(nil),          // 9: ovgate.v1.Location
-	(*Drain)(nil),             // 10: ovgate.v1.Drain
-	(*Revocation)(nil),        // 11: ovgate.v1.Revocation
-	(*PublicationRecord)(nil), // 12: ovgate.v1.PublicationRecord
-	(*ReleasedPort)(nil),      // 13: ovgate.v1.ReleasedPort
-	(Role)(0),                 // 14: ovgate.v1.Role
+	(*HistoryMark)(nil),       // 2: ovgate.v1.HistoryMark
+	(*NumberedRecord)(nil),    // 3: ovgate.v1.NumberedRecord
+	(*FeedHeartbeat)(nil),     // 4: ovgate.v1.FeedHeartbeat
+	(*FeedRecord)(nil),        // 5: ovgate.v1.FeedRecord
+	(*AccessRecord)(nil),      // 6: ovgate.v1.AccessRecord
+	(*NodeRecord)(nil),        // 7: ovgate.v1.NodeRecord
+	(*OverlayRecord)(nil),     // 8: ovgate.v1.OverlayRecord
+	(*Signed)(nil),            // 9: ovgate.v1.Signed
+	(*Location)(nil),          // 10: ovgate.v1.Location
+	(*Drain)(nil),             // 11: ovgate.v1.Drain
+	(*Revocation)(nil),        // 12: ovgate.v1.Revocation
+	(*PublicationRecord)(nil), // 13: ovgate.v1.PublicationRecord
+	(*ReleasedPort)(nil),      // 14: ovgate.v1.ReleasedPort
+	(Role)(0),                 // 15: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
-	2,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
-	3,  // 1: ovgate.v1.FeedResponse.heartbeat:type_name -> ovgate.v1.FeedHeartbeat
-	4,  // 2: ovgate.v1.NumberedRecord.record:type_name -> ovgate.v1.FeedRecord
-	6,  // 3: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
-	8,  // 4: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
-	9,  // 5: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
-	7,  // 6: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
-	10, // 7: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
-	11, // 8: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
-	12, // 9: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
-	5,  // 10: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
-	8,  // 11: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
-	13, // 12: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
-	14, // 13: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	8,  // 14: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 15: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 16: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
+	4,  // 1: ovgate.v1.FeedResponse.heartbeat:type_name -> ovgate.v1.FeedHeartbeat
+	9,  // 2: ovgate.v1.FeedResponse.history_mark:type_name -> ovgate.v1.Signed
+	5,  // 3: ovgate.v1.NumberedRecord.record:type_name -> ovgate.v1.FeedRecord
+	7,  // 4: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
+	9,  // 5: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
+	10, // 6: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
+	8,  // 7: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
+	11, // 8: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
+	12, // 9: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
+	13, // 10: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
+	6,  // 11: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
+	9,  // 12: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
+	14, // 13: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
+	15, // 14: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	9,  // 15: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 16: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	1,  // 17: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -866,7 +955,7 @@ func file_ovgate_v1_feed_proto_init() {
 	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_node_proto_init()
-	file_ovgate_v1_feed_proto_msgTypes[4].OneofWrappers = []any{
+	file_ovgate_v1_feed_proto_msgTypes[5].OneofWrappers = []any{
 		(*FeedRecord_Node)(nil),
 		(*FeedRecord_Verdict)(nil),
 		(*FeedRecord_HostRemoval)(nil),
@@ -888,7 +977,7 @@ func file_ovgate_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_feed_proto_rawDesc), len(file_ovgate_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -111,10 +111,12 @@ func (x *RegisterGatewayResponse) GetRegistration() *Signed {
 }
 
 type RegisterHostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Registration  *Signed                `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Registration *Signed                `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Repeats HistoryMark.reports_since_unix_us, once the directory has answered the report of every VM of the host.
+	ReportedUnixUs int64 `protobuf:"varint,150,opt,name=reported_unix_us,json=reportedUnixUs,proto3" json:"reported_unix_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterHostRequest) Reset() {
@@ -152,6 +154,13 @@ func (x *RegisterHostRequest) GetRegistration() *Signed {
 		return x.Registration
 	}
 	return nil
+}
+
+func (x *RegisterHostRequest) GetReportedUnixUs() int64 {
+	if x != nil {
+		return x.ReportedUnixUs
+	}
+	return 0
 }
 
 type RegisterHostResponse struct {
@@ -1637,9 +1646,10 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\x16RegisterGatewayRequest\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\"P\n" +
 	"\x17RegisterGatewayResponse\x125\n" +
-	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"L\n" +
+	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"w\n" +
 	"\x13RegisterHostRequest\x125\n" +
-	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\"\x16\n" +
+	"\fregistration\x18\x01 \x01(\v2\x11.ovgate.v1.SignedR\fregistration\x12)\n" +
+	"\x10reported_unix_us\x18\x96\x01 \x01(\x03R\x0ereportedUnixUs\"\x16\n" +
 	"\x14RegisterHostResponse\"\xe4\x01\n" +
 	"\x05Drain\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +

@@ -42,6 +42,7 @@ type Record struct {
 	//	*Record_Authorities
 	//	*Record_ExpiredPortUseUnixMs
 	//	*Record_UnregisteredVm
+	//	*Record_History
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Set for an overlay. It is outside Overlay because the API must not list it.
 	AdmissionHint string `protobuf:"bytes,10,opt,name=admission_hint,json=admissionHint,proto3" json:"admission_hint,omitempty"`
@@ -230,6 +231,15 @@ func (x *Record) GetUnregisteredVm() *UnregisteredVM {
 	return nil
 }
 
+func (x *Record) GetHistory() *History {
+	if x != nil {
+		if x, ok := x.Body.(*Record_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdmissionHint() string {
 	if x != nil {
 		return x.AdmissionHint
@@ -310,6 +320,10 @@ type Record_UnregisteredVm struct {
 	UnregisteredVm *UnregisteredVM `protobuf:"bytes,41,opt,name=unregistered_vm,json=unregisteredVm,proto3,oneof"`
 }
 
+type Record_History struct {
+	History *History `protobuf:"bytes,150,opt,name=history,proto3,oneof"`
+}
+
 func (*Record_Tenant) isRecord_Body() {}
 
 func (*Record_Overlay) isRecord_Body() {}
@@ -341,6 +355,8 @@ func (*Record_Authorities) isRecord_Body() {}
 func (*Record_ExpiredPortUseUnixMs) isRecord_Body() {}
 
 func (*Record_UnregisteredVm) isRecord_Body() {}
+
+func (*Record_History) isRecord_Body() {}
 
 // TokenRevocation replaces a deleted token whose sessions must end, until every gateway has received it.
 type TokenRevocation struct {
@@ -655,18 +671,146 @@ func (x *StoredVM) GetDepartedUnixMs() int64 {
 	return 0
 }
 
-type StoredNode struct {
+// History lists the last terms of the store. A term begins whenever a control node has listed the store.
+type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The payload of signed.
-	Registration  *Registration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	Signed        *Signed       `protobuf:"bytes,2,opt,name=signed,proto3" json:"signed,omitempty"`
+	// In the order of their start. The last one is current.
+	Terms []*Term `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
+	// A HistoryMark of a term that started earlier is ignored.
+	SinceUnixUs int64 `protobuf:"varint,2,opt,name=since_unix_us,json=sinceUnixUs,proto3" json:"since_unix_us,omitempty"`
+	// The start of the last term after which the hosts must confirm their reports, or 0.
+	ReportsSinceUnixUs int64 `protobuf:"varint,3,opt,name=reports_since_unix_us,json=reportsSinceUnixUs,proto3" json:"reports_since_unix_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *History) GetTerms() []*Term {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *History) GetSinceUnixUs() int64 {
+	if x != nil {
+		return x.SinceUnixUs
+	}
+	return 0
+}
+
+func (x *History) GetReportsSinceUnixUs() int64 {
+	if x != nil {
+		return x.ReportsSinceUnixUs
+	}
+	return 0
+}
+
+type Term struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The control node's clock, raised above the start of every earlier term.
+	StartedUnixUs int64 `protobuf:"varint,2,opt,name=started_unix_us,json=startedUnixUs,proto3" json:"started_unix_us,omitempty"`
+	// The store revision of the term's last catalog write. Zero in the current term.
+	EndRevision   int64 `protobuf:"varint,3,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Term) Reset() {
+	*x = Term{}
+	mi := &file_ovgate_v1_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Term) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Term) ProtoMessage() {}
+
+func (x *Term) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Term.ProtoReflect.Descriptor instead.
+func (*Term) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Term) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Term) GetStartedUnixUs() int64 {
+	if x != nil {
+		return x.StartedUnixUs
+	}
+	return 0
+}
+
+func (x *Term) GetEndRevision() int64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
+}
+
+type StoredNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payload of signed.
+	Registration *Registration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	Signed       *Signed       `protobuf:"bytes,2,opt,name=signed,proto3" json:"signed,omitempty"`
+	// Hosts: the last RegisterHostRequest.reported_unix_us that was current.
+	ReportedUnixUs int64 `protobuf:"varint,150,opt,name=reported_unix_us,json=reportedUnixUs,proto3" json:"reported_unix_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *StoredNode) Reset() {
 	*x = StoredNode{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	mi := &file_ovgate_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +822,7 @@ func (x *StoredNode) String() string {
 func (*StoredNode) ProtoMessage() {}
 
 func (x *StoredNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[5]
+	mi := &file_ovgate_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +835,7 @@ func (x *StoredNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNode.ProtoReflect.Descriptor instead.
 func (*StoredNode) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredNode) GetRegistration() *Registration {
@@ -706,6 +850,13 @@ func (x *StoredNode) GetSigned() *Signed {
 		return x.Signed
 	}
 	return nil
+}
+
+func (x *StoredNode) GetReportedUnixUs() int64 {
+	if x != nil {
+		return x.ReportedUnixUs
+	}
+	return 0
 }
 
 // StoredGateway is one gateway incarnation with its lease.
@@ -729,7 +880,7 @@ type StoredGateway struct {
 
 func (x *StoredGateway) Reset() {
 	*x = StoredGateway{}
-	mi := &file_ovgate_v1_record_proto_msgTypes[6]
+	mi := &file_ovgate_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +892,7 @@ func (x *StoredGateway) String() string {
 func (*StoredGateway) ProtoMessage() {}
 
 func (x *StoredGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_record_proto_msgTypes[6]
+	mi := &file_ovgate_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +905,7 @@ func (x *StoredGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGateway.ProtoReflect.Descriptor instead.
 func (*StoredGateway) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredGateway) GetRegistration() *Registration {
@@ -810,7 +961,7 @@ var File_ovgate_v1_record_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\x82\a\n" +
+	"\x16ovgate/v1/record.proto\x12\tovgate.v1\x1a\x15ovgate/v1/admin.proto\x1a\x16ovgate/v1/common.proto\x1a\x14ovgate/v1/node.proto\"\xb3\a\n" +
 	"\x06Record\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.ovgate.v1.TenantH\x00R\x06tenant\x12.\n" +
 	"\aoverlay\x18\x02 \x01(\v2\x12.ovgate.v1.OverlayH\x00R\aoverlay\x12.\n" +
@@ -829,7 +980,8 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\x10restored_unix_us\x18\x1e \x01(\x03H\x00R\x0erestoredUnixUs\x125\n" +
 	"\vauthorities\x18\x1f \x01(\v2\x11.ovgate.v1.SignedH\x00R\vauthorities\x128\n" +
 	"\x18expired_port_use_unix_ms\x18( \x01(\x03H\x00R\x14expiredPortUseUnixMs\x12D\n" +
-	"\x0funregistered_vm\x18) \x01(\v2\x19.ovgate.v1.UnregisteredVMH\x00R\x0eunregisteredVm\x12%\n" +
+	"\x0funregistered_vm\x18) \x01(\v2\x19.ovgate.v1.UnregisteredVMH\x00R\x0eunregisteredVm\x12/\n" +
+	"\ahistory\x18\x96\x01 \x01(\v2\x12.ovgate.v1.HistoryH\x00R\ahistory\x12%\n" +
 	"\x0eadmission_hint\x18\n" +
 	" \x01(\tR\radmissionHintB\x06\n" +
 	"\x04body\"=\n" +
@@ -859,11 +1011,20 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"stopped_on\x18\t \x01(\tR\tstoppedOn\x12%\n" +
 	"\x0einventory_host\x18\f \x01(\tR\rinventoryHost\x12(\n" +
 	"\x10departed_unix_ms\x18\x0f \x01(\x03R\x0edepartedUnixMsJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"t\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x87\x01\n" +
+	"\aHistory\x12%\n" +
+	"\x05terms\x18\x01 \x03(\v2\x0f.ovgate.v1.TermR\x05terms\x12\"\n" +
+	"\rsince_unix_us\x18\x02 \x01(\x03R\vsinceUnixUs\x121\n" +
+	"\x15reports_since_unix_us\x18\x03 \x01(\x03R\x12reportsSinceUnixUs\"a\n" +
+	"\x04Term\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
+	"\x0fstarted_unix_us\x18\x02 \x01(\x03R\rstartedUnixUs\x12!\n" +
+	"\fend_revision\x18\x03 \x01(\x03R\vendRevision\"\x9f\x01\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
-	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\"\x9c\x02\n" +
+	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\x12)\n" +
+	"\x10reported_unix_us\x18\x96\x01 \x01(\x03R\x0ereportedUnixUs\"\x9c\x02\n" +
 	"\rStoredGateway\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +
 	"\x06signed\x18\x02 \x01(\v2\x11.ovgate.v1.SignedR\x06signed\x12+\n" +
@@ -887,54 +1048,58 @@ func file_ovgate_v1_record_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_record_proto_rawDescData
 }
 
-var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ovgate_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ovgate_v1_record_proto_goTypes = []any{
 	(*Record)(nil),          // 0: ovgate.v1.Record
 	(*TokenRevocation)(nil), // 1: ovgate.v1.TokenRevocation
 	(*StoredToken)(nil),     // 2: ovgate.v1.StoredToken
 	(*UnregisteredVM)(nil),  // 3: ovgate.v1.UnregisteredVM
 	(*StoredVM)(nil),        // 4: ovgate.v1.StoredVM
-	(*StoredNode)(nil),      // 5: ovgate.v1.StoredNode
-	(*StoredGateway)(nil),   // 6: ovgate.v1.StoredGateway
-	(*Tenant)(nil),          // 7: ovgate.v1.Tenant
-	(*Overlay)(nil),         // 8: ovgate.v1.Overlay
-	(*Location)(nil),        // 9: ovgate.v1.Location
-	(*Service)(nil),         // 10: ovgate.v1.Service
-	(*Drain)(nil),           // 11: ovgate.v1.Drain
-	(*Revocation)(nil),      // 12: ovgate.v1.Revocation
-	(*ReleasedPort)(nil),    // 13: ovgate.v1.ReleasedPort
-	(*Signed)(nil),          // 14: ovgate.v1.Signed
-	(*Token)(nil),           // 15: ovgate.v1.Token
-	(*Registration)(nil),    // 16: ovgate.v1.Registration
+	(*History)(nil),         // 5: ovgate.v1.History
+	(*Term)(nil),            // 6: ovgate.v1.Term
+	(*StoredNode)(nil),      // 7: ovgate.v1.StoredNode
+	(*StoredGateway)(nil),   // 8: ovgate.v1.StoredGateway
+	(*Tenant)(nil),          // 9: ovgate.v1.Tenant
+	(*Overlay)(nil),         // 10: ovgate.v1.Overlay
+	(*Location)(nil),        // 11: ovgate.v1.Location
+	(*Service)(nil),         // 12: ovgate.v1.Service
+	(*Drain)(nil),           // 13: ovgate.v1.Drain
+	(*Revocation)(nil),      // 14: ovgate.v1.Revocation
+	(*ReleasedPort)(nil),    // 15: ovgate.v1.ReleasedPort
+	(*Signed)(nil),          // 16: ovgate.v1.Signed
+	(*Token)(nil),           // 17: ovgate.v1.Token
+	(*Registration)(nil),    // 18: ovgate.v1.Registration
 }
 var file_ovgate_v1_record_proto_depIdxs = []int32{
-	7,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
-	8,  // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
+	9,  // 0: ovgate.v1.Record.tenant:type_name -> ovgate.v1.Tenant
+	10, // 1: ovgate.v1.Record.overlay:type_name -> ovgate.v1.Overlay
 	2,  // 2: ovgate.v1.Record.token:type_name -> ovgate.v1.StoredToken
 	4,  // 3: ovgate.v1.Record.vm:type_name -> ovgate.v1.StoredVM
-	9,  // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
-	10, // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
+	11, // 4: ovgate.v1.Record.tombstone:type_name -> ovgate.v1.Location
+	12, // 5: ovgate.v1.Record.service:type_name -> ovgate.v1.Service
 	1,  // 6: ovgate.v1.Record.token_revocation:type_name -> ovgate.v1.TokenRevocation
-	5,  // 7: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
-	6,  // 8: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
-	11, // 9: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
-	12, // 10: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
-	13, // 11: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
-	14, // 12: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
+	7,  // 7: ovgate.v1.Record.node:type_name -> ovgate.v1.StoredNode
+	8,  // 8: ovgate.v1.Record.gateway:type_name -> ovgate.v1.StoredGateway
+	13, // 9: ovgate.v1.Record.drain:type_name -> ovgate.v1.Drain
+	14, // 10: ovgate.v1.Record.revocation:type_name -> ovgate.v1.Revocation
+	15, // 11: ovgate.v1.Record.released_port:type_name -> ovgate.v1.ReleasedPort
+	16, // 12: ovgate.v1.Record.authorities:type_name -> ovgate.v1.Signed
 	3,  // 13: ovgate.v1.Record.unregistered_vm:type_name -> ovgate.v1.UnregisteredVM
-	15, // 14: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
-	9,  // 15: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
-	14, // 16: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
-	16, // 17: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
-	14, // 18: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
-	16, // 19: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
-	14, // 20: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
-	14, // 21: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 14: ovgate.v1.Record.history:type_name -> ovgate.v1.History
+	17, // 15: ovgate.v1.StoredToken.token:type_name -> ovgate.v1.Token
+	11, // 16: ovgate.v1.StoredVM.location:type_name -> ovgate.v1.Location
+	16, // 17: ovgate.v1.StoredVM.grants:type_name -> ovgate.v1.Signed
+	6,  // 18: ovgate.v1.History.terms:type_name -> ovgate.v1.Term
+	18, // 19: ovgate.v1.StoredNode.registration:type_name -> ovgate.v1.Registration
+	16, // 20: ovgate.v1.StoredNode.signed:type_name -> ovgate.v1.Signed
+	18, // 21: ovgate.v1.StoredGateway.registration:type_name -> ovgate.v1.Registration
+	16, // 22: ovgate.v1.StoredGateway.signed:type_name -> ovgate.v1.Signed
+	16, // 23: ovgate.v1.StoredGateway.verdict:type_name -> ovgate.v1.Signed
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_record_proto_init() }
@@ -962,6 +1127,7 @@ func file_ovgate_v1_record_proto_init() {
 		(*Record_Authorities)(nil),
 		(*Record_ExpiredPortUseUnixMs)(nil),
 		(*Record_UnregisteredVm)(nil),
+		(*Record_History)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -969,7 +1135,7 @@ func file_ovgate_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_record_proto_rawDesc), len(file_ovgate_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

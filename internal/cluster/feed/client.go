@@ -22,6 +22,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/pki"
 	"github.com/ovgate/ovgate/internal/model"
 	"github.com/ovgate/ovgate/internal/protocol/wire"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // callTimeout bounds one unary call to one control node.
@@ -38,6 +39,8 @@ type ClientConfig struct {
 	Credentials *pki.Credentials
 	// PortUsePath, unless empty, is a gateway's PortUseFile.
 	PortUsePath string
+	// HistoryPath, unless empty, is a gateway's HistoryFile.
+	HistoryPath string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -48,6 +51,9 @@ type Client struct {
 	config         ClientConfig
 	connections    []*connection
 	preferredIndex atomic.Int64
+	// historyMark is the value of historyHeader, or nil before the first mark.
+	historyMark    atomic.Pointer[string]
+	historyChanged wait.Signal
 }
 
 type nodeCall func(context.Context, ovgatev1connect.NodeServiceClient) error
@@ -57,7 +63,11 @@ func NewClient(config ClientConfig) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	client := &Client{config: config, connections: newConnections(config)}
+	client := &Client{config: config, historyChanged: wait.NewSignal()}
+	client.connections = newConnections(client)
+	if config.HistoryPath != "" {
+		client.loadHistoryMark()
+	}
 	client.preferredIndex.Store(rand.Int64N(int64(len(config.Controls))))
 	return client
 }
@@ -99,8 +109,14 @@ func (client *Client) RegisterGateway(ctx context.Context, registration *ovgatev
 
 // RegisterHost stores a host's self-signed registration.
 func (client *Client) RegisterHost(ctx context.Context, registration *ovgatev1.Signed) error {
+	return client.ConfirmReports(ctx, registration, 0)
+}
+
+// ConfirmReports is RegisterHost, and states that the directory has answered the reports of all the
+// host's VMs since the snapshot that preceded Handler.ReportsSince with reportedUnixUs.
+func (client *Client) ConfirmReports(ctx context.Context, registration *ovgatev1.Signed, reportedUnixUs int64) error {
 	return client.callWithFailover(ctx, "register host", func(ctx context.Context, node ovgatev1connect.NodeServiceClient) error {
-		_, err := node.RegisterHost(ctx, &ovgatev1.RegisterHostRequest{Registration: registration})
+		_, err := node.RegisterHost(ctx, &ovgatev1.RegisterHostRequest{Registration: registration, ReportedUnixUs: reportedUnixUs})
 		return err
 	})
 }

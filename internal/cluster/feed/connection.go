@@ -31,16 +31,16 @@ type connection struct {
 }
 
 // newConnections returns one connection for each control node.
-func newConnections(config ClientConfig) []*connection {
-	connections := make([]*connection, len(config.Controls))
-	for index, endpoint := range config.Controls {
-		connections[index] = newConnection(config, endpoint)
+func newConnections(owner *Client) []*connection {
+	connections := make([]*connection, len(owner.config.Controls))
+	for index, endpoint := range owner.config.Controls {
+		connections[index] = newConnection(owner, endpoint)
 	}
 	return connections
 }
 
-func newConnection(config ClientConfig, endpoint string) *connection {
-	conn := &connection{endpoint: endpoint}
+func newConnection(owner *Client, endpoint string) *connection {
+	config, conn := owner.config, &connection{endpoint: endpoint}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	transport := &http.Transport{
@@ -61,7 +61,7 @@ func newConnection(config ClientConfig, endpoint string) *connection {
 			return socket, err
 		},
 	}
-	client := &http.Client{Transport: verifyingTransport{transport, conn}}
+	client := &http.Client{Transport: historyTransport{verifyingTransport{transport, conn}, owner}}
 	conn.node = ovgatev1connect.NewNodeServiceClient(client, "https://"+endpoint)
 	conn.feed = ovgatev1connect.NewFeedServiceClient(client, "https://"+endpoint)
 	return conn

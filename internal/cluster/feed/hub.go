@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -50,6 +51,9 @@ type Hub struct {
 	gateways, hosts audience
 	// publicationsChangedAt is the time of the last listing, or of the last change to a publication since.
 	publicationsChangedAt time.Time
+	// historyMark is nil from a listing until the next PublishHistoryMark.
+	historyMark        atomic.Pointer[ovgatev1.Signed]
+	reportsSinceUnixUs int64
 }
 
 type audience struct {
@@ -87,11 +91,11 @@ func (hub *Hub) PublishListing(changes ...Change) {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	for _, group := range []*audience{&hub.gateways, &hub.hosts} {
-		for member := range group.subscribers {
-			member.wake.Notify()
-		}
+		group.wakeSubscribers()
 		clear(group.subscribers)
 	}
+	hub.historyMark.Store(nil)
+	hub.reportsSinceUnixUs = 0
 	hub.publicationsChangedAt = time.Now()
 	hub.applyChangesLocked(changes)
 }
@@ -107,6 +111,12 @@ func (hub *Hub) applyChangesLocked(changes []Change) {
 			(node != nil && node.Role != ovgatev1.Role_ROLE_HOST) {
 			hub.hosts.applyChange(change)
 		}
+	}
+}
+
+func (group *audience) wakeSubscribers() {
+	for member := range group.subscribers {
+		member.wake.Notify()
 	}
 }
 
@@ -169,6 +179,7 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 		}
 	}()
 
+	var sentMark *ovgatev1.Signed
 	for isSnapshot, open := true, true; open; isSnapshot = false {
 		last := &ovgatev1.FeedResponse{SnapshotComplete: isSnapshot}
 		if request != nil {
@@ -177,6 +188,10 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 				return err
 			}
 			last.Heartbeat = &ovgatev1.FeedHeartbeat{SentAtNs: request.SentAtNs, StalenessNs: int64(staleness), ControlTimeUnixNs: time.Now().UnixNano()}
+		}
+		// In this order, takeRecords fails if the mark belongs to a later listing than the stream.
+		if mark := hub.historyMark.Load(); mark != sentMark {
+			last.HistoryMark, sentMark = mark, mark
 		}
 		if last.Records, err = hub.takeRecords(group, member, request); err != nil {
 			return connect.NewError(connect.CodeAborted, err)

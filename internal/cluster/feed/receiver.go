@@ -1,7 +1,10 @@
 package feed
 
 import (
+	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
@@ -16,6 +19,7 @@ type streamReceiver struct {
 	gaps               *gapTracker
 	snapshotApplied    bool
 	maxOverlayRevision int64
+	reportsSinceUnixUs int64
 	// revocations holds Revocation.IssuedBeforeUnix by node name.
 	revocations  map[string]int64
 	controlNames map[string]bool
@@ -81,6 +85,23 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 	}
 	if response.SnapshotComplete && receiver.handler.SnapshotApplied != nil {
 		receiver.handler.SnapshotApplied()
+	}
+	return receiver.applyHistoryMark(response.HistoryMark)
+}
+
+// applyHistoryMark takes nil too. No mark precedes the end of the snapshot.
+func (receiver *streamReceiver) applyHistoryMark(signed *ovgatev1.Signed) error {
+	if signed == nil {
+		return nil
+	}
+	receiver.client.keepHistoryMark(signed)
+	mark := &ovgatev1.HistoryMark{}
+	if err := proto.Unmarshal(signed.Payload, mark); err != nil {
+		return fmt.Errorf("decode the history mark: %w", err)
+	}
+	if mark.ReportsSinceUnixUs != receiver.reportsSinceUnixUs {
+		receiver.reportsSinceUnixUs = mark.ReportsSinceUnixUs
+		callHandler(receiver.handler.ReportsSince, mark.ReportsSinceUnixUs)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ type Reporter struct {
 // NewReporter returns a Reporter. build is called concurrently and returns a new report for a
 // control node that holds at least heldVersion of the heard hosts. With 0, the report must have all of them.
 func NewReporter(client *Client, build func(heldVersion uint64) *ovgatev1.ReportGatewayRequest) *Reporter {
-	reporter := &Reporter{client: client, build: build, connections: newConnections(client.config)}
+	reporter := &Reporter{client: client, build: build, connections: newConnections(client)}
 	for range reporter.connections {
 		reporter.triggers = append(reporter.triggers, wait.NewSignal())
 	}

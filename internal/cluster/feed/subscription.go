@@ -49,6 +49,8 @@ type Handler struct {
 	ControlNames func(map[string]bool)
 	// SnapshotApplied does not wait for location records that the Interceptor holds.
 	SnapshotApplied func()
+	// ReportsSince receives HistoryMark.ReportsSinceUnixUs after each snapshot and each change, unless it is 0.
+	ReportsSince func(unixUs int64)
 
 	// Only gateways receive the following.
 
@@ -176,7 +178,7 @@ func (subscription *Subscription) readClock() time.Duration { return time.Since(
 
 // Run follows the feed until ctx ends, and moves to the next control node after each failure.
 func (subscription *Subscription) Run(ctx context.Context) {
-	connections := newConnections(subscription.client.config)
+	connections := newConnections(subscription.client)
 	defer func() {
 		closeSockets(connections)
 		subscription.mutex.Lock()
@@ -186,6 +188,9 @@ func (subscription *Subscription) Run(ctx context.Context) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { subscription.reportLostRevocations(ctx) })
+	if subscription.client.config.HistoryPath != "" {
+		reporter.Go(func() { subscription.client.saveHistoryMarks(ctx) })
+	}
 	if file := subscription.portFile; file != nil {
 		for _, use := range file.loadUses() {
 			subscription.ports.unconfirmed[use.Port] = use

@@ -1,12 +1,17 @@
 package directory
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 )
 
 // DescribeForFeed returns what a committed change means to gateways and hosts, and false if nothing.
 func (change Change) DescribeForFeed() (feed.Change, bool) {
+	if node := change.Current.Record.GetNode(); node != nil && proto.Equal(node.Signed, change.Previous.Record.GetNode().GetSigned()) {
+		return feed.Change{}, false
+	}
 	if change.Current.Record != nil {
 		record := newFeedRecord(change.Current)
 		return feed.Change{Key: change.Key, Record: record}, record != nil

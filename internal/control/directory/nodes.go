@@ -11,7 +11,9 @@ import (
 // RegisterNode stores the verified registration of a host or control node.
 func (transaction *Transaction) RegisterNode(node *ovgatev1.StoredNode) {
 	key := formatNodeKey(node.Registration)
-	if !proto.Equal(transaction.GetEntry(key).Record.GetNode(), node) {
+	previous := transaction.GetEntry(key).Record.GetNode()
+	node = &ovgatev1.StoredNode{Registration: node.Registration, Signed: node.Signed, ReportedUnixUs: previous.GetReportedUnixUs()}
+	if !proto.Equal(previous, node) {
 		transaction.setRecord(key, &ovgatev1.Record{Body: &ovgatev1.Record_Node{Node: node}})
 	}
 }

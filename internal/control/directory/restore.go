@@ -12,7 +12,7 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 )
 
-// A restored store cannot know the writes that followed its backup. So it is fenced: it grants
+// A restored store cannot know the writes that followed its backup or old disk. So it is fenced: it grants
 // nothing until an operator has repeated them and confirmed the result. Open sessions, locations
 // and verdicts are not affected. See journal/restore-confirmation.md.
 
@@ -43,15 +43,20 @@ func (transaction *Transaction) deleteIfPresent(key string) {
 // RecordRestore prepares the records of a backup for use at now. A drain loses its deadline, which
 // was meant for the sessions of an earlier time.
 func (transaction *Transaction) RecordRestore(now time.Time) error {
-	for _, key := range []string{restoreKey, fenceKey, hostReportsKey} {
-		transaction.setTime(key, now)
-	}
+	transaction.setTime(restoreKey, now)
+	transaction.raiseFence(now)
 	for name, drain := range maps.Clone(transaction.Drains) {
 		if err := transaction.SetDrain(&ovgatev1.Drain{Gateway: name, Draining: drain.Draining, DecidedUnixUs: now.UnixMicro()}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (transaction *Transaction) raiseFence(now time.Time) {
+	transaction.setTime(fenceKey, now)
+	transaction.setTime(hostReportsKey, now)
+	transaction.restartHistory(now, true)
 }
 
 // IsFenced reports whether a restore awaits its confirmation.
@@ -62,14 +67,15 @@ func (state *State) CheckFence(code connect.Code) error {
 	if !state.IsFenced() {
 		return nil
 	}
-	return NewError(code, "the control plane's store was restored from a backup, and admits nothing new until an operator runs 'ovgate confirm-restore'")
+	return NewError(code, "the control plane's store was restored from a backup or an old disk, and admits nothing new until an operator runs 'ovgate confirm-restore'")
 }
 
-// ConfirmRestore ends the fence, and starts the quarantine of the free public ports. It makes at most two writes.
+// ConfirmRestore ends the fence, and starts the quarantine of the free public ports. It makes at most three writes.
 func (transaction *Transaction) ConfirmRestore(now time.Time) {
 	if transaction.IsFenced() {
 		transaction.setRecord(fenceKey, nil)
 		transaction.setTime(portQuarantineKey, now)
+		transaction.restartHistory(now, false)
 	}
 }
 

@@ -38,8 +38,10 @@ type Config struct {
 	// OnChanges receives committed changes in order, before any Synchronize that covers them returns.
 	// With isListing, they are the difference from a store that may have rolled back.
 	OnChanges func(changes []directory.Change, isListing bool)
-	Metrics   prometheus.Registerer
-	Logger    *slog.Logger
+	// HoldsListings makes the Mirror refuse requests from each listing until its release; see GetHeldListing.
+	HoldsListings bool
+	Metrics       prometheus.Registerer
+	Logger        *slog.Logger
 }
 
 // Mirror is safe for concurrent use. Until Run has confirmed quorum, its State may be empty and
@@ -57,6 +59,8 @@ type Mirror struct {
 	confirmedAt atomic.Pointer[time.Time] // the start of the last successful quorum round
 	damage      atomic.Pointer[error]     // set from a damaged record until an intact listing
 	commitCount *prometheus.CounterVec
+	// The Mirror is held while these differ.
+	listingCount, releasedCount atomic.Uint64
 
 	roundTrigger, pacedRoundTrigger wait.Signal
 
@@ -216,6 +220,7 @@ func (mirror *Mirror) applyChanges(changes []directory.Change, isComplete bool) 
 	mirror.stateMutex.Lock()
 	defer mirror.stateMutex.Unlock()
 	if isComplete {
+		mirror.listingCount.Add(1)
 		present := make(map[string]bool, len(changes))
 		for _, change := range changes {
 			present[change.Key] = true

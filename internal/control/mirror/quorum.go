@@ -25,7 +25,16 @@ const (
 
 // CheckQuorum returns the age of the last quorum confirmation, and an error if it exceeds
 // MaxQuorumAge. The State holds every change that was committed before that confirmation.
+// It also fails while the Mirror is held.
 func (mirror *Mirror) CheckQuorum() (time.Duration, error) {
+	age, err := mirror.getQuorumAge()
+	if err == nil && mirror.isHeld() {
+		return 0, newHoldError()
+	}
+	return age, err
+}
+
+func (mirror *Mirror) getQuorumAge() (time.Duration, error) {
 	if damage := mirror.damage.Load(); damage != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, *damage)
 	}
@@ -40,18 +49,26 @@ func (mirror *Mirror) CheckQuorum() (time.Duration, error) {
 // Synchronize returns once the State holds every change that was committed before the call.
 // It fails at once if CheckQuorum does.
 func (mirror *Mirror) Synchronize(ctx context.Context) error {
-	return mirror.waitForRound(ctx, mirror.roundTrigger)
+	return mirror.synchronize(ctx, mirror.roundTrigger)
 }
 
 // SynchronizePaced is Synchronize for requests that anybody can send. Together they cause at most
 // one read of the store in each pacedRoundInterval, and they never delay a call of Synchronize by
 // more than the round in progress.
 func (mirror *Mirror) SynchronizePaced(ctx context.Context) error {
-	return mirror.waitForRound(ctx, mirror.pacedRoundTrigger)
+	return mirror.synchronize(ctx, mirror.pacedRoundTrigger)
+}
+
+func (mirror *Mirror) synchronize(ctx context.Context, trigger wait.Signal) error {
+	err := mirror.waitForRound(ctx, trigger)
+	if err == nil && mirror.isHeld() {
+		return newHoldError()
+	}
+	return err
 }
 
 func (mirror *Mirror) waitForRound(ctx context.Context, trigger wait.Signal) error {
-	if _, err := mirror.CheckQuorum(); err != nil {
+	if _, err := mirror.getQuorumAge(); err != nil {
 		return err
 	}
 	mirror.progressMutex.Lock()

@@ -30,7 +30,7 @@ func startMirror(t *testing.T, source *store.Store) *Mirror {
 func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
 	source := storetest.Open(t)
 	mirror := startMirror(t, source)
-	written, err := source.Client().Put(t.Context(), keyPrefix+versionKey, "")
+	written, err := source.Client().Put(t.Context(), keyPrefix+directory.VersionKey, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func TestPacedSynchronizationIsCurrentAndLimitsTheRateOfRounds(t *testing.T) {
 			t.Fatal(err)
 		}
 		mirror.Read(func(state *directory.State) {
-			if revision := state.GetEntry(versionKey).Revision; revision != written.Header.Revision {
+			if revision := state.GetEntry(directory.VersionKey).Revision; revision != written.Header.Revision {
 				t.Errorf("revision of the record is %d, expected %d", revision, written.Header.Revision)
 			}
 		})
@@ -59,7 +59,7 @@ func TestSlowRoundIsRepeatedAtOnce(t *testing.T) {
 	var releasedAt time.Time
 	// A reader delays the application of the write, and so each round that starts after it.
 	mirror.Read(func(*directory.State) {
-		if _, err := source.Client().Put(t.Context(), keyPrefix+versionKey, ""); err != nil {
+		if _, err := source.Client().Put(t.Context(), keyPrefix+directory.VersionKey, ""); err != nil {
 			t.Fatal(err)
 		}
 		mirror.roundTrigger.Notify()

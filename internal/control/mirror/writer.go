@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// versionKey is compared and written by every transaction of the catalog.
-	versionKey = "version"
 	// contentionKey is written by a catalog transaction that loses, to make a winner yield that predates reservations.
 	contentionKey = "contention"
 
@@ -44,6 +42,7 @@ type writeRequest struct {
 	mutation directory.Mutation
 	// prepareCommit may be nil.
 	prepareCommit func()
+	ignoresHold   bool
 	result        chan error // has capacity for the one result
 }
 
@@ -76,7 +75,20 @@ func (writer *Writer) WriteWithPreparation(ctx context.Context, prepareCommit fu
 	if _, err := writer.mirror.CheckQuorum(); err != nil {
 		return err
 	}
-	request := &writeRequest{ctx: ctx, mutation: mutation, prepareCommit: prepareCommit, result: make(chan error, 1)}
+	return writer.submitRequest(&writeRequest{ctx: ctx, mutation: mutation, prepareCommit: prepareCommit})
+}
+
+// WriteDespiteHold is Write, and also works while the Mirror is held.
+func (writer *Writer) WriteDespiteHold(ctx context.Context, mutation directory.Mutation) error {
+	return writer.submitRequest(&writeRequest{ctx: ctx, mutation: mutation, ignoresHold: true})
+}
+
+func (writer *Writer) submitRequest(request *writeRequest) error {
+	if _, err := writer.mirror.getQuorumAge(); err != nil {
+		return err
+	}
+	ctx := request.ctx
+	request.result = make(chan error, 1)
 	select {
 	case writer.queue <- request:
 	case <-ctx.Done():
@@ -131,7 +143,7 @@ func (writer *Writer) run(ctx context.Context, source *store.Store) {
 		for len(pending) < queueLength && len(writer.queue) > 0 {
 			pending = append(pending, <-writer.queue)
 		}
-		if err := writer.mirror.Synchronize(ctx); err != nil {
+		if err := writer.mirror.waitForRound(ctx, writer.mirror.roundTrigger); err != nil {
 			for _, request := range pending {
 				request.result <- err
 			}
@@ -175,11 +187,14 @@ func (writer *Writer) prepareGroup(pending []*writeRequest, getUsage func() stor
 	writer.mirror.stateMutex.Lock()
 	defer writer.mirror.stateMutex.Unlock()
 	transaction := writer.mirror.state.Begin()
-	prepared := group{versionRevision: transaction.GetEntry(versionKey).Revision}
+	prepared := group{versionRevision: transaction.GetEntry(directory.VersionKey).Revision}
 	for index, request := range pending {
 		err := transaction.Apply(func(transaction *directory.Transaction) error {
 			if err := request.ctx.Err(); err != nil {
 				return err
+			}
+			if !request.ignoresHold && writer.mirror.isHeld() {
+				return newHoldError()
 			}
 			earlierCount, _ := transaction.Size()
 			if err := request.mutation(transaction); err != nil {
@@ -216,7 +231,7 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 	var writes, fallback []clientv3.Op
 	for _, change := range prepared.changes {
 		key := keyPrefix + change.Key
-		// The catalog needs this condition too, since reports do not write versionKey. Its tombstones
+		// The catalog needs this condition too, since reports do not write VersionKey. Its tombstones
 		// supersede every report, and with the condition a migration storm could starve a large deletion.
 		if !writer.isCatalog || change.Current.Record.GetTombstone() == nil {
 			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", change.Previous.Revision))
@@ -232,8 +247,8 @@ func (writer *Writer) commitGroup(ctx context.Context, source *store.Store, prep
 		writes = append(writes, clientv3.OpPut(key, string(value)))
 	}
 	if writer.isCatalog {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(keyPrefix+versionKey), "=", prepared.versionRevision))
-		writes = append(writes, clientv3.OpPut(keyPrefix+versionKey, ""))
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(keyPrefix+directory.VersionKey), "=", prepared.versionRevision))
+		writes = append(writes, clientv3.OpPut(keyPrefix+directory.VersionKey, ""))
 		fallback = append(fallback, clientv3.OpPut(keyPrefix+contentionKey, ""))
 		if !writer.mirror.hasReservation() {
 			fallback = append(fallback, clientv3.OpPut(keyPrefix+writer.mirror.reservationKey, ""))
