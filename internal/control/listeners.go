@@ -105,7 +105,8 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	// Connect's own limit would read and discard the whole of an oversized body.
 	brokerPath, brokerHandler := ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes))
 	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
-	mux.Handle(adminServer.NewHandler(withoutCompression, withAdminCodecs))
+	adminPath, adminHandler := adminServer.NewHandler(withoutCompression, withAdminCodecs)
+	mux.Handle(adminPath, n.refuseOnSlowDisk(adminHandler))
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
@@ -132,7 +133,7 @@ func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	tlsConfig := n.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST)
 	tlsConfig.GetConfigForClient = n.hostGate.admitHandshake
 	n.serveHTTP(ctx, &http.Server{
-		Handler: n.authenticatePeer(mux), ReadHeaderTimeout: requestReadTimeout,
+		Handler: n.refuseOnSlowDisk(n.authenticatePeer(mux)), ReadHeaderTimeout: requestReadTimeout,
 		// Pings end the streams of a subscriber whose machine is lost.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
 	}, tls.NewListener(admission.LimitConnections(listener, getClusterConnectionLimit()), tlsConfig))

@@ -131,6 +131,8 @@ type Config struct {
 
 	// compactionRetention replaces defaultCompactionRetention in tests.
 	compactionRetention time.Duration
+	// delayDiskProbe, unless nil, stands in for a slow disk in tests.
+	delayDiskProbe func()
 }
 
 func (c Config) checkCreation() error {

@@ -23,6 +23,7 @@ import (
 // A data directory holds:
 //
 //	lock          locked by the process that uses the directory
+//	disk-probe    one byte, which is synced to measure the disk
 //	replica-v1-N  an etcd data directory and its checksum file; the highest N is current, and the one before it is retained
 //	staging       a replica under construction, renamed when it is complete and durable
 const (

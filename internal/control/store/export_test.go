@@ -15,6 +15,9 @@ import (
 // SetCompactionRetention shortens the retention, so that a test can observe a compaction.
 func (c *Config) SetCompactionRetention(retention time.Duration) { c.compactionRetention = retention }
 
+// SetDiskProbeDelay makes the member call delay in each measurement of its disk.
+func (c *Config) SetDiskProbeDelay(delay func()) { c.delayDiskProbe = delay }
+
 // IsLeader reports whether the embedded member is the Raft leader.
 func (s *Store) IsLeader() bool { return s.node.etcd.Load().isLeader() }
 

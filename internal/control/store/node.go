@@ -44,6 +44,7 @@ type node struct {
 	copiedTerm uint64
 	etcd       atomic.Pointer[etcdMember]
 	serving    sync.WaitGroup
+	disk       diskMonitor
 
 	// closeMutex is read-locked by each recovery request, so that etcd and the
 	// files outlive it.
@@ -164,7 +165,7 @@ func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	var err error
 	switch etcd := n.etcd.Load(); {
-	case slices.Contains([]string{statusPath, plainReplicaPath, barrierReplicaPath, verificationPath}, request.URL.Path):
+	case slices.Contains([]string{statusPath, plainReplicaPath, barrierReplicaPath, verificationPath, diskPath}, request.URL.Path):
 		if err = setTransferTimeout(request); err == nil {
 			err = n.serveRecovery(writer, request, etcd)
 		}
@@ -201,6 +202,8 @@ func (n *node) serveRecovery(writer io.Writer, request *http.Request, etcd *etcd
 		return errNotRunning
 	case etcd == nil:
 		return n.sendStoredReplica(writer)
+	case request.URL.Path == diskPath:
+		return n.sendDiskStatus(writer, etcd)
 	case request.URL.Path == verificationPath:
 		return n.sendVerification(writer, etcd)
 	case request.URL.Path == barrierReplicaPath:

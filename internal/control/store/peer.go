@@ -27,6 +27,8 @@ const (
 	barrierReplicaPath = "/ovgate/store/v1/barrier-replica"
 	// verificationPath verifies a running member's database, and returns no body.
 	verificationPath = "/ovgate/store/v1/verification"
+	// diskPath returns a running member's diskStatus as JSON.
+	diskPath = "/ovgate/store/v1/disk"
 
 	// senderURLHeader carries the sender's own URL, as in etcd's peer protocol.
 	senderURLHeader = "X-PeerURLs"

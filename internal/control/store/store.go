@@ -109,6 +109,10 @@ func (s *Store) open(ctx context.Context, config Config) (err error) {
 			s.endpoints.addClient(client)
 			s.node.serving.Go(func() { s.node.excludeRevokedPeers(s.lifetime) })
 			s.node.serving.Go(func() { s.node.scrubDatabase(s.lifetime) })
+			if len(config.Members) > 1 {
+				s.node.serving.Go(func() { s.node.probeDisk(s.lifetime) })
+				s.node.serving.Go(func() { s.node.yieldToFastMembers(s.lifetime) })
+			}
 		}
 	}
 	if err != nil {
