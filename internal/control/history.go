@@ -146,5 +146,11 @@ func (n *node) publishHistoryMark() {
 		return
 	}
 	n.marks.own = signed
-	n.hub.PublishHistoryMark(signed, mark.ReportsSinceUnixUs)
+	n.hub.PublishHistoryMark(signed, mark)
+}
+
+// containsPositions is feed.Hub.ContainsPositions.
+func (n *node) containsPositions(positions []*ovgatev1.StorePosition) (isContained bool) {
+	n.mirror.Read(func(state *directory.State) { isContained = state.ContainsPositions(positions) })
+	return isContained
 }

@@ -126,7 +126,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithCodec(nodeCodec))
 	mux := http.NewServeMux()
-	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options)
+	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(n.hub.AddPositionHeader)))
 	mux.Handle(nodePath, limitNodes(nodeHandler, nodeAllowance))
 	feedPath, feedHandler := ovgatev1connect.NewFeedServiceHandler(service, options, connect.WithReadMaxBytes(maxFeedRequestBytes))
 	mux.Handle(feedPath, limitNodes(feedHandler, feedAllowance))

@@ -89,7 +89,9 @@ func (n *node) registerSelf(ctx context.Context) error {
 // publishChanges passes committed changes to the feed and the mesh.
 func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 	published := make([]feed.Change, 0, len(changes))
+	var revision int64
 	for _, change := range changes {
+		revision = max(revision, change.Current.Revision)
 		if described, ok := change.DescribeForFeed(); ok {
 			published = append(published, described)
 		}
@@ -110,6 +112,7 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 	} else {
 		n.hub.Publish(published...)
 	}
+	n.hub.AdvanceRevision(revision)
 	if slices.ContainsFunc(changes, directory.Change.IsCatalogWrite) {
 		n.publishHistoryMark()
 	}

@@ -61,6 +61,15 @@ func (agent *Agent) renewRegistration() {
 	agent.reporterSignal.Notify()
 }
 
+// repeatReports serves a store that may have rolled back.
+func (agent *Agent) repeatReports() {
+	agent.mutex.Lock()
+	defer agent.mutex.Unlock()
+	agent.table.RepeatReports()
+	agent.domains.RepeatReports()
+	agent.reporterSignal.Notify()
+}
+
 // handleReportsSince makes the next complete round of reports end with their confirmation.
 func (agent *Agent) handleReportsSince(unixUs int64) {
 	agent.unconfirmedReports.Store(unixUs)

@@ -130,6 +130,7 @@ func (agent *Agent) newFeedHandler() feed.Handler {
 		Revocation:      agent.handleRevocation,
 		ControlNames:    agent.mesh.RemoveUnlistedControls,
 		SnapshotApplied: agent.handleSnapshot,
+		ReportsLost:     agent.repeatReports,
 		ReportsSince:    agent.handleReportsSince,
 	}
 }
@@ -184,9 +185,7 @@ func (agent *Agent) handleSnapshot() {
 	}
 	agent.gateways.snapshotCount++
 	if agent.hasSnapshot.Swap(true) {
-		// The control plane may have been restored from a backup that lacks this incarnation and its reports.
-		agent.table.RepeatReports()
-		agent.domains.RepeatReports()
+		// The control plane may have been restored from a backup that lacks this incarnation.
 		agent.needsRegistration.Store(true)
 		agent.reporterSignal.Notify()
 	}

@@ -30,8 +30,10 @@ type FeedRequest struct {
 	AppliedSequence uint64 `protobuf:"varint,2,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
 	// Records to send again.
 	MissingSequences []uint64 `protobuf:"varint,3,rep,packed,name=missing_sequences,json=missingSequences,proto3" json:"missing_sequences,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in a stream's first request.
+	Resumption    *FeedResumption `protobuf:"bytes,150,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -85,6 +87,184 @@ func (x *FeedRequest) GetMissingSequences() []uint64 {
 	return nil
 }
 
+func (x *FeedRequest) GetResumption() *FeedResumption {
+	if x != nil {
+		return x.Resumption
+	}
+	return nil
+}
+
+// FeedResumption describes what a subscriber has from earlier streams and calls.
+type FeedResumption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last position of the feed, and those of the later answers to the subscriber's calls.
+	Positions []*StorePosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// If the store contains all positions, the snapshot omits the locations up to this store revision.
+	LocationRevision int64 `protobuf:"varint,2,opt,name=location_revision,json=locationRevision,proto3" json:"location_revision,omitempty"`
+	// Gateways: for each AccessBucket in order, the first 16 bytes of the SHA-256 hash of its digests.
+	AccessHashes  []byte `protobuf:"bytes,3,opt,name=access_hashes,json=accessHashes,proto3" json:"access_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResumption) Reset() {
+	*x = FeedResumption{}
+	mi := &file_ovgate_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResumption) ProtoMessage() {}
+
+func (x *FeedResumption) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResumption.ProtoReflect.Descriptor instead.
+func (*FeedResumption) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedResumption) GetPositions() []*StorePosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FeedResumption) GetLocationRevision() int64 {
+	if x != nil {
+		return x.LocationRevision
+	}
+	return 0
+}
+
+func (x *FeedResumption) GetAccessHashes() []byte {
+	if x != nil {
+		return x.AccessHashes
+	}
+	return nil
+}
+
+// StorePosition names a state of the store, including its locations.
+type StorePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TermId        uint64                 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorePosition) Reset() {
+	*x = StorePosition{}
+	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorePosition) ProtoMessage() {}
+
+func (x *StorePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorePosition.ProtoReflect.Descriptor instead.
+func (*StorePosition) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StorePosition) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *StorePosition) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// AccessBucket replaces the subscriber's access records whose digest has index in its first 10 bits.
+type AccessBucket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The digests, concatenated in ascending order.
+	Digests       []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessBucket) Reset() {
+	*x = AccessBucket{}
+	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessBucket) ProtoMessage() {}
+
+func (x *AccessBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessBucket.ProtoReflect.Descriptor instead.
+func (*AccessBucket) Descriptor() ([]byte, []int) {
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AccessBucket) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AccessBucket) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type FeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*NumberedRecord      `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -93,14 +273,22 @@ type FeedResponse struct {
 	Heartbeat        *FeedHeartbeat `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// A signed HistoryMark, if it has changed since the stream's previous one. The subscriber
 	// presents the last one in the header Ovgate-History of each of its calls, encoded in base64.
-	HistoryMark   *Signed `protobuf:"bytes,150,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryMark *Signed `protobuf:"bytes,150,opt,name=history_mark,json=historyMark,proto3" json:"history_mark,omitempty"`
+	// The stream has had every change up to this position.
+	Position *StorePosition `protobuf:"bytes,151,opt,name=position,proto3" json:"position,omitempty"`
+	// Set with snapshot_complete if the store contains all of FeedResumption.positions.
+	IsResumed bool `protobuf:"varint,152,opt,name=is_resumed,json=isResumed,proto3" json:"is_resumed,omitempty"`
+	// Set in a stream's first response if its snapshot has, instead of access records, the buckets
+	// that differ from FeedResumption.access_hashes. Those precede all records.
+	HasAccessBuckets bool            `protobuf:"varint,153,opt,name=has_access_buckets,json=hasAccessBuckets,proto3" json:"has_access_buckets,omitempty"`
+	AccessBuckets    []*AccessBucket `protobuf:"bytes,154,rep,name=access_buckets,json=accessBuckets,proto3" json:"access_buckets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[1]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +300,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[1]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +313,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedResponse) GetRecords() []*NumberedRecord {
@@ -156,6 +344,34 @@ func (x *FeedResponse) GetHistoryMark() *Signed {
 	return nil
 }
 
+func (x *FeedResponse) GetPosition() *StorePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetIsResumed() bool {
+	if x != nil {
+		return x.IsResumed
+	}
+	return false
+}
+
+func (x *FeedResponse) GetHasAccessBuckets() bool {
+	if x != nil {
+		return x.HasAccessBuckets
+	}
+	return false
+}
+
+func (x *FeedResponse) GetAccessBuckets() []*AccessBucket {
+	if x != nil {
+		return x.AccessBuckets
+	}
+	return nil
+}
+
 // HistoryMark names a committed catalog write. A store that lacks it has rolled back. A control node signs it.
 type HistoryMark struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -171,7 +387,7 @@ type HistoryMark struct {
 
 func (x *HistoryMark) Reset() {
 	*x = HistoryMark{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +399,7 @@ func (x *HistoryMark) String() string {
 func (*HistoryMark) ProtoMessage() {}
 
 func (x *HistoryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[2]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +412,7 @@ func (x *HistoryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMark.ProtoReflect.Descriptor instead.
 func (*HistoryMark) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryMark) GetTermId() uint64 {
@@ -237,7 +453,7 @@ type NumberedRecord struct {
 
 func (x *NumberedRecord) Reset() {
 	*x = NumberedRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +465,7 @@ func (x *NumberedRecord) String() string {
 func (*NumberedRecord) ProtoMessage() {}
 
 func (x *NumberedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[3]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +478,7 @@ func (x *NumberedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberedRecord.ProtoReflect.Descriptor instead.
 func (*NumberedRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NumberedRecord) GetSequence() uint64 {
@@ -294,7 +510,7 @@ type FeedHeartbeat struct {
 
 func (x *FeedHeartbeat) Reset() {
 	*x = FeedHeartbeat{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +522,7 @@ func (x *FeedHeartbeat) String() string {
 func (*FeedHeartbeat) ProtoMessage() {}
 
 func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[4]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +535,7 @@ func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeartbeat.ProtoReflect.Descriptor instead.
 func (*FeedHeartbeat) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedHeartbeat) GetSentAtNs() int64 {
@@ -368,7 +584,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +596,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[5]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +609,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedRecord) GetBody() isFeedRecord_Body {
@@ -635,7 +851,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +863,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[6]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +876,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccessRecord) GetDigest() []byte {
@@ -689,7 +905,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +917,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[7]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +930,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeRecord) GetRole() Role {
@@ -755,7 +971,7 @@ type OverlayRecord struct {
 
 func (x *OverlayRecord) Reset() {
 	*x = OverlayRecord{}
-	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +983,7 @@ func (x *OverlayRecord) String() string {
 func (*OverlayRecord) ProtoMessage() {}
 
 func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ovgate_v1_feed_proto_msgTypes[8]
+	mi := &file_ovgate_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +996,7 @@ func (x *OverlayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayRecord.ProtoReflect.Descriptor instead.
 func (*OverlayRecord) Descriptor() ([]byte, []int) {
-	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_ovgate_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OverlayRecord) GetVni() uint32 {
@@ -829,17 +1045,35 @@ var File_ovgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\x1a\x14ovgate/v1/node.proto\"\x83\x01\n" +
+	"\x14ovgate/v1/feed.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x1bovgate/v1/publication.proto\x1a\x14ovgate/v1/node.proto\"\xbf\x01\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12)\n" +
 	"\x10applied_sequence\x18\x02 \x01(\x04R\x0fappliedSequence\x12+\n" +
-	"\x11missing_sequences\x18\x03 \x03(\x04R\x10missingSequences\"\xdf\x01\n" +
+	"\x11missing_sequences\x18\x03 \x03(\x04R\x10missingSequences\x12:\n" +
+	"\n" +
+	"resumption\x18\x96\x01 \x01(\v2\x19.ovgate.v1.FeedResumptionR\n" +
+	"resumption\"\x9a\x01\n" +
+	"\x0eFeedResumption\x126\n" +
+	"\tpositions\x18\x01 \x03(\v2\x18.ovgate.v1.StorePositionR\tpositions\x12+\n" +
+	"\x11location_revision\x18\x02 \x01(\x03R\x10locationRevision\x12#\n" +
+	"\raccess_hashes\x18\x03 \x01(\fR\faccessHashes\"D\n" +
+	"\rStorePosition\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\">\n" +
+	"\fAccessBucket\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\"\xa6\x03\n" +
 	"\fFeedResponse\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.ovgate.v1.NumberedRecordR\arecords\x12+\n" +
 	"\x11snapshot_complete\x18\x02 \x01(\bR\x10snapshotComplete\x126\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x18.ovgate.v1.FeedHeartbeatR\theartbeat\x125\n" +
-	"\fhistory_mark\x18\x96\x01 \x01(\v2\x11.ovgate.v1.SignedR\vhistoryMark\"\xa6\x01\n" +
+	"\fhistory_mark\x18\x96\x01 \x01(\v2\x11.ovgate.v1.SignedR\vhistoryMark\x125\n" +
+	"\bposition\x18\x97\x01 \x01(\v2\x18.ovgate.v1.StorePositionR\bposition\x12\x1e\n" +
+	"\n" +
+	"is_resumed\x18\x98\x01 \x01(\bR\tisResumed\x12-\n" +
+	"\x12has_access_buckets\x18\x99\x01 \x01(\bR\x10hasAccessBuckets\x12?\n" +
+	"\x0eaccess_buckets\x18\x9a\x01 \x03(\v2\x17.ovgate.v1.AccessBucketR\raccessBuckets\"\xa6\x01\n" +
 	"\vHistoryMark\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12/\n" +
 	"\x14term_started_unix_us\x18\x02 \x01(\x03R\x11termStartedUnixUs\x12\x1a\n" +
@@ -902,49 +1136,56 @@ func file_ovgate_v1_feed_proto_rawDescGZIP() []byte {
 	return file_ovgate_v1_feed_proto_rawDescData
 }
 
-var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ovgate_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ovgate_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),       // 0: ovgate.v1.FeedRequest
-	(*FeedResponse)(nil),      // 1: ovgate.v1.FeedResponse
-	(*HistoryMark)(nil),       // 2: ovgate.v1.HistoryMark
-	(*NumberedRecord)(nil),    // 3: ovgate.v1.NumberedRecord
-	(*FeedHeartbeat)(nil),     // 4: ovgate.v1.FeedHeartbeat
-	(*FeedRecord)(nil),        // 5: ovgate.v1.FeedRecord
-	(*AccessRecord)(nil),      // 6: ovgate.v1.AccessRecord
-	(*NodeRecord)(nil),        // 7: ovgate.v1.NodeRecord
-	(*OverlayRecord)(nil),     // 8: ovgate.v1.OverlayRecord
-	(*Signed)(nil),            // 9: ovgate.v1.Signed
-	(*Location)(nil),          // 10: ovgate.v1.Location
-	(*Drain)(nil),             // 11: ovgate.v1.Drain
-	(*Revocation)(nil),        // 12: ovgate.v1.Revocation
-	(*PublicationRecord)(nil), // 13: ovgate.v1.PublicationRecord
-	(*ReleasedPort)(nil),      // 14: ovgate.v1.ReleasedPort
-	(Role)(0),                 // 15: ovgate.v1.Role
+	(*FeedResumption)(nil),    // 1: ovgate.v1.FeedResumption
+	(*StorePosition)(nil),     // 2: ovgate.v1.StorePosition
+	(*AccessBucket)(nil),      // 3: ovgate.v1.AccessBucket
+	(*FeedResponse)(nil),      // 4: ovgate.v1.FeedResponse
+	(*HistoryMark)(nil),       // 5: ovgate.v1.HistoryMark
+	(*NumberedRecord)(nil),    // 6: ovgate.v1.NumberedRecord
+	(*FeedHeartbeat)(nil),     // 7: ovgate.v1.FeedHeartbeat
+	(*FeedRecord)(nil),        // 8: ovgate.v1.FeedRecord
+	(*AccessRecord)(nil),      // 9: ovgate.v1.AccessRecord
+	(*NodeRecord)(nil),        // 10: ovgate.v1.NodeRecord
+	(*OverlayRecord)(nil),     // 11: ovgate.v1.OverlayRecord
+	(*Signed)(nil),            // 12: ovgate.v1.Signed
+	(*Location)(nil),          // 13: ovgate.v1.Location
+	(*Drain)(nil),             // 14: ovgate.v1.Drain
+	(*Revocation)(nil),        // 15: ovgate.v1.Revocation
+	(*PublicationRecord)(nil), // 16: ovgate.v1.PublicationRecord
+	(*ReleasedPort)(nil),      // 17: ovgate.v1.ReleasedPort
+	(Role)(0),                 // 18: ovgate.v1.Role
 }
 var file_ovgate_v1_feed_proto_depIdxs = []int32{
-	3,  // 0: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
-	4,  // 1: ovgate.v1.FeedResponse.heartbeat:type_name -> ovgate.v1.FeedHeartbeat
-	9,  // 2: ovgate.v1.FeedResponse.history_mark:type_name -> ovgate.v1.Signed
-	5,  // 3: ovgate.v1.NumberedRecord.record:type_name -> ovgate.v1.FeedRecord
-	7,  // 4: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
-	9,  // 5: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
-	10, // 6: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
-	8,  // 7: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
-	11, // 8: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
-	12, // 9: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
-	13, // 10: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
-	6,  // 11: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
-	9,  // 12: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
-	14, // 13: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
-	15, // 14: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
-	9,  // 15: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
-	0,  // 16: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
-	1,  // 17: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 0: ovgate.v1.FeedRequest.resumption:type_name -> ovgate.v1.FeedResumption
+	2,  // 1: ovgate.v1.FeedResumption.positions:type_name -> ovgate.v1.StorePosition
+	6,  // 2: ovgate.v1.FeedResponse.records:type_name -> ovgate.v1.NumberedRecord
+	7,  // 3: ovgate.v1.FeedResponse.heartbeat:type_name -> ovgate.v1.FeedHeartbeat
+	12, // 4: ovgate.v1.FeedResponse.history_mark:type_name -> ovgate.v1.Signed
+	2,  // 5: ovgate.v1.FeedResponse.position:type_name -> ovgate.v1.StorePosition
+	3,  // 6: ovgate.v1.FeedResponse.access_buckets:type_name -> ovgate.v1.AccessBucket
+	8,  // 7: ovgate.v1.NumberedRecord.record:type_name -> ovgate.v1.FeedRecord
+	10, // 8: ovgate.v1.FeedRecord.node:type_name -> ovgate.v1.NodeRecord
+	12, // 9: ovgate.v1.FeedRecord.verdict:type_name -> ovgate.v1.Signed
+	13, // 10: ovgate.v1.FeedRecord.location:type_name -> ovgate.v1.Location
+	11, // 11: ovgate.v1.FeedRecord.overlay:type_name -> ovgate.v1.OverlayRecord
+	14, // 12: ovgate.v1.FeedRecord.drain:type_name -> ovgate.v1.Drain
+	15, // 13: ovgate.v1.FeedRecord.revocation:type_name -> ovgate.v1.Revocation
+	16, // 14: ovgate.v1.FeedRecord.publication:type_name -> ovgate.v1.PublicationRecord
+	9,  // 15: ovgate.v1.FeedRecord.access:type_name -> ovgate.v1.AccessRecord
+	12, // 16: ovgate.v1.FeedRecord.revocation_list:type_name -> ovgate.v1.Signed
+	17, // 17: ovgate.v1.FeedRecord.released_port:type_name -> ovgate.v1.ReleasedPort
+	18, // 18: ovgate.v1.NodeRecord.role:type_name -> ovgate.v1.Role
+	12, // 19: ovgate.v1.NodeRecord.registration:type_name -> ovgate.v1.Signed
+	0,  // 20: ovgate.v1.FeedService.Subscribe:input_type -> ovgate.v1.FeedRequest
+	4,  // 21: ovgate.v1.FeedService.Subscribe:output_type -> ovgate.v1.FeedResponse
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ovgate_v1_feed_proto_init() }
@@ -955,7 +1196,7 @@ func file_ovgate_v1_feed_proto_init() {
 	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_publication_proto_init()
 	file_ovgate_v1_node_proto_init()
-	file_ovgate_v1_feed_proto_msgTypes[5].OneofWrappers = []any{
+	file_ovgate_v1_feed_proto_msgTypes[8].OneofWrappers = []any{
 		(*FeedRecord_Node)(nil),
 		(*FeedRecord_Verdict)(nil),
 		(*FeedRecord_HostRemoval)(nil),
@@ -977,7 +1218,7 @@ func file_ovgate_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ovgate_v1_feed_proto_rawDesc), len(file_ovgate_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

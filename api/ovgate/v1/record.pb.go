@@ -741,9 +741,11 @@ type Term struct {
 	// The control node's clock, raised above the start of every earlier term.
 	StartedUnixUs int64 `protobuf:"varint,2,opt,name=started_unix_us,json=startedUnixUs,proto3" json:"started_unix_us,omitempty"`
 	// The store revision of the term's last catalog write. Zero in the current term.
-	EndRevision   int64 `protobuf:"varint,3,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndRevision int64 `protobuf:"varint,3,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	// The highest revision of any record when the next term was prepared. Zero in the current term.
+	EndRecordRevision int64 `protobuf:"varint,4,opt,name=end_record_revision,json=endRecordRevision,proto3" json:"end_record_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Term) Reset() {
@@ -793,6 +795,13 @@ func (x *Term) GetStartedUnixUs() int64 {
 func (x *Term) GetEndRevision() int64 {
 	if x != nil {
 		return x.EndRevision
+	}
+	return 0
+}
+
+func (x *Term) GetEndRecordRevision() int64 {
+	if x != nil {
+		return x.EndRecordRevision
 	}
 	return 0
 }
@@ -1015,11 +1024,12 @@ const file_ovgate_v1_record_proto_rawDesc = "" +
 	"\aHistory\x12%\n" +
 	"\x05terms\x18\x01 \x03(\v2\x0f.ovgate.v1.TermR\x05terms\x12\"\n" +
 	"\rsince_unix_us\x18\x02 \x01(\x03R\vsinceUnixUs\x121\n" +
-	"\x15reports_since_unix_us\x18\x03 \x01(\x03R\x12reportsSinceUnixUs\"a\n" +
+	"\x15reports_since_unix_us\x18\x03 \x01(\x03R\x12reportsSinceUnixUs\"\x91\x01\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fstarted_unix_us\x18\x02 \x01(\x03R\rstartedUnixUs\x12!\n" +
-	"\fend_revision\x18\x03 \x01(\x03R\vendRevision\"\x9f\x01\n" +
+	"\fend_revision\x18\x03 \x01(\x03R\vendRevision\x12.\n" +
+	"\x13end_record_revision\x18\x04 \x01(\x03R\x11endRecordRevision\"\x9f\x01\n" +
 	"\n" +
 	"StoredNode\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\x12)\n" +

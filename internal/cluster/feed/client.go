@@ -54,6 +54,7 @@ type Client struct {
 	// historyMark is the value of historyHeader, or nil before the first mark.
 	historyMark    atomic.Pointer[string]
 	historyChanged wait.Signal
+	answers        answerPositions
 }
 
 type nodeCall func(context.Context, ovgatev1connect.NodeServiceClient) error

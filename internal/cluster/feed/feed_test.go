@@ -268,12 +268,12 @@ func TestHostsReceiveOnlyGatewaysControlNodesAndVerdicts(t *testing.T) {
 
 func TestHubBoundsTheBacklogAndValidatesRequests(t *testing.T) {
 	hub := NewHub()
-	member := hub.addSubscriber(&hub.gateways)
-	if _, err := hub.takeRecords(&hub.gateways, member, &ovgatev1.FeedRequest{AppliedSequence: 5, MissingSequences: []uint64{1}}); err == nil {
+	member, _ := hub.addSubscriber(&hub.gateways, 0, false)
+	if _, err := hub.takeRecords(&hub.gateways, member, &ovgatev1.FeedRequest{AppliedSequence: 5, MissingSequences: []uint64{1}}, &ovgatev1.FeedResponse{}); err == nil {
 		t.Fatal("a request for an unsent record was accepted")
 	}
 	hub.Publish(slices.Repeat([]Change{newLocationChange(0, 1)}, maxBacklogCount+1)...)
-	if _, err := hub.takeRecords(&hub.gateways, member, nil); !errors.Is(err, errBacklog) || hub.CountSubscribers() != 0 {
+	if _, err := hub.takeRecords(&hub.gateways, member, nil, &ovgatev1.FeedResponse{}); !errors.Is(err, errBacklog) || hub.CountSubscribers() != 0 {
 		t.Fatalf("error is %v with %d subscribers, expected the stream's end", err, hub.CountSubscribers())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -41,14 +42,15 @@ func decodeSignedMark(text string) *ovgatev1.Signed {
 }
 
 // PublishHistoryMark replaces the mark that subscribers keep. Gateways get it at once. Hosts get it
-// with their next heartbeat, so that their work does not follow the fleet's writes, unless reportsSinceUnixUs has changed.
-func (hub *Hub) PublishHistoryMark(signed *ovgatev1.Signed, reportsSinceUnixUs int64) {
+// with their next heartbeat, so that their work does not follow the fleet's writes, unless they must confirm their reports.
+func (hub *Hub) PublishHistoryMark(signed *ovgatev1.Signed, mark *ovgatev1.HistoryMark) {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	hub.historyMark.Store(signed)
 	hub.gateways.wakeSubscribers()
-	if hub.reportsSinceUnixUs != reportsSinceUnixUs {
-		hub.reportsSinceUnixUs = reportsSinceUnixUs
+	hub.termID = mark.TermId
+	if hub.reportsSinceUnixUs != mark.ReportsSinceUnixUs {
+		hub.reportsSinceUnixUs = mark.ReportsSinceUnixUs
 		hub.hosts.wakeSubscribers()
 	}
 }
@@ -87,7 +89,7 @@ func (client *Client) saveHistoryMarks(ctx context.Context) {
 	}
 }
 
-// historyTransport adds the client's mark to each request.
+// historyTransport adds the client's mark to each request, and keeps the position of each answer.
 type historyTransport struct {
 	transport http.RoundTripper
 	client    *Client
@@ -98,5 +100,9 @@ func (t historyTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request = request.Clone(request.Context())
 		request.Header.Set(historyHeader, *mark)
 	}
-	return t.transport.RoundTrip(request)
+	response, err := t.transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK && slices.Contains(reportProcedures, request.URL.Path) {
+		t.client.answers.addPosition(parsePosition(response.Header.Get(positionHeader)))
+	}
+	return response, err
 }

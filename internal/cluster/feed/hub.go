@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +19,8 @@ import (
 const (
 	// maxResponseRecordCount keeps a response near 100 KiB, so that encoding overlaps decoding.
 	maxResponseRecordCount = 1024
+	// maxResponseBucketCount does the same for the digests of 400,000 VMs.
+	maxResponseBucketCount = 16
 	// maxBacklogCount bounds the changes that a subscriber may leave unapplied. Beyond it, the
 	// stream ends and the subscriber starts again from a snapshot.
 	maxBacklogCount = 1 << 18
@@ -36,16 +38,21 @@ type Quorum interface {
 
 // Change is one update of a Hub.
 type Change struct {
-	// Key identifies the record that this change replaces in later snapshots.
+	// Key identifies the record that this change replaces in later snapshots. An access record needs none.
 	Key string
 	// Record is sent to the current subscribers, unless it is nil. It must not be modified afterwards.
 	Record *ovgatev1.FeedRecord
 	// Deleted leaves Key out of later snapshots.
 	Deleted bool
+	// Revision is the store revision of a location. A location without one is in every snapshot.
+	Revision int64
 }
 
 // Hub is the control node's side of the feed. Publishing never waits for a subscriber.
 type Hub struct {
+	// ContainsPositions, if set before Serve, reports whether the synchronized store has every write up to each position.
+	ContainsPositions func([]*ovgatev1.StorePosition) bool
+
 	mutex sync.Mutex // guards both audiences and their subscribers
 	// The audiences are separate so that a host's snapshot does not scan the VMs.
 	gateways, hosts audience
@@ -54,11 +61,21 @@ type Hub struct {
 	// historyMark is nil from a listing until the next PublishHistoryMark.
 	historyMark        atomic.Pointer[ovgatev1.Signed]
 	reportsSinceUnixUs int64
+	termID             uint64
+	revision           int64
+	// digests holds the gateways' access records.
+	digests digestSet
 }
 
 type audience struct {
-	records     map[string]*ovgatev1.FeedRecord
+	records     map[string]hubRecord
 	subscribers map[*subscriber]struct{}
+}
+
+type hubRecord struct {
+	*ovgatev1.FeedRecord
+	// locationRevision is math.MaxInt64 for a record that is in every snapshot.
+	locationRevision int64
 }
 
 // subscriber holds the records of one stream from the first unapplied one, for retransmission.
@@ -73,7 +90,7 @@ type subscriber struct {
 // NewHub returns an empty Hub.
 func NewHub() *Hub {
 	newAudience := func() audience {
-		return audience{records: map[string]*ovgatev1.FeedRecord{}, subscribers: map[*subscriber]struct{}{}}
+		return audience{records: map[string]hubRecord{}, subscribers: map[*subscriber]struct{}{}}
 	}
 	return &Hub{gateways: newAudience(), hosts: newAudience(), publicationsChangedAt: time.Now()}
 }
@@ -95,13 +112,21 @@ func (hub *Hub) PublishListing(changes ...Change) {
 		clear(group.subscribers)
 	}
 	hub.historyMark.Store(nil)
-	hub.reportsSinceUnixUs = 0
+	hub.reportsSinceUnixUs, hub.revision = 0, 0
+	if len(hub.gateways.records) == 0 {
+		hub.gateways.records = make(map[string]hubRecord, len(changes)/2) // Each VM also has an access record.
+	}
 	hub.publicationsChangedAt = time.Now()
 	hub.applyChangesLocked(changes)
 }
 
 func (hub *Hub) applyChangesLocked(changes []Change) {
 	for _, change := range changes {
+		if access := change.Record.GetAccess(); access != nil {
+			hub.digests.applyRecord(access)
+			hub.gateways.sendRecord(change.Record)
+			continue
+		}
 		hub.gateways.applyChange(change)
 		if change.Record.GetPublication() != nil {
 			hub.publicationsChangedAt = time.Now()
@@ -123,15 +148,20 @@ func (group *audience) wakeSubscribers() {
 func (group *audience) applyChange(change Change) {
 	if change.Deleted || change.Record == nil {
 		delete(group.records, change.Key)
+	} else if change.Record.GetLocation() != nil && change.Revision != 0 {
+		group.records[change.Key] = hubRecord{change.Record, change.Revision}
 	} else {
-		group.records[change.Key] = change.Record
+		group.records[change.Key] = hubRecord{change.Record, math.MaxInt64}
 	}
-	if change.Record == nil {
-		return
+	if change.Record != nil {
+		group.sendRecord(change.Record)
 	}
+}
+
+func (group *audience) sendRecord(record *ovgatev1.FeedRecord) {
 	for member := range group.subscribers {
 		if len(member.records) < member.maxRecordCount {
-			member.records = append(member.records, change.Record)
+			member.records = append(member.records, record)
 		} else {
 			delete(group.subscribers, member)
 		}
@@ -159,8 +189,20 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 	if role == ovgatev1.Role_ROLE_GATEWAY {
 		group = &hub.gateways
 	}
-	member := hub.addSubscriber(group)
+	resumption := request.Resumption
+	isResumed := resumption != nil && hub.ContainsPositions != nil && hub.ContainsPositions(resumption.Positions)
+	var locationRevision int64
+	if isResumed {
+		locationRevision = min(resumption.LocationRevision, math.MaxInt64-1)
+	}
+	acceptsBuckets := len(resumption.GetAccessHashes()) == accessBucketCount*digestBytes
+	member, digests := hub.addSubscriber(group, locationRevision, acceptsBuckets)
 	defer hub.removeSubscriber(group, member)
+	if digests != nil {
+		if err := sendBuckets(stream, digests.listDifferentBuckets(resumption.AccessHashes)); err != nil {
+			return err
+		}
+	}
 
 	// The reader ends with the stream, which the HTTP server closes when Serve returns.
 	requests := make(chan *ovgatev1.FeedRequest)
@@ -181,7 +223,7 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 
 	var sentMark *ovgatev1.Signed
 	for isSnapshot, open := true, true; open; isSnapshot = false {
-		last := &ovgatev1.FeedResponse{SnapshotComplete: isSnapshot}
+		last := &ovgatev1.FeedResponse{SnapshotComplete: isSnapshot, IsResumed: isSnapshot && isResumed}
 		if request != nil {
 			staleness, err := quorum.CheckQuorum()
 			if err != nil {
@@ -193,10 +235,11 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 		if mark := hub.historyMark.Load(); mark != sentMark {
 			last.HistoryMark, sentMark = mark, mark
 		}
-		if last.Records, err = hub.takeRecords(group, member, request); err != nil {
+		unsent, err := hub.takeRecords(group, member, request, last)
+		if err != nil {
 			return connect.NewError(connect.CodeAborted, err)
 		}
-		if err := sendInParts(stream, last); err != nil {
+		if err := sendInParts(stream, member, unsent, last); err != nil {
 			return err
 		}
 		select {
@@ -210,26 +253,58 @@ func (hub *Hub) Serve(ctx context.Context, role ovgatev1.Role, quorum Quorum, st
 	return nil
 }
 
-// sendInParts splits the records of last. Its other fields follow all of them.
-func sendInParts(stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse], last *ovgatev1.FeedResponse) error {
-	for ; len(last.Records) > maxResponseRecordCount; last.Records = last.Records[maxResponseRecordCount:] {
+func sendBuckets(stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse], buckets []*ovgatev1.AccessBucket) error {
+	err := stream.Send(&ovgatev1.FeedResponse{HasAccessBuckets: true})
+	for part := range slices.Chunk(buckets, maxResponseBucketCount) {
+		if err == nil {
+			err = stream.Send(&ovgatev1.FeedResponse{AccessBuckets: part})
+		}
+	}
+	return err
+}
+
+// sendInParts sends the records of last, then unsent, and then the other fields of last. It numbers
+// one part at a time, so that the first one leaves before the subscriber's silence timeout, however busy this node is.
+func sendInParts(stream *connect.BidiStream[ovgatev1.FeedRequest, ovgatev1.FeedResponse], member *subscriber, unsent []*ovgatev1.FeedRecord, last *ovgatev1.FeedResponse) error {
+	for {
+		numbered := make([]ovgatev1.NumberedRecord, min(len(unsent), max(0, maxResponseRecordCount-len(last.Records))))
+		for index := range numbered {
+			member.sentSequence++
+			numbered[index].Sequence, numbered[index].Record = member.sentSequence, unsent[index]
+			last.Records = append(last.Records, &numbered[index])
+		}
+		if unsent = unsent[len(numbered):]; len(unsent) == 0 && len(last.Records) <= maxResponseRecordCount {
+			return stream.Send(last)
+		}
 		if err := stream.Send(&ovgatev1.FeedResponse{Records: last.Records[:maxResponseRecordCount]}); err != nil {
 			return err
 		}
+		last.Records = last.Records[maxResponseRecordCount:]
 	}
-	return stream.Send(last)
 }
 
-func (hub *Hub) addSubscriber(group *audience) *subscriber {
+// addSubscriber omits the locations up to locationRevision. For a gateway that accepts buckets, it returns the digests instead of adding their records.
+func (hub *Hub) addSubscriber(group *audience, locationRevision int64, acceptsBuckets bool) (member *subscriber, digests *digestSet) {
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
-	member := &subscriber{
-		wake:           wait.NewSignal(),
-		records:        slices.AppendSeq(make([]*ovgatev1.FeedRecord, 0, len(group.records)), maps.Values(group.records)),
-		maxRecordCount: len(group.records) + maxBacklogCount,
+	member = &subscriber{wake: wait.NewSignal()}
+	for _, record := range group.records {
+		if record.locationRevision > locationRevision {
+			member.records = append(member.records, record.FeedRecord)
+		}
 	}
+	if group == &hub.gateways && acceptsBuckets {
+		digests = hub.digests.clone()
+	} else if group == &hub.gateways {
+		for _, bucket := range hub.digests {
+			for digest := range slices.Chunk(bucket, digestBytes) {
+				member.records = append(member.records, NewAccessRecord(AccessDigest(digest), false))
+			}
+		}
+	}
+	member.maxRecordCount = len(member.records) + maxBacklogCount
 	group.subscribers[member] = struct{}{}
-	return member
+	return member, digests
 }
 
 func (hub *Hub) removeSubscriber(group *audience, member *subscriber) {
@@ -238,10 +313,11 @@ func (hub *Hub) removeSubscriber(group *audience, member *subscriber) {
 	delete(group.subscribers, member)
 }
 
-// takeRecords returns the retransmissions that request asks for, and then the unsent records.
-// request may be nil.
-func (hub *Hub) takeRecords(group *audience, member *subscriber, request *ovgatev1.FeedRequest) ([]*ovgatev1.NumberedRecord, error) {
+// takeRecords returns the unsent records. It adds their position to response, and the retransmissions
+// that request asks for. request may be nil.
+func (hub *Hub) takeRecords(group *audience, member *subscriber, request *ovgatev1.FeedRequest, response *ovgatev1.FeedResponse) ([]*ovgatev1.FeedRecord, error) {
 	hub.mutex.Lock()
+	response.Position = hub.getPositionLocked()
 	_, subscribed := group.subscribers[member]
 	if applied := request.GetAppliedSequence(); applied > member.appliedSequence && applied <= member.sentSequence {
 		member.records, member.appliedSequence = member.records[applied-member.appliedSequence:], applied
@@ -252,19 +328,11 @@ func (hub *Hub) takeRecords(group *audience, member *subscriber, request *ovgate
 		return nil, errBacklog
 	}
 
-	var numbered []*ovgatev1.NumberedRecord
-	addRecord := func(sequence uint64) {
-		numbered = append(numbered, &ovgatev1.NumberedRecord{Sequence: sequence, Record: records[sequence-member.appliedSequence-1]})
-	}
 	for _, sequence := range request.GetMissingSequences() {
 		if sequence <= member.appliedSequence || sequence > member.sentSequence {
 			return nil, fmt.Errorf("missing sequence %d is outside (%d, %d]", sequence, member.appliedSequence, member.sentSequence)
 		}
-		addRecord(sequence)
+		response.Records = append(response.Records, &ovgatev1.NumberedRecord{Sequence: sequence, Record: records[sequence-member.appliedSequence-1]})
 	}
-	for member.sentSequence < member.appliedSequence+uint64(len(records)) {
-		member.sentSequence++
-		addRecord(member.sentSequence)
-	}
-	return numbered, nil
+	return records[member.sentSequence-member.appliedSequence:], nil
 }

@@ -20,6 +20,8 @@ type streamReceiver struct {
 	snapshotApplied    bool
 	maxOverlayRevision int64
 	reportsSinceUnixUs int64
+	// snapshotDigests replaces the Subscription's access records at the end of the snapshot.
+	snapshotDigests *digestSet
 	// revocations holds Revocation.IssuedBeforeUnix by node name.
 	revocations  map[string]int64
 	controlNames map[string]bool
@@ -36,6 +38,11 @@ func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
 
 func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) error {
 	now := receiver.readClock()
+	if !receiver.snapshotApplied {
+		if err := receiver.applyAccessBuckets(response); err != nil {
+			return err
+		}
+	}
 	for _, numbered := range response.Records {
 		receiver.mutex.Lock()
 		receiver.gaps.expectRecord(numbered.Sequence, now)
@@ -62,6 +69,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.removeAbsentRecords()
 	}
 	if receiver.snapshotApplied {
+		receiver.applyPosition(response)
 		receiver.ports.publishLostPorts()
 		if response.Heartbeat != nil {
 			receiver.checkRevocations()
@@ -134,7 +142,11 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 		callHandler(receiver.handler.Revocation, body.Revocation)
 	case *ovgatev1.FeedRecord_Access:
-		receiver.access.applyRecord(body.Access, receiver.number)
+		if receiver.snapshotApplied {
+			receiver.access.applyRecord(body.Access)
+		} else {
+			receiver.snapshotDigests.applyRecord(body.Access)
+		}
 	case *ovgatev1.FeedRecord_TokenRevocation:
 		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
 	case *ovgatev1.FeedRecord_HostRemoval:
@@ -172,7 +184,7 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 
 // removeAbsentRecords reports the hosts, publications and overlays that were deleted between two streams.
 func (receiver *streamReceiver) removeAbsentRecords() {
-	receiver.access.removeAbsentRecords(receiver.number)
+	receiver.access.replaceDigests(receiver.snapshotDigests)
 	for name, number := range receiver.hosts {
 		if number != receiver.number {
 			receiver.applyRecord(NewHostRemoval(name))

@@ -39,7 +39,7 @@ var errSilentStream = errors.New("the control node sent no heartbeat")
 type Interceptor func(record model.Location, deliver func())
 
 // Handler receives the feed. Calls are serialized, none follows the return of Subscription.Run, and
-// nil functions are skipped. Every reconnection repeats the snapshot.
+// nil functions are skipped. Every reconnection repeats the snapshot, without the locations that the handler has.
 type Handler struct {
 	// Registration receives live gateways and control nodes. A gateway also receives hosts.
 	Registration func(*ovgatev1.Signed)
@@ -49,6 +49,8 @@ type Handler struct {
 	ControlNames func(map[string]bool)
 	// SnapshotApplied does not wait for location records that the Interceptor holds.
 	SnapshotApplied func()
+	// ReportsLost precedes SnapshotApplied unless the store certainly has every report that it has answered.
+	ReportsLost func()
 	// ReportsSince receives HistoryMark.ReportsSinceUnixUs after each snapshot and each change, unless it is 0.
 	ReportsSince func(unixUs int64)
 
@@ -91,6 +93,8 @@ type Subscription struct {
 	hosts    map[string]uint64 // value: the last stream that had the record
 	overlays map[uint32]uint64
 	drains   map[string]uint64
+	// position is the last one up to which the handler has every record, or nil.
+	position *ovgatev1.StorePosition
 
 	ports portTracker
 	// portFile is nil without ClientConfig.PortUsePath.
@@ -243,7 +247,8 @@ func (receiver *streamReceiver) followStream(ctx context.Context, conn *connecti
 	}
 	defer stream.CloseResponse() //nolint:errcheck // The stream has already failed.
 	defer cancel(nil)
-	sender.Go(func() { receiver.sendRequests(ctx, stream) })
+	resumption := receiver.buildResumption()
+	sender.Go(func() { receiver.sendRequests(ctx, stream, resumption) })
 	for {
 		response, err := stream.Receive()
 		if err != nil {
@@ -261,10 +266,12 @@ func (receiver *streamReceiver) followStream(ctx context.Context, conn *connecti
 }
 
 // sendRequests ends at the first error, which the receiving side of the stream reports.
-func (receiver *streamReceiver) sendRequests(ctx context.Context, stream *connect.BidiStreamForClientSimple[ovgatev1.FeedRequest, ovgatev1.FeedResponse]) {
+func (receiver *streamReceiver) sendRequests(ctx context.Context, stream *connect.BidiStreamForClientSimple[ovgatev1.FeedRequest, ovgatev1.FeedResponse], resumption *ovgatev1.FeedResumption) {
 	defer stream.CloseRequest() //nolint:errcheck // The stream has already failed.
-	for ctx.Err() == nil && stream.Send(receiver.buildRequest()) == nil {
-		wait.Sleep(ctx, receiver.timing.requestInterval)
+	request := receiver.buildRequest()
+	request.Resumption = resumption
+	for stream.Send(request) == nil && wait.Sleep(ctx, receiver.timing.requestInterval) {
+		request = receiver.buildRequest()
 	}
 }
 

@@ -9,9 +9,6 @@ import (
 	"github.com/ovgate/ovgate/internal/cluster/feed"
 )
 
-// accessKey is the prefix of the feed's keys for access records, which are not stored.
-const accessKey = "access/"
-
 func computeDigest(fields ...string) feed.AccessDigest {
 	encoded := make([]byte, 0, 256)
 	for _, field := range fields {
@@ -59,8 +56,7 @@ func (change Change) DescribeAccess() (changes []feed.Change) {
 	}
 	for _, digest := range []feed.AccessDigest{previous, current} {
 		if digest != (feed.AccessDigest{}) {
-			isDeleted := digest == previous
-			changes = append(changes, feed.Change{Key: accessKey + string(digest[:]), Record: feed.NewAccessRecord(digest, isDeleted), Deleted: isDeleted})
+			changes = append(changes, feed.Change{Record: feed.NewAccessRecord(digest, digest == previous)})
 		}
 	}
 	return changes

@@ -14,7 +14,7 @@ func (change Change) DescribeForFeed() (feed.Change, bool) {
 	}
 	if change.Current.Record != nil {
 		record := newFeedRecord(change.Current)
-		return feed.Change{Key: change.Key, Record: record}, record != nil
+		return feed.Change{Key: change.Key, Record: record, Revision: change.Current.Revision}, record != nil
 	}
 	deletion := feed.Change{Key: change.Key, Deleted: true}
 	switch body := change.Previous.Record.GetBody().(type) {

@@ -55,6 +55,21 @@ func (state *State) LacksWrite(mark *ovgatev1.HistoryMark) bool {
 	}
 }
 
+// ContainsPositions reports true only if state has every write up to each of positions. It must have been
+// synchronized after they were received. A control node of 19bcf43 begins no term, so it could hide a rollback.
+func (state *State) ContainsPositions(positions []*ovgatev1.StorePosition) bool {
+	for _, control := range state.Controls {
+		if !control.Registration.GetKnowsHistory() {
+			return false
+		}
+	}
+	terms := state.getHistory().GetTerms()
+	return !slices.ContainsFunc(positions, func(position *ovgatev1.StorePosition) bool {
+		index := slices.IndexFunc(terms, func(term *ovgatev1.Term) bool { return term.Id == position.TermId })
+		return index < 0 || (index < len(terms)-1 && position.Revision > terms[index].EndRecordRevision)
+	})
+}
+
 // BeginTerm ends the current term. With needsHostReports, every host will confirm its reports. It makes one write.
 func (transaction *Transaction) BeginTerm(now time.Time, needsHostReports bool) {
 	history := &ovgatev1.History{}
@@ -62,8 +77,12 @@ func (transaction *Transaction) BeginTerm(now time.Time, needsHostReports bool) 
 	version := transaction.GetEntry(VersionKey)
 	term := &ovgatev1.Term{Id: rand.Uint64(), StartedUnixUs: now.UnixMicro()}
 	if count := len(history.Terms); count > 0 {
-		history.Terms[count-1].EndRevision = version.Revision
-		term.StartedUnixUs = max(term.StartedUnixUs, history.Terms[count-1].StartedUnixUs+1)
+		last := history.Terms[count-1]
+		last.EndRevision = version.Revision
+		for _, entry := range transaction.entries {
+			last.EndRecordRevision = max(last.EndRecordRevision, entry.Revision)
+		}
+		term.StartedUnixUs = max(term.StartedUnixUs, last.StartedUnixUs+1)
 	}
 	history.Terms = append(history.Terms, term)
 	// A new store continues no history. One that an earlier version wrote may be an old disk of any.

@@ -104,3 +104,23 @@ func TestDiskFromBeforeTheFirstTermIsOldAndANewStoreIsNot(t *testing.T) {
 		t.Fatalf("LacksWrite is %t for the old disk and %t for the new store, expected true and false", isOld, isNewOld)
 	}
 }
+
+func TestPositionIsContainedOnlyIfItsLocationsSurvive(t *testing.T) {
+	beginTerm := func(transaction *Transaction) { transaction.BeginTerm(time.Now(), false) }
+	store := historyModel{entries: map[string]Entry{}}
+	termID := store.commitWrite(beginTerm).TermId
+	store.revision++
+	store.entries["report"] = Entry{Record: &ovgatev1.Record{}, Revision: store.revision}
+	kept, lost := &ovgatev1.StorePosition{TermId: termID, Revision: store.revision}, &ovgatev1.StorePosition{TermId: termID, Revision: store.revision + 1}
+	store.revision += 100 // An external snapshot is restored with higher revisions.
+	store.commitWrite(beginTerm)
+	state := store.newState()
+	contains := func(positions ...*ovgatev1.StorePosition) bool { return state.ContainsPositions(positions) }
+	if results := []bool{contains(kept), contains(kept, lost), contains(&ovgatev1.StorePosition{TermId: termID + 1})}; !slices.Equal(results, []bool{true, false, false}) {
+		t.Fatalf("a kept position, a lost one and one of another term are contained: %v, expected only the first", results)
+	}
+	state.Begin().RegisterNode(&ovgatev1.StoredNode{Registration: &ovgatev1.Registration{Role: ovgatev1.Role_ROLE_CONTROL, Name: "of-19bcf43"}})
+	if contains(kept) {
+		t.Fatal("a position is contained beside a control node that begins no term")
+	}
+}
