@@ -58,6 +58,8 @@ type Options struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// OnReady, unless nil, is called when the node is ready for the first time.
+	OnReady func()
 }
 
 // DefaultConfig returns the default settings.

@@ -38,6 +38,9 @@ func (n *node) runMaintenance(ctx context.Context) {
 	n.readyAt.Store(new(time.Now()))
 	n.hostGate.open()
 	n.logger.Info("control node ready")
+	if n.options.OnReady != nil {
+		n.options.OnReady()
+	}
 	var group sync.WaitGroup
 	group.Go(func() {
 		hosts := n.updateMesh(nil)
@@ -88,7 +91,10 @@ func (n *node) registerSelf(ctx context.Context) error {
 
 // publishChanges passes committed changes to the feed and the mesh.
 func (n *node) publishChanges(changes []directory.Change, isListing bool) {
-	published := make([]feed.Change, 0, len(changes))
+	var admissions []feed.Change
+	var describing sync.WaitGroup
+	describing.Go(func() { n.mirror.Read(func(state *directory.State) { admissions = state.DescribeAdmissions(changes) }) })
+	published := make([]feed.Change, 0, 2*len(changes))
 	var revision int64
 	for _, change := range changes {
 		revision = max(revision, change.Current.Revision)
@@ -102,7 +108,8 @@ func (n *node) publishChanges(changes []directory.Change, isListing bool) {
 			n.peersChanged.Notify()
 		}
 	}
-	n.mirror.Read(func(state *directory.State) { published = append(published, state.DescribeAdmissions(changes)...) })
+	describing.Wait()
+	published = append(published, admissions...)
 	// Hosts report again only after a snapshot.
 	if isListing || slices.ContainsFunc(changes, directory.Change.StartsHostReports) {
 		n.recordListing()

@@ -48,11 +48,11 @@ func computeRecordDigest(record *ovgatev1.Record) feed.AccessDigest {
 	return feed.AccessDigest{}
 }
 
-// DescribeAccess returns the access records that a committed change deletes and adds.
-func (change Change) DescribeAccess() (changes []feed.Change) {
+// appendAccess appends the access records that a committed change deletes and adds.
+func (change Change) appendAccess(changes []feed.Change) []feed.Change {
 	previous, current := computeRecordDigest(change.Previous.Record), computeRecordDigest(change.Current.Record)
 	if previous == current {
-		return nil
+		return changes
 	}
 	for _, digest := range []feed.AccessDigest{previous, current} {
 		if digest != (feed.AccessDigest{}) {

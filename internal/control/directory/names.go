@@ -47,15 +47,26 @@ func (index nameIndex[Value]) resolveName(kind, tenant, name string) (*Value, er
 	if value := matches[tenant]; value != nil {
 		return value, nil
 	}
-	if tenant == "" {
-		if len(matches) > 1 {
-			return nil, NewError(connect.CodeInvalidArgument, "%s %q exists in %d tenants: select one with --tenant", kind, name, len(matches))
-		}
+	if tenant == "" && len(matches) == 1 {
 		for _, value := range matches {
 			return value, nil
 		}
 	}
+	if tenant == "" {
+		return nil, checkMatchCount(kind, name, len(matches))
+	}
 	return nil, newNotFoundError(kind, name)
+}
+
+// checkMatchCount fails unless exactly one tenant has an object with the name.
+func checkMatchCount(kind, name string, count int) error {
+	switch count {
+	case 0:
+		return newNotFoundError(kind, name)
+	case 1:
+		return nil
+	}
+	return NewError(connect.CodeInvalidArgument, "%s %q exists in %d tenants: select one with --tenant", kind, name, count)
 }
 
 // GetErrorMessage returns the text of err without its Connect code.

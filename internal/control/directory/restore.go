@@ -124,20 +124,21 @@ func joinFirst(items []string, separator string) string {
 
 // DescribeAdmissions returns what changes, which state includes, mean for the sessions that gateways
 // admit without a broker: those of published services and of conditional tickets.
-func (state *State) DescribeAdmissions(changes []Change) (described []feed.Change) {
+func (state *State) DescribeAdmissions(changes []Change) []feed.Change {
 	if slices.ContainsFunc(changes, func(change Change) bool { return change.Key == fenceKey }) {
 		changes = slices.Clone(changes)
 		for key, entry := range state.entries {
 			changes = append(changes, Change{Key: key, Current: entry})
 		}
 	}
+	described, isFenced := make([]feed.Change, 0, len(changes)), state.IsFenced()
 	for _, change := range changes {
 		// Every conditional ticket depends on the digest of a VM.
-		if state.IsFenced() && change.Current.Record.GetVm() != nil {
-			described = append(described, Change{Previous: change.Current}.DescribeAccess()...)
+		if isFenced && change.Current.Record.GetVm() != nil {
+			described = Change{Previous: change.Current}.appendAccess(described)
 			change.Current = Entry{}
 		}
-		described = append(described, change.DescribeAccess()...)
+		described = change.appendAccess(described)
 	}
 	return append(described, state.DescribePublications(changes)...)
 }

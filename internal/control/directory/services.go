@@ -21,8 +21,8 @@ func (state *State) ResolveService(tenant, name string) (*ovgatev1.Service, erro
 
 // GetBackend returns the VM that now has the given name in the service's overlay, or nil.
 func (state *State) GetBackend(service *ovgatev1.Service, name string) *ovgatev1.StoredVM {
-	if vm := state.vmsByName[name][service.Tenant]; vm != nil && state.Overlays[vm.Vni].Name == service.Overlay {
-		return vm
+	if vms := state.vmsByName.listVMs(service.Tenant, name); len(vms) > 0 && state.Overlays[vms[0].Vni].Name == service.Overlay {
+		return vms[0]
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -69,7 +70,7 @@ type State struct {
 
 	entries         map[string]Entry
 	overlaysByName  nameIndex[Overlay]
-	vmsByName       nameIndex[ovgatev1.StoredVM]
+	vmsByName       vmNameIndex
 	servicesByName  nameIndex[ovgatev1.Service]
 	vmsByAddress    map[overlayAddress]*ovgatev1.StoredVM
 	vmsByProviderID map[string]*ovgatev1.StoredVM
@@ -81,7 +82,6 @@ type State struct {
 	tokenRevocations map[string]*ovgatev1.TokenRevocation // by token name
 	revocationCounts map[string]int                       // of tokenRevocations, by tenant
 	publications     publicationIndex
-	vmSpellings      spellingIndex
 	unregistered     unregisteredIndex
 
 	revocations       map[string]*ovgatev1.Revocation // by node name
@@ -104,7 +104,7 @@ func NewState() *State {
 		Drains:           map[string]*ovgatev1.Drain{},
 		entries:          map[string]Entry{},
 		overlaysByName:   nameIndex[Overlay]{},
-		vmsByName:        nameIndex[ovgatev1.StoredVM]{},
+		vmsByName:        vmNameIndex{},
 		servicesByName:   nameIndex[ovgatev1.Service]{},
 		vmsByAddress:     map[overlayAddress]*ovgatev1.StoredVM{},
 		vmsByProviderID:  map[string]*ovgatev1.StoredVM{},
@@ -115,7 +115,6 @@ func NewState() *State {
 		tokenRevocations: map[string]*ovgatev1.TokenRevocation{},
 		revocationCounts: map[string]int{},
 		publications:     newPublicationIndex(),
-		vmSpellings:      spellingIndex{},
 		unregistered:     newUnregisteredIndex(),
 
 		revocations:       map[string]*ovgatev1.Revocation{},
@@ -205,17 +204,60 @@ func (state *State) updateIndexes(entry Entry, add bool) {
 }
 
 func (state *State) updateVMIndexes(vm *ovgatev1.StoredVM, add bool) {
-	updateIndex(state.VMs, GetVMID(vm.Location), vm, add)
-	state.vmsByName.updateName(vm.Tenant, vm.Name, vm, add)
-	state.vmSpellings.updateSpelling(vm.Tenant, vm.Name, add)
-	updateIndex(state.vmsByAddress, overlayAddress{vm.Vni, vm.Address}, vm, add)
-	if vm.ProviderId != "" {
-		updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
+	for _, update := range vmIndexUpdates {
+		update(state, vm, add)
 	}
-	if normalized := normalizeProviderID(vm.ProviderId); normalized != vm.ProviderId {
-		updateIndex(state.vmsByUUID, normalized, vm, add)
+}
+
+// vmIndexUpdates maintain separate maps, so that Load can run them concurrently.
+var vmIndexUpdates = []func(state *State, vm *ovgatev1.StoredVM, add bool){
+	func(state *State, vm *ovgatev1.StoredVM, add bool) {
+		updateIndex(state.VMs, GetVMID(vm.Location), vm, add)
+	},
+	func(state *State, vm *ovgatev1.StoredVM, add bool) { state.vmsByName.updateVM(vm, add) },
+	func(state *State, vm *ovgatev1.StoredVM, add bool) {
+		updateIndex(state.vmsByAddress, overlayAddress{vm.Vni, vm.Address}, vm, add)
+		updateCount(state.vmCountByVNI, vm.Vni, add)
+	},
+	func(state *State, vm *ovgatev1.StoredVM, add bool) {
+		if vm.ProviderId != "" {
+			updateIndex(state.vmsByProviderID, vm.ProviderId, vm, add)
+		}
+		if normalized := normalizeProviderID(vm.ProviderId); normalized != vm.ProviderId {
+			updateIndex(state.vmsByUUID, normalized, vm, add)
+		}
+	},
+}
+
+// IsEmpty reports whether state has no key.
+func (state *State) IsEmpty() bool { return len(state.entries) == 0 }
+
+// Load is SetEntry for each of changes, which add different keys to an empty State.
+func (state *State) Load(changes []Change) {
+	var vms []*ovgatev1.StoredVM
+	for _, change := range changes {
+		if vm := change.Current.Record.GetVm(); vm != nil {
+			vms = append(vms, vm)
+		}
 	}
-	updateCount(state.vmCountByVNI, vm.Vni, add)
+	state.VMs, state.vmsByName = make(map[model.VMID]*ovgatev1.StoredVM, len(vms)), make(vmNameIndex, len(vms))
+	state.vmsByAddress, state.vmsByProviderID = make(map[overlayAddress]*ovgatev1.StoredVM, len(vms)), make(map[string]*ovgatev1.StoredVM, len(vms))
+	var indexing sync.WaitGroup
+	defer indexing.Wait()
+	for _, update := range vmIndexUpdates {
+		indexing.Go(func() {
+			for _, vm := range vms {
+				update(state, vm, true)
+			}
+		})
+	}
+	state.entries = make(map[string]Entry, len(changes))
+	for _, change := range changes {
+		state.entries[change.Key] = change.Current
+		if change.Current.Record.GetVm() == nil {
+			state.updateIndexes(change.Current, true)
+		}
+	}
 }
 
 // getDrain returns the entry's drain record with its revision.

@@ -56,8 +56,8 @@ func (transaction *Transaction) CreateToken(stored *ovgatev1.StoredToken) error 
 		if err := ValidateName("VM", name); err != nil {
 			return err
 		}
-		if spellings := transaction.vmSpellings.listSpellings(token.Tenant, name); len(spellings) == 1 {
-			token.Vms[index] = spellings[0]
+		if spellings := transaction.vmsByName.listSpellings(token.Tenant, name); len(spellings) == 1 {
+			token.Vms[index] = spellings[0].Name
 		}
 	}
 	if token.Role != RoleOperator {

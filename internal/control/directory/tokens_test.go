@@ -11,9 +11,9 @@ func TestNewTokenHasTheSpellingOfItsVMs(t *testing.T) {
 	transaction, id := newVMTransaction(t)
 	tenant := transaction.VMs[id].Tenant
 	// An older version has accepted the first two names in one tenant.
-	transaction.vmSpellings.updateSpelling(tenant, "db", true)
-	transaction.vmSpellings.updateSpelling(tenant, "DB", true)
-	transaction.vmSpellings.updateSpelling("other", "mail", true)
+	transaction.vmsByName.updateVM(&ovgatev1.StoredVM{Tenant: tenant, Name: "db"}, true)
+	transaction.vmsByName.updateVM(&ovgatev1.StoredVM{Tenant: tenant, Name: "DB"}, true)
+	transaction.vmsByName.updateVM(&ovgatev1.StoredVM{Tenant: "other", Name: "mail"}, true)
 	_, stored := NewToken(&ovgatev1.Token{Role: RoleMember, Tenant: tenant, Vms: []string{"WEB", "DB", "Db", "MAIL"}}, "")
 	requireCode(t, "creation", transaction.CreateToken(stored), success)
 	if expected := []string{"web", "DB", "Db", "MAIL"}; !slices.Equal(stored.Token.Vms, expected) {

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
@@ -29,6 +32,8 @@ const (
 	keyPrefix = "records/"
 	// damageRetryDelay separates the listings of a store that has a damaged record.
 	damageRetryDelay = time.Second
+	// decodingBatchSize is the number of records that one goroutine decodes.
+	decodingBatchSize = 4096
 )
 
 // Config configures a Mirror.
@@ -123,6 +128,12 @@ func (mirror *Mirror) Run(ctx context.Context, source *store.Store) {
 	group.Wait()
 }
 
+// Preload is store.Config.Preload. It must not be called during Run.
+func (mirror *Mirror) Preload(listing store.Update) bool {
+	listing.Changes = slices.DeleteFunc(listing.Changes, func(change store.Change) bool { return !strings.HasPrefix(change.Key, keyPrefix) })
+	return mirror.applyUpdate(listing) == nil // Run lists the store again, and reports the damaged record.
+}
+
 // Read calls read with the State, which it must not modify or retain. It may retain records.
 func (mirror *Mirror) Read(read func(*directory.State)) {
 	mirror.stateMutex.RLock()
@@ -201,6 +212,20 @@ func (mirror *Mirror) setRevision(revision int64) {
 
 func decodeChanges(encoded []store.Change) ([]directory.Change, error) {
 	changes := make([]directory.Change, len(encoded))
+	if len(encoded) <= decodingBatchSize {
+		return changes, decodeBatch(encoded, changes)
+	}
+	var batches errgroup.Group
+	batches.SetLimit(runtime.GOMAXPROCS(0))
+	for first := 0; first < len(encoded); first += decodingBatchSize {
+		batches.Go(func() error {
+			return decodeBatch(encoded[first:min(len(encoded), first+decodingBatchSize)], changes[first:])
+		})
+	}
+	return changes, batches.Wait()
+}
+
+func decodeBatch(encoded []store.Change, changes []directory.Change) error {
 	for index, change := range encoded {
 		changes[index].Key = strings.TrimPrefix(change.Key, keyPrefix)
 		if change.Deleted {
@@ -208,11 +233,11 @@ func decodeChanges(encoded []store.Change) ([]directory.Change, error) {
 		}
 		record, err := directory.DecodeRecord(changes[index].Key, change.Value)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		changes[index].Current = directory.Entry{Record: record, Revision: change.ModRevision}
 	}
-	return changes, nil
+	return nil
 }
 
 // applyChanges returns the changes that altered the State. If isComplete, every other key is deleted.
@@ -221,6 +246,10 @@ func (mirror *Mirror) applyChanges(changes []directory.Change, isComplete bool) 
 	defer mirror.stateMutex.Unlock()
 	if isComplete {
 		mirror.listingCount.Add(1)
+		if mirror.state.IsEmpty() {
+			mirror.state.Load(changes)
+			return changes
+		}
 		present := make(map[string]bool, len(changes))
 		for _, change := range changes {
 			present[change.Key] = true

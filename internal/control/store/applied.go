@@ -80,7 +80,7 @@ func (a *appliedChanges) verifyUpdate(previousRevision int64, update Update) err
 }
 
 func (kv *verifiedKV) Write(trace *traceutil.Trace) mvcc.TxnWrite {
-	return recordedWrite{kv.WatchableKV.Write(trace), kv.applied}
+	return recordedWrite{kv.WatchableKV.Write(trace), kv}
 }
 
 func (kv *verifiedKV) Restore(database backend.Backend) error {
@@ -91,7 +91,7 @@ func (kv *verifiedKV) Restore(database backend.Backend) error {
 
 type recordedWrite struct {
 	mvcc.TxnWrite
-	applied *appliedChanges
+	kv *verifiedKV
 }
 
 // End records the changes before any watch can have them.
@@ -99,9 +99,14 @@ func (write recordedWrite) End() {
 	update := Update{Revision: write.Rev() + 1}
 	for _, pair := range write.Changes() {
 		update.Changes = append(update.Changes, Change{Key: string(pair.Key), Value: pair.Value, Deleted: pair.CreateRevision == 0, ModRevision: update.Revision})
+		write.kv.bytesSinceSnapshot += len(pair.Key) + len(pair.Value)
 	}
 	if len(update.Changes) > 0 {
-		write.applied.addRevision(update)
+		write.kv.applied.addRevision(update)
+	}
+	if write.kv.bytesSinceSnapshot >= snapshotByteCount {
+		write.kv.bytesSinceSnapshot = 0
+		write.kv.forceSnapshot()
 	}
 	write.TxnWrite.End()
 }

@@ -129,6 +129,10 @@ type Config struct {
 	// ReviseBackup, if not nil, may change the values, by key, that Restore is about to write.
 	ReviseBackup func(values map[string][]byte) error
 
+	// Preload, unless nil, receives all keys of an embedded member's verified replica, in no particular order, while etcd
+	// starts on it. If it returns true, the first Follow continues from that listing instead of making one.
+	Preload func(listing Update) bool
+
 	// compactionRetention replaces defaultCompactionRetention in tests.
 	compactionRetention time.Duration
 	// delayDiskProbe, unless nil, stands in for a slow disk in tests.

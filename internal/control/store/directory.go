@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 )
@@ -39,6 +41,10 @@ type dataDirectory struct {
 	lock   *os.File
 	// generations holds the N of each replica in ascending order.
 	generations []uint64
+	// verified is the database that readReplica has found, until the next replica is built.
+	verified *verifiedDatabase
+	// built describes the database of the last replica that was built, until etcd starts on it.
+	built *databaseSummary
 }
 
 // storedReplica is a replica on which etcd is not running.
@@ -47,6 +53,27 @@ type storedReplica struct {
 	databasePath string
 	memberNames  []string
 	appliedIndex uint64
+}
+
+// verifiedDatabase spares a copy of a database with the same bytes and checksums a second verification.
+type verifiedDatabase struct {
+	summary   *databaseSummary
+	checksums []revisionChecksum
+	fileHash  uint64
+}
+
+var fileHashSeed = maphash.MakeSeed()
+
+func hashFile(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	var hash maphash.Hash
+	hash.SetSeed(fileHashSeed)
+	_, err = io.Copy(&hash, file)
+	return hash.Sum64(), err
 }
 
 func openDataDirectory(config Config) (*dataDirectory, error) {
@@ -122,24 +149,31 @@ func (d *dataDirectory) readReplica() (*storedReplica, error) {
 	databasePath := datadir.ToBackendFileName(path)
 	// A snapshot from the leader keeps this name until etcd has installed it.
 	if pendingPath, err := snap.New(zap.NewNop(), datadir.ToSnapDir(path)).DBFilePath(log.Snapshot.Index); err == nil {
-		if _, err := inspectReplicaDatabase(databasePath, log); err != nil {
+		if new(databaseSummary).readReplica(databasePath, log) != nil {
 			databasePath = pendingPath
 		}
 	}
-	summary, err := inspectReplicaDatabase(databasePath, log)
-	if err != nil {
+	summary := &databaseSummary{keepsWrites: d.config.Preload != nil}
+	verified := &verifiedDatabase{summary: summary, checksums: log.Checksums}
+	var checks errgroup.Group
+	checks.Go(func() (err error) {
+		verified.fileHash, err = hashFile(databasePath)
+		return err
+	})
+	if err := errors.Join(summary.readReplica(databasePath, log), checks.Wait()); err != nil {
 		return nil, err
 	}
+	d.verified = verified
 	return &storedReplica{log: log, databasePath: databasePath, memberNames: summary.memberNames, appliedIndex: summary.appliedIndex}, nil
 }
 
-// inspectReplicaDatabase checks that log continues the database at path without a gap.
-func inspectReplicaDatabase(path string, log raftLog) (databaseSummary, error) {
-	summary, err := inspectDatabase(path, log.Checksums)
-	if err == nil && summary.appliedIndex < log.Snapshot.Index {
-		err = fmt.Errorf("database %s has applied index %d, less than the log's snapshot index %d", path, summary.appliedIndex, log.Snapshot.Index)
+// readReplica is readFile, and checks that log continues the database at path without a gap.
+func (s *databaseSummary) readReplica(path string, log raftLog) error {
+	err := s.readFile(path, log.Checksums)
+	if err == nil && s.appliedIndex < log.Snapshot.Index {
+		err = fmt.Errorf("database %s has applied index %d, less than the log's snapshot index %d", path, s.appliedIndex, log.Snapshot.Index)
 	}
-	return summary, err
+	return err
 }
 
 // createCluster installs the first replica of a cluster with a new random ID.
@@ -195,10 +229,13 @@ func (d *dataDirectory) buildReplica(path string, log raftLog, writeDatabase fun
 	if err := writeDatabase(databasePath); err != nil {
 		return err
 	}
-	summary, err := inspectReplicaDatabase(databasePath, log)
-	if err != nil {
+	var syncing errgroup.Group
+	syncing.Go(func() error { return syncPaths(databasePath) }) // The disk works while the copy is verified.
+	summary, err := d.verifyCopy(databasePath, log)
+	if err := errors.Join(err, syncing.Wait()); err != nil {
 		return err
 	}
+	d.built = summary
 	checksumPath := filepath.Join(path, checksumFileName)
 	if err := os.WriteFile(checksumPath, encodeChecksums([]revisionChecksum{summary.getChecksum()}), 0o600); err != nil {
 		return err
@@ -210,6 +247,18 @@ func (d *dataDirectory) buildReplica(path string, log raftLog, writeDatabase fun
 		return err
 	}
 	return syncPaths(databasePath, checksumPath, datadir.ToSnapDir(path), datadir.ToWALDir(path), datadir.ToMemberDir(path), path)
+}
+
+func (d *dataDirectory) verifyCopy(databasePath string, log raftLog) (*databaseSummary, error) {
+	verified := d.verified
+	d.verified = nil
+	if verified != nil && slices.Equal(verified.checksums, log.Checksums) && verified.summary.appliedIndex >= log.Snapshot.Index {
+		if fileHash, err := hashFile(databasePath); err != nil || fileHash == verified.fileHash {
+			return verified.summary, err
+		}
+	}
+	summary := &databaseSummary{keepsWrites: d.config.Preload != nil}
+	return summary, summary.readReplica(databasePath, log)
 }
 
 // removeOldReplicas deletes all replicas but the current one, the previous one and the retainedCount oldest.

@@ -49,6 +49,8 @@ const (
 	// snapshotEntryCount is the number of Raft entries after which the WAL before them can be
 	// deleted. A start also copies and replays up to this many.
 	snapshotEntryCount = 1000
+	// snapshotByteCount does the same for large entries, such as those of an import.
+	snapshotByteCount = 4 << 20
 
 	alarmPollInterval         = time.Second
 	leadershipTransferTimeout = 500 * time.Millisecond
@@ -71,8 +73,8 @@ type etcdMember struct {
 	stopRecorder func()
 }
 
-// startEtcd runs etcd on the replica at replicaPath. It calls onStop when etcd has stopped.
-func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(error)) (*etcdMember, error) {
+// startEtcd runs etcd on the replica at replicaPath, whose database summary describes. It calls onStop when etcd has stopped.
+func startEtcd(config Config, replicaPath string, summary *databaseSummary, startTerm uint64, onStop func(error)) (*etcdMember, error) {
 	logger := newEtcdLogger(config.Logger)
 	// No certificate has this name, so no handshake succeeds before restartRaftTransport has added its checks.
 	peerTLSInfo := newPeerTLSInfo(config)
@@ -105,15 +107,12 @@ func startEtcd(config Config, replicaPath string, startTerm uint64, onStop func(
 		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
 	}
 	getRaftTransport(server).Raft = fencedRaft{server, startTerm, config.getOmissionShift(config.Name), onStop}
-	var recorder *checksumRecorder
-	if err = restartRaftTransport(server, config); err == nil {
-		recorder, err = newChecksumRecorder(server, replicaPath)
-	}
-	if err != nil {
+	if err := restartRaftTransport(server, config); err != nil {
 		getRaftTransport(server).Stop()
 		server.Cleanup()
 		return nil, fmt.Errorf("start etcd on %s: %w", replicaPath, err)
 	}
+	recorder := newChecksumRecorder(server, replicaPath, summary)
 	installReadVerification(server, recorder.applied, onStop)
 	server.Start()
 	member := &etcdMember{

@@ -55,6 +55,11 @@ func (s *Store) Follow(ctx context.Context, prefix string, apply func(Update)) e
 		update.Changes = slices.DeleteFunc(update.Changes, func(change Change) bool { return !strings.HasPrefix(change.Key, prefix) })
 		apply(update)
 	}
+	if s.node != nil {
+		if revision = s.node.preloadedRevision.Swap(0); revision != 0 {
+			apply(Update{Revision: revision})
+		}
+	}
 	for {
 		var err error
 		if revision == 0 {

@@ -30,6 +30,21 @@ type databaseSummary struct {
 	content      contentSum
 	// history is only read from a database without checksums.
 	history historyHashes
+	// writes has every retained write in revision order, if keepsWrites is set.
+	writes      []Change
+	keepsWrites bool
+}
+
+// takeListing returns the keys that exist at the summary's revision. It needs keepsWrites.
+func (s *databaseSummary) takeListing() Update {
+	changes := s.writes
+	if s.writes = nil; len(changes) != len(s.content.hashByKey) {
+		changes = slices.DeleteFunc(changes, func(change Change) bool {
+			hash, exists := s.content.hashByKey[change.Key]
+			return !exists || hash != hashChange(change)
+		})
+	}
+	return Update{Reset: true, Changes: changes, Revision: s.revision}
 }
 
 func (s *databaseSummary) getChecksum() revisionChecksum {
@@ -39,6 +54,11 @@ func (s *databaseSummary) getChecksum() revisionChecksum {
 // inspectDatabase verifies the database file at path, so that damage is an error here, and
 // neither a panic in etcd nor a wrong record.
 func inspectDatabase(path string, checksums []revisionChecksum) (summary databaseSummary, err error) {
+	err = summary.readFile(path, checksums)
+	return summary, err
+}
+
+func (s *databaseSummary) readFile(path string, checksums []revisionChecksum) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("read database %s: %w", path, err)
@@ -49,11 +69,10 @@ func inspectDatabase(path string, checksums []revisionChecksum) (summary databas
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
 	if err != nil {
-		return summary, err
+		return err
 	}
 	defer database.Close()
-	err = database.View(func(tx *bbolt.Tx) error { return summary.readTransaction(tx, checksums) })
-	return summary, err
+	return database.View(func(tx *bbolt.Tx) error { return s.readTransaction(tx, checksums) })
 }
 
 // inspectBackend is inspectDatabase for a database that etcd has open.
@@ -135,7 +154,11 @@ func (s *databaseSummary) readMember(key, value []byte) error {
 
 // readRevisions replays the history in keys, and compares each revision that has a checksum and is not compacted.
 func (s *databaseSummary) readRevisions(keys *bbolt.Bucket, checksums []revisionChecksum) error {
-	s.content.hashByKey, s.history = map[string]uint64{}, historyHashes{}
+	writeCount := keys.Stats().KeyN
+	s.content.hashByKey, s.history = make(map[string]uint64, writeCount), historyHashes{}
+	if s.keepsWrites {
+		s.writes = make([]Change, 0, writeCount)
+	}
 	nextIndex, _ := findChecksum(checksums, s.compactedRevision)
 	verifyBefore := func(revision int64) error {
 		for ; nextIndex < len(checksums) && checksums[nextIndex].Revision < revision; nextIndex++ {
@@ -159,6 +182,9 @@ func (s *databaseSummary) readRevisions(keys *bbolt.Bucket, checksums []revision
 		}
 		change := Change{Key: string(pair.Key), Value: pair.Value, Deleted: mvcc.IsTombstone(key), ModRevision: pair.ModRevision}
 		s.content.applyChange(change)
+		if s.keepsWrites {
+			s.writes = append(s.writes, change)
+		}
 		if len(checksums) == 0 {
 			s.history[mvcc.BytesToRev(key)] = hashChange(change)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -39,7 +40,19 @@ func (n *node) joinCluster(ctx context.Context, waiter *startupWaiter) (*clientv
 	if err := n.directory.removeOldReplicas(2); err != nil {
 		return nil, err
 	}
-	etcd, err := startEtcd(n.config, n.directory.currentPath(), n.copiedTerm, n.terminate)
+	summary := n.directory.built
+	n.directory.built = nil
+	var preloading sync.WaitGroup
+	defer preloading.Wait()
+	if n.config.Preload != nil {
+		listing := summary.takeListing()
+		preloading.Go(func() {
+			if n.config.Preload(listing) {
+				n.preloadedRevision.Store(listing.Revision)
+			}
+		})
+	}
+	etcd, err := startEtcd(n.config, n.directory.currentPath(), summary, n.copiedTerm, n.terminate)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ type node struct {
 	etcd       atomic.Pointer[etcdMember]
 	serving    sync.WaitGroup
 	disk       diskMonitor
+	// preloadedRevision is that of the listing which Config.Preload has accepted, until Follow continues it.
+	preloadedRevision atomic.Int64
 
 	// closeMutex is read-locked by each recovery request, so that etcd and the
 	// files outlive it.

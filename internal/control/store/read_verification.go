@@ -21,7 +21,7 @@ func installReadVerification(server *etcdserver.EtcdServer, applied *appliedChan
 		field := reflect.ValueOf(server).Elem().FieldByName(name)
 		reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(value)
 	}
-	setField("kv", reflect.ValueOf(&verifiedKV{server.KV(), applied, onDamage}))
+	setField("kv", reflect.ValueOf(&verifiedKV{WatchableKV: server.KV(), applied: applied, onDamage: onDamage, forceSnapshot: server.ForceSnapshot}))
 	setField("uberApply", reflect.ValueOf(server.NewUberApplier()))
 }
 
@@ -29,6 +29,9 @@ type verifiedKV struct {
 	mvcc.WatchableKV
 	applied  *appliedChanges
 	onDamage func(error)
+	// Only etcd's goroutine that applies entries may use these.
+	forceSnapshot      func()
+	bytesSinceSnapshot int
 }
 
 func (kv *verifiedKV) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {

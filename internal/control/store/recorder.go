@@ -40,13 +40,10 @@ type checksumRecorder struct {
 	checksums []revisionChecksum // ascending; elements are never modified
 }
 
-func newChecksumRecorder(server *etcdserver.EtcdServer, replicaPath string) (*checksumRecorder, error) {
-	checksums, err := readChecksums(replicaPath)
-	if err != nil {
-		return nil, err
-	}
-	r := &checksumRecorder{server: server, path: filepath.Join(replicaPath, checksumFileName), applied: newAppliedChanges(server.KV().Rev()), checksums: checksums}
-	return r, r.loadBaseline()
+func newChecksumRecorder(server *etcdserver.EtcdServer, replicaPath string, baseline *databaseSummary) *checksumRecorder {
+	r := &checksumRecorder{server: server, path: filepath.Join(replicaPath, checksumFileName), applied: newAppliedChanges(server.KV().Rev())}
+	r.setBaseline(baseline)
+	return r
 }
 
 func (r *checksumRecorder) getChecksums() []revisionChecksum {
@@ -75,9 +72,13 @@ func (r *checksumRecorder) loadBaseline() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
+	r.setBaseline(&summary)
+	return nil
+}
+
+func (r *checksumRecorder) setBaseline(summary *databaseSummary) {
 	r.content, r.latest = summary.content, summary.getChecksum()
 	r.setChecksums([]revisionChecksum{r.latest})
-	return nil
 }
 
 // run returns nil when ctx ends.
