@@ -15,8 +15,11 @@ import (
 const rebootPollInterval = 500 * time.Millisecond
 
 func listHosts(ctx context.Context, app *application) ([]*ovgatev1.Host, error) {
-	response, err := callAdmin(ctx, app, adminClient.ListHosts, &ovgatev1.ListHostsRequest{})
-	return response.GetHosts(), err
+	compareNames := func(left, right *ovgatev1.Host) int { return strings.Compare(left.Name, right.Name) }
+	return collectPages(compareNames, func(token string) ([]*ovgatev1.Host, string, error) {
+		response, err := callAdmin(ctx, app, adminClient.ListHosts, &ovgatev1.ListHostsRequest{PageSize: listingPageSize, PageToken: token})
+		return response.GetHosts(), response.GetNextPageToken(), err
+	})
 }
 
 func (app *application) newHostCommand() *cobra.Command {

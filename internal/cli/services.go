@@ -12,8 +12,10 @@ import (
 )
 
 func listServices(ctx context.Context, app *application) ([]*ovgatev1.Service, error) {
-	response, err := callAdmin(ctx, app, adminClient.ListServices, &ovgatev1.ListServicesRequest{Tenant: app.tenant})
-	return response.GetServices(), err
+	return collectPages(compareByTenantAndName, func(token string) ([]*ovgatev1.Service, string, error) {
+		response, err := callAdmin(ctx, app, adminClient.ListServices, &ovgatev1.ListServicesRequest{Tenant: app.tenant, PageSize: listingPageSize, PageToken: token})
+		return response.GetServices(), response.GetNextPageToken(), err
+	})
 }
 
 func (app *application) newServiceCommand() *cobra.Command {

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,11 +17,21 @@ import (
 // findSessions warns about gateways whose sessions are missing from the result.
 func (app *application) findSessions(ctx context.Context, filter *ovgatev1.ListSessionsRequest) ([]*ovgatev1.Session, error) {
 	filter.Tenant = app.tenant
-	response, err := callAdmin(ctx, app, adminClient.ListSessions, filter)
-	if gateways := response.GetUnreachableGateways(); len(gateways) > 0 {
-		fmt.Fprintln(app.Err, "ovgate: warning: the sessions of these gateways are missing, because they did not answer:", flattenText(strings.Join(gateways, ", ")))
+	var gateways []string
+	sessions, err := collectPages(compareSessions, func(token string) ([]*ovgatev1.Session, string, error) {
+		filter.PageSize, filter.PageToken = listingPageSize, token
+		response, err := callAdmin(ctx, app, adminClient.ListSessions, filter)
+		gateways = append(gateways, response.GetUnreachableGateways()...)
+		return response.GetSessions(), response.GetNextPageToken(), err
+	})
+	if slices.Sort(gateways); len(gateways) > 0 {
+		fmt.Fprintln(app.Err, "ovgate: warning: the sessions of these gateways are missing, because they did not answer:", flattenText(strings.Join(slices.Compact(gateways), ", ")))
 	}
-	return response.GetSessions(), err
+	return sessions, err
+}
+
+func compareSessions(left, right *ovgatev1.Session) int {
+	return cmp.Or(cmp.Compare(left.Tenant, right.Tenant), cmp.Compare(left.Vm, right.Vm), cmp.Compare(left.Id, right.Id))
 }
 
 func (app *application) newSessionCommand() *cobra.Command {

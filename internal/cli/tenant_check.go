@@ -33,12 +33,12 @@ func (app *application) checkVMTenants(ctx context.Context, ids []string) error 
 	if !app.hasTenantFlag() {
 		return nil
 	}
-	listing, err := callAdmin(ctx, app, adminClient.ListVMs, &ovgatev1.ListVMsRequest{})
+	vms, err := app.collectVMs(ctx, &ovgatev1.ListVMsRequest{})
 	if err != nil {
 		return err
 	}
 	isForeign := map[string]bool{}
-	for _, vm := range listing.Vms {
+	for _, vm := range vms {
 		isForeign[vm.Id] = vm.Tenant != app.tenant
 	}
 	for _, id := range ids {

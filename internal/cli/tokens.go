@@ -13,8 +13,10 @@ import (
 )
 
 func listTokens(ctx context.Context, app *application) ([]*ovgatev1.Token, error) {
-	response, err := callAdmin(ctx, app, adminClient.ListTokens, &ovgatev1.ListTokensRequest{Tenant: app.tenant})
-	return response.GetTokens(), err
+	return collectPages(compareByTenantAndName, func(token string) ([]*ovgatev1.Token, string, error) {
+		response, err := callAdmin(ctx, app, adminClient.ListTokens, &ovgatev1.ListTokensRequest{Tenant: app.tenant, PageSize: listingPageSize, PageToken: token})
+		return response.GetTokens(), response.GetNextPageToken(), err
+	})
 }
 
 func (app *application) newTokenCommand() *cobra.Command {

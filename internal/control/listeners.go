@@ -32,7 +32,7 @@ const (
 	maxHeaderBytes        = 8 << 10
 	maxBrokerRequestBytes = 4 << 10
 	// A node has up to three connections to each control node.
-	maxClusterConnectionCount = 32768
+	maxClusterConnectionCount = 65536
 	maxFeedRequestBytes       = 1 << 20
 	// receiveBufferBytes is what an HTTP/2 connection may send ahead of its handlers, and maxFrameBytes the protocol's minimum.
 	receiveBufferBytes = 64 << 10
@@ -139,8 +139,10 @@ func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	}, tls.NewListener(admission.LimitConnections(listener, getClusterConnectionLimit()), tlsConfig))
 }
 
-// getClusterConnectionLimit leaves half of the descriptors to the clients and the store.
-func getClusterConnectionLimit() int { return min(getDescriptorLimit()/2, maxClusterConnectionCount) }
+// getClusterConnectionLimit returns the descriptors that the clients and the store leave, which is at least half.
+func getClusterConnectionLimit() int {
+	return min(getDescriptorLimit()/8*7-getClientConnectionLimit(), maxClusterConnectionCount)
+}
 
 // getClientConnectionLimit keeps the clients within an eighth of the machine's memory, and leaves an eighth of the descriptors to the store.
 func getClientConnectionLimit() int {

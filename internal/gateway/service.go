@@ -49,6 +49,9 @@ func (inc *incarnation) ListSessions(_ context.Context, request *ovgatev1.ListSe
 		return nil, err
 	}
 	response := &ovgatev1.ListSessionsResponse{}
+	if filter, response.NextPageToken, err = inc.restrictToPage(request, filter); err != nil {
+		return nil, err
+	}
 	for _, eventLoop := range inc.loops {
 		for _, session := range eventLoop.ListSessions(filter) {
 			if !request.Stalled || session.StallReason != "" {

@@ -80,7 +80,7 @@ func (server *Server) ListLeases(context.Context, *ovgatev1.ListLeasesRequest) (
 }
 
 // ListHosts implements AdminService.
-func (server *Server) ListHosts(context.Context, *ovgatev1.ListHostsRequest) (*ovgatev1.ListHostsResponse, error) {
+func (server *Server) ListHosts(_ context.Context, request *ovgatev1.ListHostsRequest) (*ovgatev1.ListHostsResponse, error) {
 	hosts := map[string]*ovgatev1.Host{}
 	var gateways []broker.Gateway
 	server.Mirror.Read(func(state *directory.State) {
@@ -105,6 +105,6 @@ func (server *Server) ListHosts(context.Context, *ovgatev1.ListHostsRequest) (*o
 			}
 		}
 	}
-	sorted := slices.SortedFunc(maps.Values(hosts), func(a, b *ovgatev1.Host) int { return cmp.Compare(a.Name, b.Name) })
-	return &ovgatev1.ListHostsResponse{Hosts: sorted}, nil
+	page, nextToken, err := selectPage(request, slices.Collect(maps.Values(hosts)), func(host *ovgatev1.Host) pageKey { return pageKey{name: host.Name} })
+	return &ovgatev1.ListHostsResponse{Hosts: page, NextPageToken: nextToken}, err
 }

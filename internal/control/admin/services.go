@@ -34,7 +34,9 @@ func (server *Server) ListServices(ctx context.Context, request *ovgatev1.ListSe
 			}
 		}
 	})
-	sortByTenantAndName(response.Services)
+	if err == nil {
+		response.Services, response.NextPageToken, err = selectPage(request, response.Services, getPageKey)
+	}
 	return response, err
 }
 

@@ -24,6 +24,8 @@ const (
 	gatewayCallTimeout = 5 * time.Second
 	// stopWait covers the hosts' confirmations of a new verdict.
 	stopWait = time.Second
+	// minGatewayPageSize keeps the pages large if one gateway has most of the selected sessions.
+	minGatewayPageSize = 256
 )
 
 var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
@@ -79,6 +81,10 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	if filter.User != "" && filter.Tenant == "" {
 		return nil, directory.NewError(connect.CodeInvalidArgument, "user %.80q needs its tenant, since other tenants may have a user of that name: select one with --tenant", filter.User)
 	}
+	if filter.PageToken != "" && !sessionIDPattern.MatchString(filter.PageToken) {
+		return nil, newPageTokenError(filter.PageToken)
+	}
+	filter.PageSize = server.dividePageSize(request.PageSize, request.Gateway)
 	response := &ovgatev1.ListSessionsResponse{}
 	var mutex sync.Mutex
 	response.UnreachableGateways = server.callGateways(ctx, request.Gateway, func(ctx context.Context, _ string, client ovgatev1connect.GatewayServiceClient) error {
@@ -86,15 +92,45 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 		mutex.Lock()
 		defer mutex.Unlock()
 		response.Sessions = append(response.Sessions, part.GetSessions()...)
+		if token := part.GetNextPageToken(); token != "" {
+			response.NextPageToken = min(token, cmp.Or(response.NextPageToken, token))
+		}
 		return err
 	})
 	response.UnreachableGateways = server.addRelayingGateways(ctx, request.Gateway, response.UnreachableGateways)
+	cutSessionPage(request, response)
 	// A successor at a dead incarnation's endpoint answers for both until the verdict.
 	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
 	})
 	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
 	return response, nil
+}
+
+// dividePageSize returns each gateway's share of a page.
+func (server *Server) dividePageSize(pageSize uint32, gatewayName string) uint32 {
+	var gatewayCount uint32
+	server.Mirror.Read(func(state *directory.State) {
+		for _, record := range state.Gateways {
+			if record.Verdict == nil && directory.MatchesFilter(gatewayName, record.Registration.Name) {
+				gatewayCount++
+			}
+		}
+	})
+	return max(pageSize/max(gatewayCount, 1), min(pageSize, minGatewayPageSize))
+}
+
+// cutSessionPage leaves a range of IDs in response for which every gateway has listed all its sessions. So a
+// session is on one page, even if it changes its gateway. A gateway of 19bcf43 lists all its sessions for each page.
+func cutSessionPage(request *ovgatev1.ListSessionsRequest, response *ovgatev1.ListSessionsResponse) {
+	sessions := slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool {
+		return session.Id <= request.PageToken || (response.NextPageToken != "" && session.Id > response.NextPageToken)
+	})
+	if size := int(request.PageSize); size > 0 && len(sessions) > size {
+		slices.SortFunc(sessions, func(a, b *ovgatev1.Session) int { return cmp.Compare(a.Id, b.Id) })
+		sessions, response.NextPageToken = sessions[:size], sessions[size-1].Id
+	}
+	response.Sessions = sessions
 }
 
 // DeleteSession implements AdminService.

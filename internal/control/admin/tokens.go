@@ -56,7 +56,9 @@ func (server *Server) ListTokens(ctx context.Context, request *ovgatev1.ListToke
 			}
 		}
 	})
-	sortByTenantAndName(response.Tokens)
+	if err == nil {
+		response.Tokens, response.NextPageToken, err = selectPage(request, response.Tokens, getPageKey)
+	}
 	return response, err
 }
 

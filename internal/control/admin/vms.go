@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -69,29 +70,50 @@ func countTrue(flags []bool) (count uint32) {
 	return count
 }
 
+// describedVMCount is the number of VMs that a listing describes under one lock.
+const describedVMCount = 4096
+
 // ListVMs implements AdminService.
 func (server *Server) ListVMs(ctx context.Context, request *ovgatev1.ListVMsRequest) (*ovgatev1.ListVMsResponse, error) {
 	caller, response := getCaller(ctx), &ovgatev1.ListVMsResponse{}
+	var vms []*ovgatev1.StoredVM
 	err := server.readTenant(ctx, request.Tenant, func(state *directory.State, tenant string) {
 		for vm := range state.FindVMs(request.Name) {
 			if !directory.MatchesFilter(tenant, vm.Tenant) || !directory.MatchesFilter(request.Host, cmp.Or(vm.StoppedOn, vm.Location.Host)) || !caller.AllowsVM(vm.Name) {
 				continue
 			}
-			isDisowned, unplacedHost := server.Inventory.checkVM(vm)
-			isHostRemoved := vm.Location.Host != "" && state.Hosts[vm.Location.Host] == nil
-			if request.Misplaced && !isDisowned && unplacedHost == "" && !isHostRemoved {
-				continue
+			if !request.Misplaced || server.isMisplaced(state, vm) {
+				vms = append(vms, vm)
 			}
-			described := state.DescribeVM(vm)
-			described.Disowned, described.UnplacedHost = isDisowned, unplacedHost
-			if isDisowned {
-				described.State = ovgatev1.State_STATE_UNKNOWN
-			}
-			response.Vms = append(response.Vms, described)
 		}
 	})
-	sortByTenantAndName(response.Vms)
-	return response, err
+	if err == nil {
+		vms, response.NextPageToken, err = selectPage(request, vms, getPageKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Writers, and the tickets behind them, wait for each Read.
+	for batch := range slices.Chunk(vms, describedVMCount) {
+		server.Mirror.Read(func(state *directory.State) {
+			for _, vm := range batch {
+				if overlay := state.Overlays[vm.Vni]; overlay == nil || overlay.Tenant != vm.Tenant {
+					continue // The VM and its overlay have been deleted meanwhile.
+				}
+				described := state.DescribeVM(vm)
+				if described.Disowned, described.UnplacedHost = server.Inventory.checkVM(vm); described.Disowned {
+					described.State = ovgatev1.State_STATE_UNKNOWN
+				}
+				response.Vms = append(response.Vms, described)
+			}
+		})
+	}
+	return response, nil
+}
+
+func (server *Server) isMisplaced(state *directory.State, vm *ovgatev1.StoredVM) bool {
+	isDisowned, unplacedHost := server.Inventory.checkVM(vm)
+	return isDisowned || unplacedHost != "" || (vm.Location.Host != "" && state.Hosts[vm.Location.Host] == nil)
 }
 
 // DeleteVMs implements AdminService. Another tenant's VM is ignored like an unknown one.
