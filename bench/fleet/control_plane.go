@@ -21,7 +21,12 @@ func prepareDials(ctx context.Context, fleet *Fleet, sizes Sizes, maxGatewayCoun
 	if err := fleet.startAll(ctx, gatewayCount, max(gatewayCount, maxGatewayCount), sizes["hosts"], sizes["tenants"]); err != nil {
 		return nil, err
 	}
-	if _, err := fleet.createVMs(ctx, sizes["vms"], false); err != nil {
+	// An agent's work for its VMs competes with the control nodes for this machine's cores.
+	attachedCount := min(sizes["attached_vms"], sizes["vms"]-1)
+	if _, err := fleet.registerVMs(ctx, "unattached-", sizes["vms"]-attachedCount); err != nil {
+		return nil, err
+	}
+	if _, err := fleet.createVMs(ctx, attachedCount, false); err != nil {
 		return nil, err
 	}
 	targets, err := fleet.createVMs(ctx, guestCount, true)

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -20,14 +19,17 @@ type pageRequest interface {
 type pageKey struct{ tenant, name string }
 
 func (key pageKey) compare(other pageKey) int {
-	return cmp.Or(cmp.Compare(key.tenant, other.tenant), cmp.Compare(key.name, other.name))
+	if order := strings.Compare(key.tenant, other.tenant); order != 0 {
+		return order
+	}
+	return strings.Compare(key.name, other.name)
 }
 
 func getPageKey[Object tenantObject](object Object) pageKey {
 	return pageKey{object.GetTenant(), object.GetName()}
 }
 
-// selectPage returns the sorted items of the requested page, and the token of the next. It reorders items.
+// selectPage returns the sorted items of the requested page, and the token of the next.
 func selectPage[Item any](request pageRequest, items []Item, getKey func(Item) pageKey) (page []Item, nextToken string, err error) {
 	var after pageKey
 	if token, isValid := request.GetPageToken(), false; token != "" {
@@ -35,28 +37,50 @@ func selectPage[Item any](request pageRequest, items []Item, getKey func(Item) p
 			return nil, "", newPageTokenError(token)
 		}
 	}
-	size := int(cmp.Or(request.GetPageSize(), uint32(len(items))))
-	compare := func(left, right Item) int { return getKey(left).compare(getKey(right)) }
-	// Once page has been cut, last bounds it, which saves the sorting of most items.
-	var last *pageKey
-	cutPage := func() {
-		if slices.SortFunc(page, compare); len(page) > size {
-			page = page[:size]
-			last = new(getKey(page[size-1]))
-		}
+	type keyedItem struct {
+		key  pageKey
+		item Item
 	}
-	page = items[:0]
+	var candidates []keyedItem
+	last, size := estimateLastKey(items, getKey, after, int(request.GetPageSize())), int(request.GetPageSize())
+	hasMore := false
 	for _, item := range items {
-		if key := getKey(item); key.compare(after) > 0 && (last == nil || key.compare(*last) < 0) {
-			if page = append(page, item); len(page) == 2*size {
-				cutPage()
-			}
+		if key := getKey(item); last != nil && key.compare(*last) > 0 {
+			hasMore = true
+		} else if key.compare(after) > 0 {
+			candidates = append(candidates, keyedItem{key, item})
 		}
 	}
-	if cutPage(); last != nil {
-		nextToken = last.tenant + "/" + last.name
+	slices.SortFunc(candidates, func(left, right keyedItem) int { return left.key.compare(right.key) })
+	if size > 0 && len(candidates) > size {
+		candidates, hasMore = candidates[:size], true
+	}
+	for _, candidate := range candidates {
+		page = append(page, candidate.item)
+	}
+	if hasMore {
+		key := candidates[len(candidates)-1].key
+		nextToken = key.tenant + "/" + key.name
 	}
 	return page, nextToken, nil
+}
+
+// estimateLastKey returns the key of about the size-th of items above after, from a sample, or nil if there
+// are about that many or fewer. It saves each page the sorting of all later pages.
+func estimateLastKey[Item any](items []Item, getKey func(Item) pageKey, after pageKey, size int) *pageKey {
+	const samplesPerPage = 256
+	stride := max(1, size/samplesPerPage)
+	var sample []pageKey
+	for index := 0; size > 0 && index < len(items); index += stride {
+		if key := getKey(items[index]); key.compare(after) > 0 {
+			sample = append(sample, key)
+		}
+	}
+	if len(sample) <= size/stride {
+		return nil
+	}
+	slices.SortFunc(sample, pageKey.compare)
+	return &sample[size/stride]
 }
 
 func newPageTokenError(token string) error {

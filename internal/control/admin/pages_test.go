@@ -51,3 +51,22 @@ func TestSessionsOfAGatewayThatIgnoresPagesAreCut(t *testing.T) {
 		t.Fatalf("the page is %v, expected sessions 3 and 4 and the token 4", response)
 	}
 }
+
+func TestLargePagesHoldEachItemOnce(t *testing.T) {
+	keys := make([]pageKey, 20000)
+	for index := range keys {
+		keys[index] = pageKey{fmt.Sprint(index * 7919 % 100), fmt.Sprint(index)}
+	}
+	request := &ovgatev1.ListVMsRequest{PageSize: 3000}
+	var listed []pageKey
+	for isFirst := true; isFirst || request.PageToken != ""; isFirst = false {
+		page, token, err := selectPage(request, keys, rapid.ID)
+		if err != nil || len(page) == 0 || len(page) > int(request.PageSize) {
+			t.Fatalf("the page has %d items with error %v, expected 1 to %d", len(page), err, request.PageSize)
+		}
+		listed, request.PageToken = append(listed, page...), token
+	}
+	if slices.SortFunc(keys, pageKey.compare); !slices.Equal(listed, keys) {
+		t.Fatalf("the pages hold %d items, expected all %d in order", len(listed), len(keys))
+	}
+}
