@@ -79,7 +79,8 @@ func (listing *storeListing) removeReportedHosts(registered, controls map[string
 		if host == nil || host.ReportedUnixUs >= listing.reportsSinceUnixUs {
 			return true
 		}
-		return !(canConfirm && host.Registration.GetKnowsHistory()) && !reportedAt.IsZero() && !now.Before(reportedAt)
+		needsConfirmation := canConfirm && host.Registration.GetKnowsHistory()
+		return !needsConfirmation && !reportedAt.IsZero() && !now.Before(reportedAt)
 	})
 	// The delay is for the hosts that the store lacks.
 	if len(listing.reportTimes) == 0 && now.Sub(listing.listedAt) >= registrationDelay+reportDelay {

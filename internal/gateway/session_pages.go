@@ -22,7 +22,7 @@ func (inc *incarnation) restrictToPage(request *ovgatev1.ListSessionsRequest, fi
 		}
 	}
 	isOnPage := func(session *loop.Request) bool {
-		return (request.PageToken == "" || uint64(session.ID) > after) && uint64(session.ID) <= last && filter(session)
+		return (request.PageToken == "" || session.ID > after) && session.ID <= last && filter(session)
 	}
 	if request.PageSize == 0 || request.Stalled {
 		return isOnPage, "", nil
@@ -31,7 +31,7 @@ func (inc *incarnation) restrictToPage(request *ovgatev1.ListSessionsRequest, fi
 	for _, eventLoop := range inc.loops {
 		eventLoop.ListSessions(func(session *loop.Request) bool {
 			if isOnPage(session) {
-				ids = append(ids, uint64(session.ID))
+				ids = append(ids, session.ID)
 			}
 			return false
 		})

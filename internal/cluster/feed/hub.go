@@ -146,11 +146,12 @@ func (group *audience) wakeSubscribers() {
 }
 
 func (group *audience) applyChange(change Change) {
-	if change.Deleted || change.Record == nil {
+	switch {
+	case change.Deleted || change.Record == nil:
 		delete(group.records, change.Key)
-	} else if change.Record.GetLocation() != nil && change.Revision != 0 {
+	case change.Record.GetLocation() != nil && change.Revision != 0:
 		group.records[change.Key] = hubRecord{change.Record, change.Revision}
-	} else {
+	default:
 		group.records[change.Key] = hubRecord{change.Record, math.MaxInt64}
 	}
 	if change.Record != nil {

@@ -32,7 +32,8 @@ func getPageKey[Object tenantObject](object Object) pageKey {
 // selectPage returns the sorted items of the requested page, and the token of the next.
 func selectPage[Item any](request pageRequest, items []Item, getKey func(Item) pageKey) (page []Item, nextToken string, err error) {
 	var after pageKey
-	if token, isValid := request.GetPageToken(), false; token != "" {
+	if token := request.GetPageToken(); token != "" {
+		var isValid bool
 		if after.tenant, after.name, isValid = strings.Cut(token, "/"); !isValid {
 			return nil, "", newPageTokenError(token)
 		}
