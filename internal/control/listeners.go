@@ -32,7 +32,7 @@ const (
 	maxHeaderBytes        = 8 << 10
 	maxBrokerRequestBytes = 4 << 10
 	// A node has up to three connections to each control node.
-	maxClusterConnectionCount = 32768
+	maxClusterConnectionCount = 65536
 	maxFeedRequestBytes       = 1 << 20
 	// receiveBufferBytes is what an HTTP/2 connection may send ahead of its handlers, and maxFrameBytes the protocol's minimum.
 	receiveBufferBytes = 64 << 10
@@ -105,7 +105,8 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	// Connect's own limit would read and discard the whole of an oversized body.
 	brokerPath, brokerHandler := ovgatev1connect.NewBrokerServiceHandler(ticketBroker, withoutCompression, connect.WithReadMaxBytes(maxBrokerRequestBytes))
 	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
-	mux.Handle(adminServer.NewHandler(withoutCompression, withAdminCodecs))
+	adminPath, adminHandler := adminServer.NewHandler(withoutCompression, withAdminCodecs)
+	mux.Handle(adminPath, n.refuseOnSlowDisk(adminHandler))
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{
@@ -125,21 +126,23 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 func (n *node) serveClusterAPI(ctx context.Context, listener net.Listener) {
 	service, options := nodeService{n}, connect.WithHandlerOptions(withoutCompression, connect.WithCodec(nodeCodec))
 	mux := http.NewServeMux()
-	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options)
+	nodePath, nodeHandler := ovgatev1connect.NewNodeServiceHandler(service, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(n.hub.AddPositionHeader)))
 	mux.Handle(nodePath, limitNodes(nodeHandler, nodeAllowance))
 	feedPath, feedHandler := ovgatev1connect.NewFeedServiceHandler(service, options, connect.WithReadMaxBytes(maxFeedRequestBytes))
 	mux.Handle(feedPath, limitNodes(feedHandler, feedAllowance))
 	tlsConfig := n.credentials.NewMutualServerTLS(ovgatev1.Role_ROLE_GATEWAY, ovgatev1.Role_ROLE_HOST)
 	tlsConfig.GetConfigForClient = n.hostGate.admitHandshake
 	n.serveHTTP(ctx, &http.Server{
-		Handler: n.authenticatePeer(mux), ReadHeaderTimeout: requestReadTimeout,
+		Handler: n.refuseOnSlowDisk(n.authenticatePeer(mux)), ReadHeaderTimeout: requestReadTimeout,
 		// Pings end the streams of a subscriber whose machine is lost.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
 	}, tls.NewListener(admission.LimitConnections(listener, getClusterConnectionLimit()), tlsConfig))
 }
 
-// getClusterConnectionLimit leaves half of the descriptors to the clients and the store.
-func getClusterConnectionLimit() int { return min(getDescriptorLimit()/2, maxClusterConnectionCount) }
+// getClusterConnectionLimit returns the descriptors that the clients and the store leave, which is at least half.
+func getClusterConnectionLimit() int {
+	return min(getDescriptorLimit()/8*7-getClientConnectionLimit(), maxClusterConnectionCount)
+}
 
 // getClientConnectionLimit keeps the clients within an eighth of the machine's memory, and leaves an eighth of the descriptors to the store.
 func getClientConnectionLimit() int {

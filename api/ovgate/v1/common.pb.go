@@ -629,8 +629,10 @@ type Registration struct {
 	AdoptsSessions bool `protobuf:"varint,71,opt,name=adopts_sessions,json=adoptsSessions,proto3" json:"adopts_sessions,omitempty"`
 	// Control nodes: the node releases no ingress address that a transferred session has.
 	RetainsForeignAddresses bool `protobuf:"varint,135,opt,name=retains_foreign_addresses,json=retainsForeignAddresses,proto3" json:"retains_foreign_addresses,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Hosts and control nodes: the node knows HistoryMark, and RegisterHostRequest.reported_unix_us.
+	KnowsHistory  bool `protobuf:"varint,150,opt,name=knows_history,json=knowsHistory,proto3" json:"knows_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -799,6 +801,13 @@ func (x *Registration) GetAdoptsSessions() bool {
 func (x *Registration) GetRetainsForeignAddresses() bool {
 	if x != nil {
 		return x.RetainsForeignAddresses
+	}
+	return false
+}
+
+func (x *Registration) GetKnowsHistory() bool {
+	if x != nil {
+		return x.KnowsHistory
 	}
 	return false
 }
@@ -1106,7 +1115,7 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x93\x06\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xb9\x06\n" +
 	"\fRegistration\x12#\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x0f.ovgate.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1130,7 +1139,8 @@ const file_ovgate_v1_common_proto_rawDesc = "" +
 	"\x18supports_fallback_grants\x18# \x01(\bR\x16supportsFallbackGrants\x12'\n" +
 	"\x0ffences_sessions\x18F \x01(\bR\x0efencesSessions\x12'\n" +
 	"\x0fadopts_sessions\x18G \x01(\bR\x0eadoptsSessions\x12;\n" +
-	"\x19retains_foreign_addresses\x18\x87\x01 \x01(\bR\x17retainsForeignAddresses\"\xa9\x01\n" +
+	"\x19retains_foreign_addresses\x18\x87\x01 \x01(\bR\x17retainsForeignAddresses\x12$\n" +
+	"\rknows_history\x18\x96\x01 \x01(\bR\fknowsHistory\"\xa9\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12'\n" +

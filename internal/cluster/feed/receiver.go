@@ -1,7 +1,10 @@
 package feed
 
 import (
+	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/internal/model"
@@ -16,6 +19,9 @@ type streamReceiver struct {
 	gaps               *gapTracker
 	snapshotApplied    bool
 	maxOverlayRevision int64
+	reportsSinceUnixUs int64
+	// snapshotDigests replaces the Subscription's access records at the end of the snapshot.
+	snapshotDigests *digestSet
 	// revocations holds Revocation.IssuedBeforeUnix by node name.
 	revocations  map[string]int64
 	controlNames map[string]bool
@@ -32,6 +38,11 @@ func (receiver *streamReceiver) buildRequest() *ovgatev1.FeedRequest {
 
 func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) error {
 	now := receiver.readClock()
+	if !receiver.snapshotApplied {
+		if err := receiver.applyAccessBuckets(response); err != nil {
+			return err
+		}
+	}
 	for _, numbered := range response.Records {
 		receiver.mutex.Lock()
 		receiver.gaps.expectRecord(numbered.Sequence, now)
@@ -58,6 +69,7 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 		receiver.removeAbsentRecords()
 	}
 	if receiver.snapshotApplied {
+		receiver.applyPosition(response)
 		receiver.ports.publishLostPorts()
 		if response.Heartbeat != nil {
 			receiver.checkRevocations()
@@ -81,6 +93,23 @@ func (receiver *streamReceiver) applyResponse(response *ovgatev1.FeedResponse) e
 	}
 	if response.SnapshotComplete && receiver.handler.SnapshotApplied != nil {
 		receiver.handler.SnapshotApplied()
+	}
+	return receiver.applyHistoryMark(response.HistoryMark)
+}
+
+// applyHistoryMark takes nil too. No mark precedes the end of the snapshot.
+func (receiver *streamReceiver) applyHistoryMark(signed *ovgatev1.Signed) error {
+	if signed == nil {
+		return nil
+	}
+	receiver.client.keepHistoryMark(signed)
+	mark := &ovgatev1.HistoryMark{}
+	if err := proto.Unmarshal(signed.Payload, mark); err != nil {
+		return fmt.Errorf("decode the history mark: %w", err)
+	}
+	if mark.ReportsSinceUnixUs != receiver.reportsSinceUnixUs {
+		receiver.reportsSinceUnixUs = mark.ReportsSinceUnixUs
+		callHandler(receiver.handler.ReportsSince, mark.ReportsSinceUnixUs)
 	}
 	return nil
 }
@@ -113,7 +142,11 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 		}
 		callHandler(receiver.handler.Revocation, body.Revocation)
 	case *ovgatev1.FeedRecord_Access:
-		receiver.access.applyRecord(body.Access, receiver.number)
+		if receiver.snapshotApplied {
+			receiver.access.applyRecord(body.Access)
+		} else {
+			receiver.snapshotDigests.applyRecord(body.Access)
+		}
 	case *ovgatev1.FeedRecord_TokenRevocation:
 		callHandler(receiver.handler.TokenRevocation, body.TokenRevocation)
 	case *ovgatev1.FeedRecord_HostRemoval:
@@ -151,7 +184,7 @@ func (receiver *streamReceiver) applyRecord(record *ovgatev1.FeedRecord) {
 
 // removeAbsentRecords reports the hosts, publications and overlays that were deleted between two streams.
 func (receiver *streamReceiver) removeAbsentRecords() {
-	receiver.access.removeAbsentRecords(receiver.number)
+	receiver.access.replaceDigests(receiver.snapshotDigests)
 	for name, number := range receiver.hosts {
 		if number != receiver.number {
 			receiver.applyRecord(NewHostRemoval(name))

@@ -28,6 +28,8 @@ const (
 	// maxListingRoundCount bounds the search for sessions that move while the gateways are asked.
 	maxListingRoundCount = 3
 	deletionRetryDelay   = 50 * time.Millisecond
+	// minGatewayPageSize keeps the pages large if one gateway has most of the selected sessions.
+	minGatewayPageSize = 256
 )
 
 var sessionIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
@@ -93,22 +95,34 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	if filter.User != "" && filter.Tenant == "" {
 		return nil, directory.NewError(connect.CodeInvalidArgument, "user %.80q needs its tenant, since other tenants may have a user of that name: select one with --tenant", filter.User)
 	}
-	sessions, failed := server.collectSessions(ctx, filter)
+	if filter.PageToken != "" && !sessionIDPattern.MatchString(filter.PageToken) {
+		return nil, newPageTokenError(filter.PageToken)
+	}
+	filter.PageSize = server.dividePageSize(request.PageSize, request.Gateway)
+	response := server.collectSessions(ctx, filter)
+	response.UnreachableGateways = server.addRelayingGateways(ctx, request.Gateway, response.UnreachableGateways)
 	// Both gateways list a session in transfer. A successor at a dead incarnation's endpoint answers for both until the verdict.
-	slices.SortFunc(sessions, func(a, b *ovgatev1.Session) int {
-		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id), cmp.Compare(b.TransferCount, a.TransferCount))
+	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
+		return cmp.Or(cmp.Compare(a.Id, b.Id), cmp.Compare(b.TransferCount, a.TransferCount))
 	})
-	return &ovgatev1.ListSessionsResponse{
-		Sessions:            slices.CompactFunc(sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id }),
-		UnreachableGateways: server.addRelayingGateways(ctx, request.Gateway, failed),
-	}, nil
+	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
+	cutSessionPage(request, response)
+	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
+	})
+	return response, nil
 }
 
 // collectSessions returns the gateways' listings, with duplicates. The gateways answer at different times, so a
 // session can arrive at one that has answered, and leave one that has not. A gateway at which any has arrived
 // is therefore asked again. To be missed, a session must move during each of maxListingRoundCount rounds.
-func (server *Server) collectSessions(ctx context.Context, filter *ovgatev1.ListSessionsRequest) (sessions []*ovgatev1.Session, failed []string) {
-	var mutex sync.Mutex
+func (server *Server) collectSessions(ctx context.Context, filter *ovgatev1.ListSessionsRequest) *ovgatev1.ListSessionsResponse {
+	var (
+		mutex         sync.Mutex
+		sessions      []*ovgatev1.Session
+		failed        []string
+		nextPageToken string
+	)
 	arrivalCounts := map[model.IncarnationID]uint64{}
 	matches := selectGateways(filter.Gateway)
 	for round, isComplete := 0, false; round < maxListingRoundCount && !isComplete; round++ {
@@ -129,10 +143,39 @@ func (server *Server) collectSessions(ctx context.Context, filter *ovgatev1.List
 			mutex.Lock()
 			defer mutex.Unlock()
 			sessions, arrivalCounts[getIncarnation(registration)], isComplete = append(sessions, part.GetSessions()...), part.GetArrivalCount(), false
+			if token := part.GetNextPageToken(); token != "" {
+				nextPageToken = min(token, cmp.Or(nextPageToken, token))
+			}
 			return err
 		})...)
 	}
-	return sessions, failed
+	return &ovgatev1.ListSessionsResponse{Sessions: sessions, UnreachableGateways: failed, NextPageToken: nextPageToken}
+}
+
+// dividePageSize returns each gateway's share of a page.
+func (server *Server) dividePageSize(pageSize uint32, gatewayName string) uint32 {
+	var gatewayCount uint32
+	server.Mirror.Read(func(state *directory.State) {
+		for _, record := range state.Gateways {
+			if record.Verdict == nil && directory.MatchesFilter(gatewayName, record.Registration.Name) {
+				gatewayCount++
+			}
+		}
+	})
+	return max(pageSize/max(gatewayCount, 1), min(pageSize, minGatewayPageSize))
+}
+
+// cutSessionPage leaves a range of IDs in response for which every gateway has listed all its sessions. So a
+// session is on one page, even if it changes its gateway. A gateway of 19bcf43 lists all its sessions for each page.
+func cutSessionPage(request *ovgatev1.ListSessionsRequest, response *ovgatev1.ListSessionsResponse) {
+	sessions := slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool {
+		return session.Id <= request.PageToken || (response.NextPageToken != "" && session.Id > response.NextPageToken)
+	})
+	if size := int(request.PageSize); size > 0 && len(sessions) > size {
+		slices.SortFunc(sessions, func(a, b *ovgatev1.Session) int { return cmp.Compare(a.Id, b.Id) })
+		sessions, response.NextPageToken = sessions[:size], sessions[size-1].Id
+	}
+	response.Sessions = sessions
 }
 
 // DeleteSession implements AdminService.

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ovgate/ovgate/internal/control/directory"
@@ -29,6 +32,8 @@ const (
 	keyPrefix = "records/"
 	// damageRetryDelay separates the listings of a store that has a damaged record.
 	damageRetryDelay = time.Second
+	// decodingBatchSize is the number of records that one goroutine decodes.
+	decodingBatchSize = 4096
 )
 
 // Config configures a Mirror.
@@ -38,8 +43,10 @@ type Config struct {
 	// OnChanges receives committed changes in order, before any Synchronize that covers them returns.
 	// With isListing, they are the difference from a store that may have rolled back.
 	OnChanges func(changes []directory.Change, isListing bool)
-	Metrics   prometheus.Registerer
-	Logger    *slog.Logger
+	// HoldsListings makes the Mirror refuse requests from each listing until its release; see GetHeldListing.
+	HoldsListings bool
+	Metrics       prometheus.Registerer
+	Logger        *slog.Logger
 }
 
 // Mirror is safe for concurrent use. Until Run has confirmed quorum, its State may be empty and
@@ -57,6 +64,8 @@ type Mirror struct {
 	confirmedAt atomic.Pointer[time.Time] // the start of the last successful quorum round
 	damage      atomic.Pointer[error]     // set from a damaged record until an intact listing
 	commitCount *prometheus.CounterVec
+	// The Mirror is held while these differ.
+	listingCount, releasedCount atomic.Uint64
 
 	roundTrigger, pacedRoundTrigger wait.Signal
 
@@ -117,6 +126,12 @@ func (mirror *Mirror) Run(ctx context.Context, source *store.Store) {
 	mirror.confirmedAt.Store(nil)
 	cancel()
 	group.Wait()
+}
+
+// Preload is store.Config.Preload. It must not be called during Run.
+func (mirror *Mirror) Preload(listing store.Update) bool {
+	listing.Changes = slices.DeleteFunc(listing.Changes, func(change store.Change) bool { return !strings.HasPrefix(change.Key, keyPrefix) })
+	return mirror.applyUpdate(listing) == nil // Run lists the store again, and reports the damaged record.
 }
 
 // Read calls read with the State, which it must not modify or retain. It may retain records.
@@ -197,6 +212,20 @@ func (mirror *Mirror) setRevision(revision int64) {
 
 func decodeChanges(encoded []store.Change) ([]directory.Change, error) {
 	changes := make([]directory.Change, len(encoded))
+	if len(encoded) <= decodingBatchSize {
+		return changes, decodeBatch(encoded, changes)
+	}
+	var batches errgroup.Group
+	batches.SetLimit(runtime.GOMAXPROCS(0))
+	for first := 0; first < len(encoded); first += decodingBatchSize {
+		batches.Go(func() error {
+			return decodeBatch(encoded[first:min(len(encoded), first+decodingBatchSize)], changes[first:])
+		})
+	}
+	return changes, batches.Wait()
+}
+
+func decodeBatch(encoded []store.Change, changes []directory.Change) error {
 	for index, change := range encoded {
 		changes[index].Key = strings.TrimPrefix(change.Key, keyPrefix)
 		if change.Deleted {
@@ -204,11 +233,11 @@ func decodeChanges(encoded []store.Change) ([]directory.Change, error) {
 		}
 		record, err := directory.DecodeRecord(changes[index].Key, change.Value)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		changes[index].Current = directory.Entry{Record: record, Revision: change.ModRevision}
 	}
-	return changes, nil
+	return nil
 }
 
 // applyChanges returns the changes that altered the State. If isComplete, every other key is deleted.
@@ -216,6 +245,11 @@ func (mirror *Mirror) applyChanges(changes []directory.Change, isComplete bool) 
 	mirror.stateMutex.Lock()
 	defer mirror.stateMutex.Unlock()
 	if isComplete {
+		mirror.listingCount.Add(1)
+		if mirror.state.IsEmpty() {
+			mirror.state.Load(changes)
+			return changes
+		}
 		present := make(map[string]bool, len(changes))
 		for _, change := range changes {
 			present[change.Key] = true
