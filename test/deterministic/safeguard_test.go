@@ -68,7 +68,7 @@ var safeguards = map[string][3]string{
 	"news of a search":       {exchangePath, "r.state == Tombstone && message.Term > r.Term", "false"},
 	"order of drains":        {"cluster/feed/drain.go", "return latestTime != 0 &&", "return latestTime < 0 &&"},
 	"adoption of a drain":    {"control/directory/drains.go", "decidedAt <= restoredAt {", "decidedAt >= 0 {"},
-	"restored deadline":      {"control/directory/restore.go", "Draining: drain.Draining, DecidedUnixUs:", "Draining: drain.Draining, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs:"},
+	"restored deadline":      {"control/directory/restore.go", "Transfer: drain.Transfer, DecidedUnixUs:", "Transfer: drain.Transfer, DeadlineUnixMs: drain.DeadlineUnixMs, DecidedUnixUs:"},
 }
 
 var violationPattern = regexp.MustCompile(`seed \d+ violates an invariant.*`)
