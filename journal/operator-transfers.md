@@ -52,3 +52,7 @@ The first runs found:
 - A successor crashed on a session that arrived with its result.
 - With saturated clients, the holder kept starting transfers whose handshakes had timed out: of 11,858 sessions none was lost, but the gap was 17 s at p99.
 - `leaked_addresses` counted retained addresses. That was our wrong guess: a successor keeps a connection in TIME_WAIT for a minute, so a retained address now counts as owned, and a test with a reset checks its release.
+
+## Zones
+
+The plan counts sessions and knows no zones. The source selects them: first those whose VM is in another zone than itself, and the others only after a second without a transfer. A plan by zone would need each gateway's counts for each zone, and was not built. So a source with successors in two zones can still give a session to the wrong one when the right one's quota is used up.

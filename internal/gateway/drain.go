@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -9,8 +10,12 @@ import (
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// quotaTimeout ends a rebalancing in which no transfer has succeeded for this long.
-const quotaTimeout = 5 * time.Second
+const (
+	// quotaTimeout ends a rebalancing in which no transfer has succeeded for this long.
+	quotaTimeout = 5 * time.Second
+	// zoneTimeout is the time without a transfer after which a rebalancing also takes sessions out of their VM's zone.
+	zoneTimeout = time.Second
+)
 
 // transferOrder is what the operator has asked for: a drain that moves every session, or the quotas of
 // a rebalancing. A drain of any kind ends a rebalancing, since a plain one moves nothing.
@@ -20,6 +25,8 @@ type transferOrder struct {
 	// remainingQuota is zero unless a rebalancing runs. It has had its value since progressAt.
 	remainingQuota int
 	progressAt     time.Duration
+	// mayLeaveZone is read by the loops.
+	mayLeaveZone atomic.Bool
 }
 
 // applyDrain orders the transfers before the gate drains, which would otherwise end the sessions of sleeping clients.
@@ -47,6 +54,9 @@ func (inc *incarnation) expireQuotas() {
 	if remaining := inc.getTransferStatus().remainingQuota; remaining != order.remainingQuota {
 		order.remainingQuota, order.progressAt = remaining, now
 	}
+	if now-order.progressAt >= zoneTimeout {
+		order.mayLeaveZone.Store(true)
+	}
 	if order.remainingQuota == 0 || now-order.progressAt >= quotaTimeout {
 		order.remainingQuota = 0
 		inc.setTransferTarget(transferTarget{})
@@ -63,10 +73,15 @@ func (inc *incarnation) startRebalancing(quotas map[uint64]uint32) error {
 	}
 	target := transferTarget{quotas: make(map[model.IncarnationID]int, len(quotas))}
 	order.remainingQuota, order.progressAt = 0, inc.getTime()
+	zone, hasRemoteSuccessor := inc.registration.GetZone(), false
 	for successor, count := range quotas {
+		hasRemoteSuccessor = hasRemoteSuccessor || inc.mesh.GetPeer(model.IncarnationID(successor)).GetZone() != zone
 		target.quotas[model.IncarnationID(successor)] = int(count)
 		order.remainingQuota += int(count)
 	}
+	// The sessions whose VM is in another zone lose nothing, and go first.
+	order.mayLeaveZone.Store(zone == "" || !hasRemoteSuccessor)
+	target.selectsHost = func(name string) bool { return order.mayLeaveZone.Load() || inc.mesh.GetHost(name).GetZone() != zone }
 	target.isActive = order.remainingQuota > 0
 	inc.setTransferTarget(target)
 	return nil

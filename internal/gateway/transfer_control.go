@@ -35,6 +35,8 @@ type transferTarget struct {
 	isActive bool
 	// quotas is the number of sessions to move to each successor. If it is nil, every session moves to any.
 	quotas map[model.IncarnationID]int
+	// selectsHost is transferPlan.selectsHost.
+	selectsHost func(name string) bool
 }
 
 // transferStatus holds the counters of a gateway's transfers.
@@ -53,7 +55,7 @@ type transferStatus struct {
 
 func (inc *incarnation) setTransferTarget(target transferTarget) {
 	if target.isActive {
-		inc.planner.setPlan(planOperator, transferPlan{quotas: target.quotas}, inc.getTime())
+		inc.planner.setPlan(planOperator, transferPlan{quotas: target.quotas, selectsHost: target.selectsHost}, inc.getTime())
 	} else {
 		inc.planner.clearPlan(planOperator)
 	}
