@@ -26,7 +26,7 @@ func TestVerdictOfAMissedCANeedsASignedReplacement(t *testing.T) {
 			client := cluster.newClient(Options{})
 			conn, leg := cluster.openSession(client)
 			if signerName == "removed control" {
-				client.verifier.Revoke(&ovgatev1.Revocation{Name: ovgatev1.Role_ROLE_CONTROL.String(), IssuedBeforeUnix: time.Now().Add(time.Hour).Unix()})
+				client.verifier.Revoke(&ovgatev1.Revocation{Name: "control-0", IssuedBeforeUnix: time.Now().Add(time.Hour).Unix()})
 			}
 			witness.verdict.Store(signVerdict(t, successor.gateway, testIncarnation))
 			leg.sendMessage(frame.TypeWitnesses, &ovgatev1.Witnesses{Endpoints: []string{witness.address}})
