@@ -51,7 +51,18 @@ The first runs found:
 - A client took its gateway's name from the TLS certificate, which a fallback ticket's resumed session has from another gateway. Its reattachment then refused the real holder, and the session hung.
 - A successor crashed on a session that arrived with its result.
 - With saturated clients, the holder kept starting transfers whose handshakes had timed out: of 11,858 sessions none was lost, but the gap was 17 s at p99.
+- A client that could not reach the successor, behind a proxy that allows only port 443, was moved nevertheless. That was found by reading.
 - `leaked_addresses` counted retained addresses. That was our wrong guess: a successor keeps a connection in TIME_WAIT for a minute, so a retained address now counts as owned, and a test with a reset checks its release.
+
+These are single runs, with the whole fleet and its clients on five cores of a machine with a load of 20 to 55. The load generator's own lag was about 75 ms at p99 in each, and counts in the gaps. No session was lost.
+
+| Workload | Sessions | Empty after | Gap p50, p99, maximum |
+| --- | --- | --- | --- |
+| `drain.yaml`, reduced | 4,999 | 6.8 s | 86, 333, 678 ms |
+| The same, with later code | 5,000 | 7.6 s | 59, 220, 320 ms |
+| `storm-reboot.yaml`, with a tenth of the sessions and 600 migrations a minute in the last phase | 7,500 | 2.5, 2.5, 8.3 and 19.6 s | 56, 406, 964 ms |
+
+The last two reboots overlapped a blackout of 30 s, so that file has no limit on a drain's time. One run of `mobility.yaml`, beside two clusters of the independent check on the same cores, had opened only 1,016 of 1,500 sessions 2 s after its ramp-up.
 
 ## Zones
 
