@@ -4,7 +4,9 @@ Each entry has one design decision, with the options that were tried and their f
 
 | Entry | Subject |
 | --- | --- |
+| [address-retention.md](address-retention.md) | Retaining the address of a transferred session |
 | [admission.md](admission.md) | Admission control before the TLS handshake |
+| [announcement-audience.md](announcement-audience.md) | Who gets an announcement, and how often |
 | [audit-spool.md](audit-spool.md) | One spool for audit records |
 | [baseline.md](baseline.md) | The baseline, and the choice of engine |
 | [benchmark-method.md](benchmark-method.md) | Benchmark method |
@@ -19,6 +21,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [cold-start.md](cold-start.md) | Starting the whole fleet at once |
 | [connections-after-a-cut.md](connections-after-a-cut.md) | Connections that did not end after a gateway's loss or a cut |
 | [control-message-overload.md](control-message-overload.md) | Repeats must not sustain an overload |
+| [control-restart.md](control-restart.md) | The control plane's restart with 400,000 VMs |
 | [control-writes.md](control-writes.md) | How control nodes write to the store |
 | [coverage.md](coverage.md) | When a gateway covers a host |
 | [data-path.md](data-path.md) | Data path |
@@ -36,6 +39,9 @@ Each entry has one design decision, with the options that were tried and their f
 | [guest-rate-limits.md](guest-rate-limits.md) | A gateway gives the agents a rate for its heaviest VMs |
 | [guest-resets.md](guest-resets.md) | Resetting a dead gateway's connections in the guest |
 | [guest-timers-after-loss.md](guest-timers-after-loss.md) | The guest's timers after a lost packet |
+| [gvisor-senders.md](gvisor-senders.md) | Two faults of gVisor's sender that a receiver can avoid |
+| [handshake-order.md](handshake-order.md) | The agent delivers a handshake in order |
+| [heard-host-changes.md](heard-host-changes.md) | A gateway with 12,000 hosts |
 | [host-cost.md](host-cost.md) | What a host spends on a message, and the layout of its data path |
 | [host-deletion.md](host-deletion.md) | A host deletes only a VM whose record it holds |
 | [host-handoff.md](host-handoff.md) | Who holds a VM's epoch, and how an old host forwards |
@@ -62,6 +68,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [netstack-guest.md](netstack-guest.md) | The netstack VM: checkpoints and execution model |
 | [older-programs.md](older-programs.md) | Ending support for programs older than 19bcf43 |
 | [one-engine.md](one-engine.md) | One engine |
+| [operator-transfers.md](operator-transfers.md) | The operator's side of transfers |
 | [operator-view.md](operator-view.md) | What an operator and a user are told |
 | [package-layout.md](package-layout.md) | The layout of `internal/` |
 | [packet-loss.md](packet-loss.md) | Stalls under packet loss |
@@ -76,6 +83,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [reattachment.md](reattachment.md) | A stream that outlives its connection |
 | [reboot-safety.md](reboot-safety.md) | Deciding that a host may reboot |
 | [receive-livelock.md](receive-livelock.md) | An overloaded loop must read before it retransmits |
+| [redirects.md](redirects.md) | Following a session to another gateway |
 | [request-limits.md](request-limits.md) | What one caller can make a node hold |
 | [restore-confirmation.md](restore-confirmation.md) | A restored store waits for its confirmation |
 | [resume-latency.md](resume-latency.md) | Where the milliseconds of a resume go |
@@ -89,9 +97,12 @@ Each entry has one design decision, with the options that were tried and their f
 | [shared-loop-thread.md](shared-loop-thread.md) | One thread for lightly loaded loops |
 | [silent-guests.md](silent-guests.md) | Guests that lack a connection, and say nothing |
 | [simulator-cost.md](simulator-cost.md) | Hundreds of processes on one machine |
+| [slow-control-disk.md](slow-control-disk.md) | A slow disk on one control node |
 | [split-client-hello.md](split-client-hello.md) | A split ClientHello made the gateway hold a client's last bytes |
 | [ssh-connection-sharing.md](ssh-connection-sharing.md) | Shared SSH connections and tenants |
+| [stalls-at-high-loss.md](stalls-at-high-loss.md) | The longest stalls at 20% loss |
 | [static-ssh-blocks.md](static-ssh-blocks.md) | Static blocks in the ssh configuration |
+| [store-history.md](store-history.md) | A store notices its own rollback |
 | [store-restart.md](store-restart.md) | Restarting a store member whose disk may be old |
 | [store-rollback.md](store-rollback.md) | Decisions across a rollback of the store |
 | [stream-deadlocks.md](stream-deadlocks.md) | Three ways in which a stream stopped |
@@ -103,9 +114,12 @@ Each entry has one design decision, with the options that were tried and their f
 | [test-change-review.md](test-change-review.md) | Review of changed tests |
 | [timers-at-the-end-of-a-stream.md](timers-at-the-end-of-a-stream.md) | Timers at the end of a stream |
 | [token-revocation.md](token-revocation.md) | Ending a deleted token's sessions |
+| [transfers.md](transfers.md) | Moving a session between gateways |
+| [unreachable-vms.md](unreachable-vms.md) | Clients of an unreachable VM |
 | [verdict-load.md](verdict-load.md) | A verdict among slow hosts |
 | [verdict-queries.md](verdict-queries.md) | The cost of learning a verdict |
 | [verdict-quorums.md](verdict-quorums.md) | Who may declare a gateway dead |
 | [vm-ownership.md](vm-ownership.md) | Who may state a VM's location |
+| [zones.md](zones.md) | Zones |
 
 [bugs/](bugs/README.md) has one entry for each bug.

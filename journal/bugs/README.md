@@ -74,7 +74,7 @@
 | [failure-workloads-break-promises.md](failure-workloads-break-promises.md) | The failure workloads break promises on one machine |
 | [false-address-change.md](false-address-change.md) | A NAT with several addresses caused a false "address has changed" |
 | [faulty-external-member.md](faulty-external-member.md) | One faulty member of an external etcd stopped a broker, or most writes |
-| [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair (open) |
+| [first-bytes-get-no-repair.md](first-bytes-get-no-repair.md) | A guest's first bytes get no timer repair |
 | [flushed-bridge-rule.md](flushed-bridge-rule.md) | A restart did not restore a flushed bridge rule |
 | [former-host-takes-domain.md](former-host-takes-domain.md) | A domain's former host could take it at any later time |
 | [former-members-count.md](former-members-count.md) | Former members counted in verdict quorums |
