@@ -128,15 +128,11 @@ func TestStreamsAreExactThroughTransfersAndMigrations(t *testing.T) {
 	}
 }
 
-// The successor cannot claim before the resume, and the holder must not retire before the claim.
-func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
-	t.Parallel()
-	fleet := startDuplexFleet(t, 2)
-	sessions := fleet.OpenEachState("gateway-0")
-	fleet.RunSim("node", "kill", "controls")
+// pauseGuest starts a migration, and returns when gateway-0 knows of the pause.
+func pauseGuest(t *testing.T, fleet *duplex.Fleet, blackout time.Duration) (waitForResume func() harness.Migration) {
 	migrations := make(chan harness.Migration, 1)
 	go func() {
-		migration, err := fleet.Migrate(fleet.Guest.Name, 5*time.Second)
+		migration, err := fleet.Migrate(fleet.Guest.Name, blackout)
 		if migrations <- migration; err != nil {
 			t.Error(err)
 		}
@@ -147,12 +143,34 @@ func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
 		}
 		return nil
 	})
+	return func() harness.Migration { return <-migrations }
+}
+
+// The successor cannot claim before the resume, and the holder must not retire before the claim.
+func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 2)
+	sessions := fleet.OpenEachState("gateway-0")
+	fleet.RunSim("node", "kill", "controls")
+	waitForResume := pauseGuest(t, fleet, 5*time.Second)
 	retireGateway(t, fleet.Cluster, "gateway-0")
-	if exitTime, migration := time.Now(), <-migrations; exitTime.Before(migration.ResumeTime) {
+	if exitTime, migration := time.Now(), waitForResume(); exitTime.Before(migration.ResumeTime) {
 		t.Errorf("the holder has exited at %v, before the resume at %v", exitTime, migration.ResumeTime)
 	}
 	requireGateway(t, sessions, "gateway-1")
 	duplex.RequireClose(t, sessions...)
+}
+
+// The successor has had no grant when the host timeout ends its sessions, and the previous holder still has the address.
+func TestGuestIsResetAfterAPauseBeyondTheHostTimeout(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "2", "--hosts", "2", "--host-timeout", "4s")
+	sessions := fleet.OpenEachState("gateway-0")
+	waitForResume := pauseGuest(t, fleet, 9*time.Second)
+	moveSessions(fleet.Cluster, "gateway-0")
+	migration := waitForResume()
+	duplex.RequireClientResets(t, sessions, client.CodeHostTimeout, migration.PauseTime, duplex.Timeout)
+	duplex.RequireGuestResets(t, sessions, migration.ResumeTime, crashResetLimit)
 }
 
 func TestOnlyAGatewayThatHearsTheHostAdopts(t *testing.T) {

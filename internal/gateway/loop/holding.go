@@ -184,8 +184,12 @@ func (all *transfers) HandleEvent(key transfer.Key, event transfer.Event) {
 	case transfer.EventConnectionEnded:
 		all.abandonConnection(h, session.NewReset("the VM's host has reset the connection to the guest"))
 	case transfer.EventClaimTimeout:
-		message := fmt.Sprintf("the VM's host has not confirmed the session's gateway for %s", all.loop.config.HostTimeout)
-		all.abandonConnection(h, &ovgatev1.Failure{Code: ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, Message: message})
+		if leg := h.leg; leg.isRelaying() {
+			leg.suspendOutput()
+			leg.session.resetLegs(ovgatev1.ErrorCode_ERROR_CODE_HOST_TIMEOUT, fmt.Sprintf("the VM's host has not confirmed the session's gateway for %s", all.loop.config.HostTimeout))
+		}
+		// The aborted leg needs a grant to reset the guest at its return. expireClosedLegs bounds that wait.
+		all.table.Reclaim(key)
 	case transfer.EventFollowed:
 		all.recordSuccessor(h)
 	case transfer.EventOrphaned:

@@ -263,7 +263,6 @@ func TestSessionEndsWhereItCannotBeClaimed(t *testing.T) {
 	for name, fail := range map[string]func(*transferLoop){
 		"old agent":        func(loop *transferLoop) { loop.fleet.lacksFencing = true; loop.advanceTime(time.Second) },
 		"ended connection": func(loop *transferLoop) { loop.answerClaim(model.ClaimEnded) },
-		"no answer":        func(loop *transferLoop) { loop.advanceTime(time.Minute + time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			loop := storeSession(t)
@@ -272,6 +271,33 @@ func TestSessionEndsWhereItCannotBeClaimed(t *testing.T) {
 			fail(loop)
 			if state, segments := s.machine.State(), loop.takeSegments(); state < session.Failed || len(segments)+len(loop.legs) > 0 {
 				t.Errorf("the state is %d with %d segments and %d guest legs, expected a failure and none", state, len(segments), len(loop.legs))
+			}
+		})
+	}
+}
+
+func TestGuestIsResetAfterAClaimTimeout(t *testing.T) {
+	for name, isGranted := range map[string]bool{"late grant": true, "no answer": false} {
+		t.Run(name, func(t *testing.T) {
+			loop := storeSession(t)
+			loop.receiveStep(transfer.KindCommit)
+			s := loop.transfers.holdings[loop.key].session
+			loop.advanceTime(time.Minute + time.Second)
+			last := loop.fleet.messages[len(loop.fleet.messages)-1].GetStep().GetKind()
+			if state, segments := s.machine.State(), loop.takeSegments(); state < session.Failed || len(segments) > 0 || last != ovgatev1.TransferStepKind_TRANSFER_STEP_KIND_HELD {
+				t.Fatalf("the state is %d with %d segments and the last message %v, expected a failure, none and an acknowledgment", state, len(segments), last)
+			}
+			if !isGranted {
+				loop.advanceTime(time.Duration(maxResetRoundCount) * (tickleInterval + 50*time.Millisecond))
+				if count := len(loop.takeSegments()) + len(loop.legs); count > 0 {
+					t.Errorf("%d segments and guest legs remain after maxResetRoundCount rounds, expected none", count)
+				}
+				return
+			}
+			loop.answerClaim(model.ClaimGranted)
+			tickleCount := len(loop.takeSegments())
+			if loop.receiveGuestAck(1); tickleCount != 1 || !hasReset(loop.takeSegments()) {
+				t.Errorf("the successor has sent %d tickles, expected 1 and then a RST", tickleCount)
 			}
 		})
 	}

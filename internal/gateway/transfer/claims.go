@@ -43,7 +43,9 @@ func (r *record) repeatClaim() {
 	switch {
 	case r.claimDeadline == 0:
 	case r.table.Now() >= r.claimDeadline:
-		r.claimDeadline = 0
+		if r.claimDeadline = 0; r.state == Held {
+			r.confirmTerm() // The previous holder has no session left to protect.
+		}
 		r.emit(EventClaimTimeout)
 	default:
 		r.scheduleTimer(minClaimInterval << min(r.claimCount, maxClaimBackoff))

@@ -98,8 +98,9 @@ const (
 	EventGranted
 	// EventSuperseded means that another gateway has the guest's connection. The owner gives up both legs without a RST.
 	EventSuperseded
-	// EventConnectionEnded and EventClaimTimeout end the guest leg without a RST. The owner calls CloseGuest.
+	// EventConnectionEnded ends the guest leg without a RST. The owner calls CloseGuest.
 	EventConnectionEnded
+	// EventClaimTimeout fails the session. The owner calls CloseGuest, or Reclaim if it still has to reset the guest.
 	EventClaimTimeout
 	// EventFollowed means that GetHolder has changed.
 	EventFollowed
