@@ -173,6 +173,21 @@ func TestGuestIsResetAfterAPauseBeyondTheHostTimeout(t *testing.T) {
 	duplex.RequireGuestResets(t, sessions, migration.ResumeTime, crashResetLimit)
 }
 
+// The holder has memory to spare, so only the refusal makes it take back the windows of an earlier upload.
+func TestIdleSessionMovesToASuccessorWithLittleMemory(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 2)
+	fleet.RunSim("node", "kill", "gateway-1")
+	fleet.RunSim("node", "start", "gateway-1", "--flag=--memory-mib=16")
+	session := fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")
+	for range 200 {
+		requireSuccess(t, errors.Join(session.Upload(60<<10, duplex.Timeout), session.Download(60<<10, duplex.Timeout)))
+	}
+	retireGateway(t, fleet.Cluster, "gateway-0")
+	requireGateway(t, []*duplex.Session{session}, "gateway-1")
+	duplex.RequireClose(t, session)
+}
+
 func TestOnlyAGatewayThatHearsTheHostAdopts(t *testing.T) {
 	t.Parallel()
 	fleet := startDuplexFleet(t, 4)

@@ -125,6 +125,10 @@ func (s *relay) canTransfer() bool {
 func (s *relay) prepareTransfer(successor model.IncarnationID) {
 	all := s.loop.transfers
 	s.transit = &transit{peer: successor, deadline: s.loop.now + prepareTimeout}
+	if s.holding != nil && s.holding.retryDelay > 0 {
+		// The last successor may have lacked the memory. The client's Release frame precedes its Ready frame.
+		s.machine.ReturnUnusedWindows(s.loop.now)
+	}
 	if s.client.Descriptor() < 0 {
 		s.OnClientReady(successor)
 		return

@@ -84,9 +84,19 @@ func (s *streams) maintainMemory(now time.Duration) {
 	if s.outputReservation > 0 || s.withheldWindow > 0 {
 		s.grantGuestWindow(now)
 	}
-	if !s.account.limits.isUnderPressure() {
-		return
+	if s.account.limits.isUnderPressure() {
+		s.shrinkUnusedWindows(now)
 	}
+}
+
+// ReturnUnusedWindows gives up the growth of the windows that are not in use, whatever the memory pressure is.
+func (s *Session) ReturnUnusedWindows(now time.Duration) {
+	if s.isRelaying() || s.state == Flushing {
+		s.shrinkUnusedWindows(now)
+	}
+}
+
+func (s *streams) shrinkUnusedWindows(now time.Duration) {
 	if s.ToGuest.Window.IsUnused(now) {
 		s.reclaimClientWindow()
 	}
