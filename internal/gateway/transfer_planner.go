@@ -18,6 +18,8 @@ const (
 	capacityLifetime = time.Second
 	// transferGracePeriod is the time after a new plan or a commit for which more transfers are expected.
 	transferGracePeriod = 3 * time.Second
+	// retryGracePeriod replaces it while attempts are pending or fail. It covers a session's first six.
+	retryGracePeriod = time.Minute
 )
 
 // transferPlan says which sessions a gateway gives to others.
@@ -92,7 +94,11 @@ func (planner *transferPlanner) hasPlan() bool {
 func (planner *transferPlanner) isTransferring(now time.Duration) bool {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
-	return len(planner.plans) > 0 && now-max(planner.plannedAt, planner.committedAt) < transferGracePeriod
+	gracePeriod := transferGracePeriod
+	if planner.pendingCount > 0 || planner.wasCanceled {
+		gracePeriod = retryGracePeriod
+	}
+	return len(planner.plans) > 0 && now-max(planner.plannedAt, planner.committedAt) < gracePeriod
 }
 
 func (planner *transferPlanner) applyCapacity(gateway model.IncarnationID, capacity *ovgatev1.TransferCapacity, now time.Duration) {

@@ -68,3 +68,24 @@ func TestTransferWindowFollowsTheHandshakes(t *testing.T) {
 		t.Errorf("the sizes are %v, expected %v", sizes, expected)
 	}
 }
+
+// A drain ends the sessions of sleeping clients as soon as isTransferring reports false.
+func TestFailedAttemptsKeepTheSessionsWaitingForTheirRetries(t *testing.T) {
+	const start = time.Hour
+	planner := newTransferPlanner()
+	planner.setPlan("test", transferPlan{}, start)
+	expectTransferring := func(elapsed time.Duration, expected bool) {
+		t.Helper()
+		if isTransferring := planner.isTransferring(start + elapsed); isTransferring != expected {
+			t.Errorf("isTransferring is %t after %s, expected %t", isTransferring, elapsed, expected)
+		}
+	}
+	expectTransferring(time.Second, true)
+	expectTransferring(4*time.Second, false)
+	planner.applyCapacity(1, &ovgatev1.TransferCapacity{FreeSessionCount: 1000}, start)
+	successor, _ := planner.selectSuccessor("a", 100, start)
+	expectTransferring(4*time.Second, true)
+	planner.finishTransfer(successor, false, start+4*time.Second)
+	expectTransferring(45*time.Second, true)
+	expectTransferring(time.Minute, false)
+}
