@@ -285,6 +285,34 @@ func TestSecondCrashDelaysNoReset(t *testing.T) {
 	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
 }
 
+// docs/known-issues.md has this bug. The agent asks gateway-2 about each connection with the address of gateway-0.
+// If this test fails because the guest is reset in time, update the known issues.
+func TestKnownBugSilentSuccessorDelaysAnotherSuccessorsResets(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 3)
+	moveSessionTo := func(successor, excluded string) []*duplex.Session {
+		fleet.RunOvgate("gateway", "drain", excluded)
+		sessions := []*duplex.Session{fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")}
+		moveSessions(fleet.Cluster, "gateway-0")
+		fleet.RunOvgate("gateway", "undrain", excluded)
+		requireGateway(t, sessions, successor)
+		return sessions
+	}
+	lost, kept := moveSessionTo("gateway-1", "gateway-2"), moveSessionTo("gateway-2", "gateway-1")
+	// Its tombstone would reset the guest.
+	retireGateway(t, fleet.Cluster, "gateway-0")
+	fleet.RunSim("fault", "partition", "gateway-2", fleet.ListVMs()[0].Host)
+	fleet.RunSim("node", "kill", "gateway-1")
+	time.Sleep(crashResetLimit)
+	if _, guestEndAt := lost[0].GetEndTimes(); !guestEndAt.IsZero() {
+		t.Fatalf("the guest was reset at %v, expected no reset before the partition's end", guestEndAt)
+	}
+	healTime := time.Now()
+	fleet.RunSim("fault", "heal")
+	duplex.RequireGuestResets(t, lost, healTime, crashResetLimit)
+	duplex.RequireClose(t, kept...)
+}
+
 func TestReleasedNodesLoseNoSession(t *testing.T) {
 	t.Parallel()
 	simulator := filepath.Join(harness.BuildRelease(t), "ovgate-sim")
