@@ -111,3 +111,23 @@ These are single runs at a client round trip of 40 ms. The cluster, the guests a
 With a fixed window, saturated clients missed the 2 s of Prepare, and their sessions were frozen behind the queue of handshakes. The window now follows the handshakes' delay beyond three round trips, relative to the shortest so far, since a proxy hides the round trip. With the first steps, it settled where two thirds of the handshakes were slow.
 
 The goal of 10 s is missed on these cores. In the last run, the sessions needed 3 cores without any transfer. In two samples, a transfer took 0.9 and 1.5 ms on its successor, and 0.4 and 0.6 ms in its client. So 18,750 need 24 to 39 core-seconds, or 8 to 13 s on the 3 free cores if those were saturated, which the window avoids. The best second had 2,187 transfers. A gateway with 1 core to spare takes 650 to 1,100 a second, so three such successors suffice for the goal. That is a calculation: `workloads/drain.yaml` asks for 16 cores, and was not run on them.
+
+## What an independent test found
+
+These runs had real processes and Linux guests, and verified every byte. None showed a wrong byte, or a lost session without a crash of its holder.
+
+| Scenario | Result |
+| --- | --- |
+| Short sessions with half-closes, 2% loss, migrations and a drain every 0.5 s; guests with SYN cookies, or without timestamps and SACK | About 1,000 transfers in each run, none refused, and no socket left |
+| The same in a build with 128 ports and a TIME-WAIT of 1 s | No session failed. 154 of 1,546 dials took 1.5 to 5.7 s. The likely cause is the SYN's wait for the denials of the previous session's fence. |
+| The holder, the successor or both killed, lost or signaled twice among 200 transfers, also during a pause | Each session continued at both ends, or both were reset within 3.5 s. |
+| A session with 17 MB in its queues, moved 8 times | Its queues did not grow. |
+| Two such sessions and 100 idle ones, with 20 Mbit/s between the gateways | After 24 s, 15 had not moved. A snapshot that cannot arrive in 2 s also cancels those behind it, and their retries fall on the same times. |
+
+Three faults were fixed:
+
+- **A claim's timeout released the guest leg.** After a pause beyond the host timeout, nobody reset the guest if the first gateway still ran. The aborted leg now keeps claiming, and the timeout lets the previous holder retire.
+- **An idle session kept the windows of an earlier upload,** since its holder had no memory pressure, and a successor with less memory refused it each time. Shrinking before every transfer would retract a guest's window without need, so only a retry does it. A detached client cannot release its credit.
+- **The grace period of 3 s equaled one freeze timeout and the first retry delay.** A drain's short client timeout then applied to sessions that were about to move. This was found by reading, and has only a unit test, since the short timeout is 10 minutes.
+
+One was not. The claimants of an address are not "usually none": after an upgrade, every successor is one. So a gateway that is silent at a host delays the resets there for another successor's crash, and a second crash 2.3 s after the first delayed them to 5.4 s. Asking only the gateways with an ungranted claim would end that, but needs a record for each such claim, and drops the protection of a transfer whose first claim has not arrived.
