@@ -128,15 +128,11 @@ func TestStreamsAreExactThroughTransfersAndMigrations(t *testing.T) {
 	}
 }
 
-// The successor cannot claim before the resume, and the holder must not retire before the claim.
-func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
-	t.Parallel()
-	fleet := startDuplexFleet(t, 2)
-	sessions := fleet.OpenEachState("gateway-0")
-	fleet.RunSim("node", "kill", "controls")
+// pauseGuest starts a migration, and returns when gateway-0 knows of the pause.
+func pauseGuest(t *testing.T, fleet *duplex.Fleet, blackout time.Duration) (waitForResume func() harness.Migration) {
 	migrations := make(chan harness.Migration, 1)
 	go func() {
-		migration, err := fleet.Migrate(fleet.Guest.Name, 5*time.Second)
+		migration, err := fleet.Migrate(fleet.Guest.Name, blackout)
 		if migrations <- migration; err != nil {
 			t.Error(err)
 		}
@@ -147,12 +143,49 @@ func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
 		}
 		return nil
 	})
+	return func() harness.Migration { return <-migrations }
+}
+
+// The successor cannot claim before the resume, and the holder must not retire before the claim.
+func TestHolderOutlastsThePauseOfItsSessions(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 2)
+	sessions := fleet.OpenEachState("gateway-0")
+	fleet.RunSim("node", "kill", "controls")
+	waitForResume := pauseGuest(t, fleet, 5*time.Second)
 	retireGateway(t, fleet.Cluster, "gateway-0")
-	if exitTime, migration := time.Now(), <-migrations; exitTime.Before(migration.ResumeTime) {
+	if exitTime, migration := time.Now(), waitForResume(); exitTime.Before(migration.ResumeTime) {
 		t.Errorf("the holder has exited at %v, before the resume at %v", exitTime, migration.ResumeTime)
 	}
 	requireGateway(t, sessions, "gateway-1")
 	duplex.RequireClose(t, sessions...)
+}
+
+// The successor has had no grant when the host timeout ends its sessions, and the previous holder still has the address.
+func TestGuestIsResetAfterAPauseBeyondTheHostTimeout(t *testing.T) {
+	t.Parallel()
+	fleet := duplex.StartFleet(t, "--controls", "1", "--gateways", "2", "--hosts", "2", "--host-timeout", "4s")
+	sessions := fleet.OpenEachState("gateway-0")
+	waitForResume := pauseGuest(t, fleet, 9*time.Second)
+	moveSessions(fleet.Cluster, "gateway-0")
+	migration := waitForResume()
+	duplex.RequireClientResets(t, sessions, client.CodeHostTimeout, migration.PauseTime, duplex.Timeout)
+	duplex.RequireGuestResets(t, sessions, migration.ResumeTime, crashResetLimit)
+}
+
+// The holder has memory to spare, so only the refusal makes it take back the windows of an earlier upload.
+func TestIdleSessionMovesToASuccessorWithLittleMemory(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 2)
+	fleet.RunSim("node", "kill", "gateway-1")
+	fleet.RunSim("node", "start", "gateway-1", "--flag=--memory-mib=16")
+	session := fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")
+	for range 200 {
+		requireSuccess(t, errors.Join(session.Upload(60<<10, duplex.Timeout), session.Download(60<<10, duplex.Timeout)))
+	}
+	retireGateway(t, fleet.Cluster, "gateway-0")
+	requireGateway(t, []*duplex.Session{session}, "gateway-1")
+	duplex.RequireClose(t, session)
 }
 
 func TestOnlyAGatewayThatHearsTheHostAdopts(t *testing.T) {
@@ -250,6 +283,34 @@ func TestSecondCrashDelaysNoReset(t *testing.T) {
 	time.Sleep(2300*time.Millisecond - time.Since(start))
 	fleet.RunSim("node", "kill", "gateway-1")
 	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
+}
+
+// docs/known-issues.md has this bug. The agent asks gateway-2 about each connection with the address of gateway-0.
+// If this test fails because the guest is reset in time, update the known issues.
+func TestKnownBugSilentSuccessorDelaysAnotherSuccessorsResets(t *testing.T) {
+	t.Parallel()
+	fleet := startDuplexFleet(t, 3)
+	moveSessionTo := func(successor, excluded string) []*duplex.Session {
+		fleet.RunOvgate("gateway", "drain", excluded)
+		sessions := []*duplex.Session{fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")}
+		moveSessions(fleet.Cluster, "gateway-0")
+		fleet.RunOvgate("gateway", "undrain", excluded)
+		requireGateway(t, sessions, successor)
+		return sessions
+	}
+	lost, kept := moveSessionTo("gateway-1", "gateway-2"), moveSessionTo("gateway-2", "gateway-1")
+	// Its tombstone would reset the guest.
+	retireGateway(t, fleet.Cluster, "gateway-0")
+	fleet.RunSim("fault", "partition", "gateway-2", fleet.ListVMs()[0].Host)
+	fleet.RunSim("node", "kill", "gateway-1")
+	time.Sleep(crashResetLimit)
+	if _, guestEndAt := lost[0].GetEndTimes(); !guestEndAt.IsZero() {
+		t.Fatalf("the guest was reset at %v, expected no reset before the partition's end", guestEndAt)
+	}
+	healTime := time.Now()
+	fleet.RunSim("fault", "heal")
+	duplex.RequireGuestResets(t, lost, healTime, crashResetLimit)
+	duplex.RequireClose(t, kept...)
 }
 
 func TestReleasedNodesLoseNoSession(t *testing.T) {
