@@ -106,7 +106,14 @@ func TestCutOffGatewayEndsRevokedSessionsWhenItReturns(t *testing.T) {
 	deleted, session := test.openUserSession("alice")
 	_, otherSession := test.openUserSession("bob")
 	test.RunSim("fault", "partition", "gateways", "controls")
-	test.waitForState(session.Info().Gateway, "unavailable")
+	// The last probe of the listener can expire up to 1 s before the last report, whose age decides the warning.
+	harness.WaitUntil(t, harness.IOTimeout, func() error {
+		gateways := test.ListGateways()
+		if slices.ContainsFunc(gateways, func(gateway harness.Gateway) bool { return gateway.Reason != "no_recent_report" }) {
+			return fmt.Errorf("the gateways are %v, expected the reason no_recent_report for each", gateways)
+		}
+		return nil
+	})
 	output, err := test.NewOvgateCommand("token", "delete", deleted.name).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), session.Info().Gateway) {
 		t.Errorf("the deletion printed %q with error %v, expected a warning about %s", output, err, session.Info().Gateway)

@@ -34,6 +34,7 @@ type VM struct {
 type Gateway struct {
 	Name           string `json:"name"`
 	State          string `json:"state"`
+	Reason         string `json:"reason"`
 	IngressAddress string `json:"ingress_address"`
 	SessionCount   int    `json:"session_count"`
 }
