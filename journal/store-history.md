@@ -44,3 +44,7 @@ Hosts get the mark with their heartbeats. A record for each write would cost 12,
 The guess "heard for 25 s" counted a host that reached no control node over TCP. Now the history names the term since which reports are needed, the mark carries it, and an agent repeats it after a round in which all its reports were answered. The answer is stored with the host, so every control node sees it, whichever took the reports. The guess remains only where an agent or a control node of 19bcf43 makes the confirmation impossible.
 
 Storing the whole wait for each start of a node with an external etcd would have been simpler. One host that is down would then stop the allocations of all control nodes after any restart, instead of those of the restarted one.
+
+## A restore by 19bcf43
+
+A test undid an upgrade with the backup from before it, and upgraded again. The first upgraded gateway presented the mark in its file and fenced the store, because 19bcf43 neither removes that file nor raises `since_unix_us`. It does store the time of its restore, so a term now raises `since_unix_us` to that time. The term's own start would have been simpler, but would hide the old disk of any store that 19bcf43 has ever restored.

@@ -84,6 +84,11 @@ func (transaction *Transaction) BeginTerm(now time.Time, needsHostReports bool) 
 		}
 		term.StartedUnixUs = max(term.StartedUnixUs, last.StartedUnixUs+1)
 	}
+	// A restore by 19bcf43 leaves the history as it is, and accounts for all earlier marks too.
+	if restoredUnixUs := transaction.GetEntry(restoreKey).Record.GetRestoredUnixUs(); restoredUnixUs > history.SinceUnixUs {
+		history.Terms, history.SinceUnixUs = nil, restoredUnixUs
+		term.StartedUnixUs = max(term.StartedUnixUs, restoredUnixUs)
+	}
 	history.Terms = append(history.Terms, term)
 	// A new store continues no history. One that an earlier version wrote may be an old disk of any.
 	if version.Record == nil || len(history.Terms) > maxTermCount {

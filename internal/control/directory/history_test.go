@@ -124,3 +124,20 @@ func TestPositionIsContainedOnlyIfItsLocationsSurvive(t *testing.T) {
 		t.Fatal("a position is contained beside a control node that begins no term")
 	}
 }
+
+func TestRestoreWithoutATermAccountsOnlyForEarlierMarks(t *testing.T) {
+	now := time.Now()
+	beginTerm := func(transaction *Transaction) { now = now.Add(time.Second); transaction.BeginTerm(now, false) }
+	store := historyModel{entries: map[string]Entry{}}
+	store.commitWrite(beginTerm)
+	restored := store
+	earlier := store.commitWrite(beginTerm)
+	restored.commitWrite(func(transaction *Transaction) { now = now.Add(time.Second); transaction.setTime(restoreKey, now) })
+	oldDisk := restored
+	later := restored.commitWrite(beginTerm)
+	oldDisk.commitWrite(beginTerm)
+	results := []bool{restored.newState().LacksWrite(earlier), restored.newState().LacksWrite(later), oldDisk.newState().LacksWrite(later)}
+	if expected := []bool{false, false, true}; !slices.Equal(results, expected) {
+		t.Fatalf("LacksWrite is %v for the earlier mark, the later one, and the later one on an old disk, expected %v", results, expected)
+	}
+}
