@@ -58,3 +58,9 @@ Copying everything for 10 s after such a SYN-ACK was rejected, since a busy serv
 ## Tests
 
 `scenarios.TestHandshakesPassAFullAcceptQueueAndAFirewallOnAFaultyNetwork`, `tcp.TestHandshakeThatAFirewallHasForgottenIsRepeated`, `conntrack.TestHandshakeIsDeliveredInOrder` and `scenarios.TestLostFirstReplyOfACookieWithoutTimestampsIsRepeated`.
+
+## A late refusal after a split handshake
+
+`TestHandshakeWithTwoInitialSequenceNumbers` failed in 3 of 20 processes that shared one core, each with 8 runs. The packets showed that the guest's answers lagged behind the short repeats. The RST for the cookie then arrived after the last repeat, just before the answer of the socket with the other number. The gateway repeated the handshake, and so reset a connection that the server had accepted and written to.
+
+The end of the repeats says nothing about their answers. Now the guest must also have refused each other SYN-ACK. If it stays silent, the 2 s limit for ignored probes applies. With that rule, none of 20 such processes failed.

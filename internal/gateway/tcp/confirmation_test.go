@@ -105,6 +105,24 @@ func TestLateRefusalOfAProbeEndsNoConnection(t *testing.T) {
 	s.expect("acked 7")
 }
 
+func TestSplitHandshakeIsRepeatedOnlyAfterEachRefusal(t *testing.T) {
+	for _, isOtherRefused := range []bool{false, true} {
+		s := runHandshake(t)
+		s.inject(syn|ack, 999_999, 0, nil, mssOption)
+		for s.Flush(s.now); s.receive.repeatsLeft > 0; s.Flush(s.now) {
+			s.now = s.GetDeadline()
+			s.RunTimers(s.now)
+		}
+		if isOtherRefused {
+			s.inject(rst, 1_000_000, 0, nil, nil)
+		}
+		s.inject(rst, 0, 0, nil, nil)
+		if isRepeated := s.state == stateSynSent; isRepeated != isOtherRefused {
+			t.Errorf("isRepeated is %t with isOtherRefused %t, expected equal values", isRepeated, isOtherRefused)
+		}
+	}
+}
+
 func TestSocketOfAnEarlierHandshakeIsReset(t *testing.T) {
 	const start = -handshakeDistance
 	s := runHandshake(t)

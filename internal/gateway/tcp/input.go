@@ -72,11 +72,11 @@ func (c *Conn) IsLastSegmentCurrent() bool { return c.isLastSegmentCurrent }
 // handleReset follows RFC 5961, section 3.2. TIME-WAIT ignores a RST (RFC 1337).
 func (c *Conn) handleReset(in *incoming, now time.Duration) {
 	receive := &c.receive
+	c.recordOtherRefusal(in)
 	switch {
 	case c.state == stateTimeWait:
 	case in.sequence == receive.next && c.isProbeRefusal(in):
-		// After a split handshake, the guest may accept another initial sequence number until the short repeats end.
-		if c.otherSynAcks == nil || receive.repeatsLeft == 0 {
+		if !c.mayAcceptOtherSynAck() {
 			c.repeatHandshake(now)
 		}
 	case in.sequence == receive.next && c.mayBeLateRefusal(in, now):

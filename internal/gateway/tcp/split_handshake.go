@@ -29,6 +29,21 @@ func (c *Conn) recordOtherSynAck(in *incoming) {
 	c.otherSynAcks = others
 }
 
+// recordOtherRefusal sets the RST flag of the other SYN-ACK that in, a RST, refuses.
+func (c *Conn) recordOtherRefusal(in *incoming) {
+	for index := range c.otherSynAcks {
+		if other := &c.otherSynAcks[index]; in.sequence == other.sequence+1 {
+			other.flags = header.TCPFlagRst
+		}
+	}
+}
+
+// mayAcceptOtherSynAck holds until the short repeats have ended and the guest has refused each other SYN-ACK.
+// A slow guest's refusal of the first one can arrive after the repeats, and just before its socket's answer.
+func (c *Conn) mayAcceptOtherSynAck() bool {
+	return slices.ContainsFunc(c.otherSynAcks, func(other incoming) bool { return c.receive.repeatsLeft > 0 || other.flags != header.TCPFlagRst })
+}
+
 // acknowledgeOtherSynAcks follows each ACK with a probe, since a guest may have nothing to send.
 func (c *Conn) acknowledgeOtherSynAcks(now time.Duration) {
 	recent := c.timestamps.recent
