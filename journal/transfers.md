@@ -130,4 +130,4 @@ Three faults were fixed:
 - **An idle session kept the windows of an earlier upload,** since its holder had no memory pressure, and a successor with less memory refused it each time. Shrinking before every transfer would retract a guest's window without need, so only a retry does it. A detached client cannot release its credit.
 - **The grace period of 3 s equaled one freeze timeout and the first retry delay.** A drain's short client timeout then applied to sessions that were about to move. This was found by reading, and has only a unit test, since the short timeout is 10 minutes.
 
-One was not. The claimants of an address are not "usually none": after an upgrade, every successor is one. So a gateway that is silent at a host delays the resets there for another successor's crash, and a second crash 2.3 s after the first delayed them to 5.4 s. Asking only the gateways with an ungranted claim would end that, but needs a record for each such claim, and drops the protection of a transfer whose first claim has not arrived.
+One was not. The claimants of an address are not "usually none": after an upgrade, every successor is one. So a gateway that is silent at a host delays the resets there for another successor's crash, and a second crash 2.3 s after the first delayed them to 5.4 s. Asking only the gateways with an ungranted claim would end that, but needs a record for each such claim, and drops the protection of a transfer whose first claim has not arrived. [pending-claims.md](pending-claims.md) does that.

@@ -61,17 +61,18 @@ func (agent *Agent) handleAddressReply(reply *ovgatev1.AddressReply) {
 // resetEvidence implements datapath.Evidence.
 type resetEvidence struct {
 	agent *Agent
+	vm    model.VMID
 	// isUnused caches the results of IsAddressUnused.
 	isUnused map[[4]byte]bool
 	// undecided lists the addresses for SendQueries.
 	undecided []netip.Addr
-	// These cache the results of ListAdopters, ListClaimants and ListPossibleHolders.
-	adopters                   []model.IncarnationID
-	claimants, possibleHolders map[[4]byte][]model.IncarnationID
+	// These cache the results of ListAdopters and ListPossibleHolders.
+	adopters        []model.IncarnationID
+	possibleHolders map[[4]byte][]model.IncarnationID
 }
 
-func (agent *Agent) newResetEvidence() datapath.Evidence {
-	return &resetEvidence{agent: agent, isUnused: map[[4]byte]bool{}, claimants: map[[4]byte][]model.IncarnationID{}, possibleHolders: map[[4]byte][]model.IncarnationID{}}
+func (agent *Agent) newResetEvidence(vm model.VMID) datapath.Evidence {
+	return &resetEvidence{agent: agent, vm: vm, isUnused: map[[4]byte]bool{}, possibleHolders: map[[4]byte][]model.IncarnationID{}}
 }
 
 func (evidence *resetEvidence) HasVerdict(incarnation model.IncarnationID) bool {
@@ -92,13 +93,8 @@ func (evidence *resetEvidence) ListAdopters() []model.IncarnationID {
 	return evidence.adopters
 }
 
-func (evidence *resetEvidence) ListClaimants(address [4]byte) []model.IncarnationID {
-	claimants, found := evidence.claimants[address]
-	if !found {
-		claimants = evidence.agent.plane.ListClaimants(address)
-		evidence.claimants[address] = claimants
-	}
-	return claimants
+func (evidence *resetEvidence) ListClaimants(key model.ConnectionKey) []model.IncarnationID {
+	return evidence.agent.plane.ListClaimants(evidence.vm, key)
 }
 
 // ListPossibleHolders leaves out silent gateways only after a crash, whose resets must not wait for them.
@@ -109,7 +105,7 @@ func (evidence *resetEvidence) ListPossibleHolders(address [4]byte, previous mod
 	}
 	holders, found := evidence.possibleHolders[address]
 	if !found {
-		holders = append(evidence.agent.mesh.ListPossibleHolders(address), evidence.ListClaimants(address)...)
+		holders = append(evidence.agent.mesh.ListPossibleHolders(address), evidence.agent.plane.ListAddressClaimants(address)...)
 		slices.Sort(holders)
 		holders = slices.Compact(holders)
 		evidence.possibleHolders[address] = holders

@@ -52,7 +52,7 @@ func TestHolderThatAGatewayNamesOutranksTheFeed(t *testing.T) {
 	cluster := newTestCluster(t)
 	agent, holder := cluster.startHost("a"), cluster.startGateway("gateway-1", ingressAddress)
 	agent.handleSnapshot()
-	isUnused := func() bool { return agent.newResetEvidence().IsAddressUnused(ingressAddress.As4()) }
+	isUnused := func() bool { return agent.newResetEvidence([16]byte{}).IsAddressUnused(ingressAddress.As4()) }
 	start := time.Now()
 	waitUntil(t, "the feed alone shows that the address is unused", isUnused)
 	if delay := time.Since(start); delay < addressReplyTimeout {

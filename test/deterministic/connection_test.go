@@ -60,9 +60,9 @@ func (e agentEvidence) IsAddressUnused(address [4]byte) bool { return e.findHold
 func (agentEvidence) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
 	return nil
 }
-func (agentEvidence) ListAdopters() []model.IncarnationID         { return nil }
-func (agentEvidence) ListClaimants([4]byte) []model.IncarnationID { return nil }
-func (agentEvidence) HasCurrentFeed() bool                        { return true }
+func (agentEvidence) ListAdopters() []model.IncarnationID                     { return nil }
+func (agentEvidence) ListClaimants(model.ConnectionKey) []model.IncarnationID { return nil }
+func (agentEvidence) HasCurrentFeed() bool                                    { return true }
 
 func (s *simulation) findHolder(address [4]byte) *process {
 	if holder := s.store.lastHolders[netip.AddrFrom4(address).String()]; !s.hasAnyVerdict(holder) {

@@ -58,7 +58,7 @@ var safeguards = map[string][3]string{
 	"fence in a handoff":     {"host/datapath/conntrack/conntrack.go", "buffer = appendFence(buffer, key, value)", "_, _ = key, value"},
 	"inquiry before a reset": {"host/datapath/conntrack/reset.go", "!table.mayReset(key, evidence)", "false"},
 	"gap in the history":     {inquiryPath, "isFenced || value.hasFullHistory", "true"},
-	"waiting successor":      {inquiryPath, "evidence.ListClaimants(key.Gateway)", "nil"},
+	"waiting successor":      {inquiryPath, "evidence.ListClaimants(key)", "nil"},
 	"denied fence":           {"host/datapath/conntrack/reset.go", "!value.isOrphan() && ", ""},
 	"irrevocable commit":     {exchangePath, "r != nil && r.state == Frozen {", "r != nil && (r.state == Frozen || r.state == Committed) {"},
 	"attempt of an answer":   {exchangePath, "r.state == state && r.current == asked", "r.state == state && r.current.peer == asked.peer"},

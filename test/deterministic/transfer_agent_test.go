@@ -15,7 +15,7 @@ import (
 
 type fencingAgent struct {
 	*process
-	claimants map[[4]byte][]model.IncarnationID
+	claims conntrack.PendingClaims
 }
 
 // transferVM is the guest, and the attachment that it has or had last.
@@ -78,8 +78,8 @@ func (e transferEvidence) ListPossibleHolders(address [4]byte, _ model.Incarnati
 	})
 }
 
-func (e transferEvidence) ListClaimants(address [4]byte) []model.IncarnationID {
-	return slices.DeleteFunc(e.ListAdopters(), func(id model.IncarnationID) bool { return !slices.Contains(e.vm.agent.claimants[address], id) })
+func (e transferEvidence) ListClaimants(key model.ConnectionKey) []model.IncarnationID {
+	return slices.DeleteFunc(e.vm.agent.claims.ListGateways(model.VMID{}, key), e.HasVerdict)
 }
 
 // findOwner returns the last gateway that has leased address, unless the VM's agent has its verdict.
@@ -101,7 +101,7 @@ func (s *transferSimulation) findAdopter(id model.IncarnationID) *adopter {
 
 func (s *transferSimulation) startAgent(m *machine) *fencingAgent {
 	previous := m.process
-	agent := &fencingAgent{process: s.newProcess(m), claimants: map[[4]byte][]model.IncarnationID{}}
+	agent := &fencingAgent{process: s.newProcess(m)}
 	if previous != nil {
 		agent.verdicts = previous.verdicts
 	}
@@ -193,13 +193,12 @@ func (s *transferSimulation) attachVM(agent *fencingAgent, handoff []byte) {
 
 func (s *transferSimulation) applyClaim(location vmLocation, gateway *adopter, session *transferredSession, claim model.SessionClaim) model.ClaimResult {
 	vm, agent := &s.vm, location.agent
-	if address := claim.Connection.Gateway; !slices.Contains(agent.claimants[address], gateway.id) {
-		agent.claimants[address] = append(agent.claimants[address], gateway.id)
-	}
+	agent.claims.AddClaim(time.Time{}.Add(s.now), model.VMID{}, gateway.id, claim)
 	if agent != vm.agent || vm.destination != nil || agent.verdicts[gateway.id] {
 		return model.ClaimResult{Outcome: model.ClaimNotRunning}
 	}
 	result, _ := vm.table.ApplyClaim(gateway.id, claim, location.epoch, vm.epoch)
+	agent.claims.ApplyResult(model.VMID{}, result)
 	socket := vm.sockets[claim.Connection]
 	switch {
 	case result.Outcome == model.ClaimSuperseded:

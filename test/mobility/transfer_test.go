@@ -285,32 +285,54 @@ func TestSecondCrashDelaysNoReset(t *testing.T) {
 	duplex.RequireGuestResets(t, fleet.sessions, start, crashResetLimit)
 }
 
-// docs/known-issues.md has this bug. The agent asks gateway-2 about each connection with the address of gateway-0.
-// If this test fails because the guest is reset in time, update the known issues.
-func TestKnownBugSilentSuccessorDelaysAnotherSuccessorsResets(t *testing.T) {
+// Both successors have the address of gateway-0. A migration or a restart of the agent makes each claim again.
+func TestSilentSuccessorDelaysNoOtherSuccessorsResets(t *testing.T) {
 	t.Parallel()
-	fleet := startDuplexFleet(t, 3)
-	moveSessionTo := func(successor, excluded string) []*duplex.Session {
-		fleet.RunOvgate("gateway", "drain", excluded)
-		sessions := []*duplex.Session{fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")}
-		moveSessions(fleet.Cluster, "gateway-0")
-		fleet.RunOvgate("gateway", "undrain", excluded)
-		requireGateway(t, sessions, successor)
-		return sessions
+	for name, disturb := range map[string]func(*restartedFleet){
+		"first_grant": func(*restartedFleet) {},
+		"migration":   func(fleet *restartedFleet) { fleet.RequireMigration(fleet.Guest.Name, 300*time.Millisecond) },
+		"agent_restart": func(fleet *restartedFleet) {
+			fleet.killAgent()
+			fleet.RunSim("node", "start", fleet.host)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hasStandaloneAgents := name == "agent_restart"
+			// With five hosts, a verdict needs neither the silent gateway nor the restarted agent.
+			fleet := &restartedFleet{t: t, Fleet: duplex.StartFleet(t, "--controls", "1", "--gateways", "3", "--hosts", "5", fmt.Sprint("--standalone-agents=", hasStandaloneAgents))}
+			fleet.host = fleet.ListVMs()[0].Host
+			moveSessionTo := func(successor, excluded string) []*duplex.Session {
+				fleet.RunOvgate("gateway", "drain", excluded)
+				sessions := []*duplex.Session{fleet.Guest.OpenThrough(fleet.Dialer, "gateway-0")}
+				moveSessions(fleet.Cluster, "gateway-0")
+				fleet.RunOvgate("gateway", "undrain", excluded)
+				requireGateway(t, sessions, successor)
+				return sessions
+			}
+			lost, kept := moveSessionTo("gateway-1", "gateway-2"), moveSessionTo("gateway-2", "gateway-1")
+			// Its tombstone would reset the guest.
+			retireGateway(t, fleet.Cluster, "gateway-0")
+			disturb(fleet)
+			duplex.RequireExchange(t, lost[0], kept[0])
+			if hasStandaloneAgents {
+				// The simulator cannot partition those. The second crash has its verdict only after crashResetLimit.
+				start := time.Now()
+				fleet.RunSim("node", "kill", "gateway-1")
+				time.Sleep(2300*time.Millisecond - time.Since(start))
+				fleet.RunSim("node", "kill", "gateway-2")
+				duplex.RequireGuestResets(t, lost, start, crashResetLimit)
+				return
+			}
+			fleet.RunSim("fault", "partition", "gateway-2", fleet.ListVMs()[0].Host)
+			start := time.Now()
+			fleet.RunSim("node", "kill", "gateway-1")
+			duplex.RequireGuestResets(t, lost, start, crashResetLimit)
+			fleet.RunSim("fault", "heal")
+			duplex.RequireExchange(t, kept...)
+			duplex.RequireClose(t, kept...)
+		})
 	}
-	lost, kept := moveSessionTo("gateway-1", "gateway-2"), moveSessionTo("gateway-2", "gateway-1")
-	// Its tombstone would reset the guest.
-	retireGateway(t, fleet.Cluster, "gateway-0")
-	fleet.RunSim("fault", "partition", "gateway-2", fleet.ListVMs()[0].Host)
-	fleet.RunSim("node", "kill", "gateway-1")
-	time.Sleep(crashResetLimit)
-	if _, guestEndAt := lost[0].GetEndTimes(); !guestEndAt.IsZero() {
-		t.Fatalf("the guest was reset at %v, expected no reset before the partition's end", guestEndAt)
-	}
-	healTime := time.Now()
-	fleet.RunSim("fault", "heal")
-	duplex.RequireGuestResets(t, lost, healTime, crashResetLimit)
-	duplex.RequireClose(t, kept...)
 }
 
 func TestReleasedNodesLoseNoSession(t *testing.T) {

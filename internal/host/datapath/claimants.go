@@ -4,29 +4,41 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ovgate/ovgate/internal/cluster/mesh"
+	"github.com/ovgate/ovgate/internal/host/datapath/conntrack"
 	"github.com/ovgate/ovgate/internal/model"
 )
 
-// claimants holds, for each ingress address, the gateways that have sent this agent a claim with it, in ascending order.
+// claimants holds the gateways that have sent this agent a claim.
 type claimants struct {
 	// mutex is the last one in the lock order, apart from that of the mesh.
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// byAddress has them for each ingress address, in ascending order.
 	byAddress map[[4]byte][]model.IncarnationID
+	pending   conntrack.PendingClaims
 }
 
-func (known *claimants) addGateway(address [4]byte, gateway model.IncarnationID) (isNewAddress bool) {
+func (known *claimants) addClaim(vm model.VMID, gateway model.IncarnationID, claim model.SessionClaim) (isNewAddress bool) {
 	known.mutex.Lock()
 	defer known.mutex.Unlock()
 	if known.byAddress == nil {
 		known.byAddress = map[[4]byte][]model.IncarnationID{}
 	}
+	known.pending.AddClaim(time.Now(), vm, gateway, claim)
+	address := claim.Connection.Gateway
 	gateways := known.byAddress[address]
 	if index, found := slices.BinarySearch(gateways, gateway); !found {
 		known.byAddress[address] = slices.Insert(gateways, index, gateway)
 	}
 	return len(gateways) == 0
+}
+
+func (known *claimants) applyResult(vm model.VMID, result model.ClaimResult) {
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	known.pending.ApplyResult(vm, result)
 }
 
 func (known *claimants) hasAddress(address [4]byte) bool {
@@ -39,6 +51,7 @@ func (known *claimants) hasAddress(address [4]byte) bool {
 func (known *claimants) removeForgotten(peers *mesh.Mesh) {
 	known.mutex.Lock()
 	defer known.mutex.Unlock()
+	known.pending.RemoveExpired(time.Now())
 	for address, gateways := range known.byAddress {
 		known.byAddress[address] = slices.DeleteFunc(gateways, func(gateway model.IncarnationID) bool { return !peers.IsKnown(gateway) })
 		if len(known.byAddress[address]) == 0 {
@@ -48,10 +61,21 @@ func (known *claimants) removeForgotten(peers *mesh.Mesh) {
 }
 
 // ListClaimants implements that method of conntrack.AdoptionEvidence.
-func (plane *Plane) ListClaimants(address [4]byte) []model.IncarnationID {
+func (plane *Plane) ListClaimants(vm model.VMID, key conntrack.Key) []model.IncarnationID {
 	plane.claimants.mutex.Lock()
 	defer plane.claimants.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(plane.claimants.byAddress[address]), func(gateway model.IncarnationID) bool { return plane.Mesh.GetPeer(gateway) == nil })
+	return slices.DeleteFunc(plane.claimants.pending.ListGateways(vm, key), plane.isGone)
+}
+
+func (plane *Plane) isGone(gateway model.IncarnationID) bool {
+	return plane.Mesh.GetPeer(gateway) == nil
+}
+
+// ListAddressClaimants returns the live gateways that have sent any claim with address, in ascending order.
+func (plane *Plane) ListAddressClaimants(address [4]byte) []model.IncarnationID {
+	plane.claimants.mutex.Lock()
+	defer plane.claimants.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(plane.claimants.byAddress[address]), plane.isGone)
 }
 
 // ListClaimedAddresses returns the ingress addresses that may outlast their own gateways.

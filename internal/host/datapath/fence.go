@@ -17,13 +17,14 @@ import (
 // further packet of a granted connection's previous holder. hasNewAddress reports a change of ListClaimedAddresses.
 func (plane *Plane) ApplyClaims(gateway model.IncarnationID, id model.VMID, epoch model.Epoch, claims []model.SessionClaim) (results []model.ClaimResult, hasNewAddress bool) {
 	for _, claim := range claims {
-		hasNewAddress = plane.claimants.addGateway(claim.Connection.Gateway, gateway) || hasNewAddress
+		hasNewAddress = plane.claimants.addClaim(id, gateway, claim) || hasNewAddress
 		results = append(results, model.ClaimResult{Claim: claim, Outcome: model.ClaimNotRunning})
 	}
 	if attached := plane.GetAttachment(id); attached != nil {
 		attached.decideClaims(gateway, epoch, results)
 	}
 	for _, result := range results {
+		plane.claimants.applyResult(id, result)
 		plane.metrics.countClaim(result.Outcome)
 	}
 	return results, hasNewAddress

@@ -21,10 +21,10 @@ func (deadGateways) IsAddressUnused([4]byte) bool        { return true }
 func (deadGateways) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
 	return nil
 }
-func (deadGateways) ListAdopters() []model.IncarnationID         { return nil }
-func (deadGateways) ListClaimants([4]byte) []model.IncarnationID { return nil }
-func (deadGateways) HasCurrentFeed() bool                        { return true }
-func (deadGateways) SendQueries()                                {}
+func (deadGateways) ListAdopters() []model.IncarnationID                     { return nil }
+func (deadGateways) ListClaimants(model.ConnectionKey) []model.IncarnationID { return nil }
+func (deadGateways) HasCurrentFeed() bool                                    { return true }
+func (deadGateways) SendQueries()                                            {}
 
 // tickledGuest has connections from a handoff, whose gateway is dead. It receives none of the agent's RSTs.
 type tickledGuest struct {
@@ -49,7 +49,7 @@ func startTickledGuest(t *testing.T, connectionCount int, answerFlags header.TCP
 		handoff = conntrack.AppendConnection(handoff, conntrack.Key{Gateway: ingressAddress.As4(), GatewayPort: port, GuestPort: 22}, guest.gateway.Incarnation)
 	}
 	requireSuccess(t, guest.attached.connections.Decode(handoff))
-	guest.plane.NewEvidence = func() Evidence { return deadGateways{} }
+	guest.plane.NewEvidence = func(model.VMID) Evidence { return deadGateways{} }
 	go guest.plane.runResetter(t.Context())
 	return guest
 }

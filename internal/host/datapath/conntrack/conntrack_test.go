@@ -34,10 +34,10 @@ func (firstIsDead) IsHeard(model.IncarnationID) bool                { return fal
 func (firstIsDead) ListPossibleHolders([4]byte, model.IncarnationID) []model.IncarnationID {
 	return nil
 }
-func (firstIsDead) ListAdopters() []model.IncarnationID         { return nil }
-func (firstIsDead) ListClaimants([4]byte) []model.IncarnationID { return nil }
-func (firstIsDead) HasCurrentFeed() bool                        { return true }
-func (evidence firstIsDead) IsAddressUnused([4]byte) bool       { return evidence.isAddressUnused }
+func (firstIsDead) ListAdopters() []model.IncarnationID     { return nil }
+func (firstIsDead) ListClaimants(Key) []model.IncarnationID { return nil }
+func (firstIsDead) HasCurrentFeed() bool                    { return true }
+func (evidence firstIsDead) IsAddressUnused([4]byte) bool   { return evidence.isAddressUnused }
 
 func listTickles(table *Table) []Tickle {
 	tickles, _ := table.ListResets(firstIsDead{})

@@ -43,7 +43,7 @@ func (f *fencedTable) ListAdopters() []model.IncarnationID {
 	return slices.DeleteFunc([]model.IncarnationID{gatewayA, gatewayB, gatewayC}, func(id model.IncarnationID) bool { return f.lacksPeers || f.HasVerdict(id) })
 }
 
-func (f *fencedTable) ListClaimants([4]byte) []model.IncarnationID {
+func (f *fencedTable) ListClaimants(Key) []model.IncarnationID {
 	return slices.DeleteFunc(slices.Clone(f.claimants), f.HasVerdict)
 }
 

@@ -17,9 +17,10 @@ import (
 type AdoptionEvidence interface {
 	// ListAdopters returns the gateways that can adopt sessions.
 	ListAdopters() []model.IncarnationID
-	// ListClaimants returns the gateways that have sent this agent a claim with address, whatever its outcome.
-	ListClaimants(address [4]byte) []model.IncarnationID
-	// ListPossibleHolders returns those, and the adopters that may have a session with address from the dead gateway previous.
+	// ListClaimants returns the gateways that have a claim on key in this agent's PendingClaims.
+	ListClaimants(key Key) []model.IncarnationID
+	// ListPossibleHolders returns the gateways that have sent this agent any claim with address,
+	// and the adopters that may have a session with address from the dead gateway previous.
 	ListPossibleHolders(address [4]byte, previous model.IncarnationID) []model.IncarnationID
 	// HasCurrentFeed reports whether an empty result of ListAdopters shows that there is none.
 	HasCurrentFeed() bool
@@ -82,7 +83,7 @@ func (table *Table) planInquiry(key Key, evidence Evidence) (kind inquiryKind, a
 		return kindReminder, evidence.ListAdopters()
 	case isFenced || value.hasFullHistory:
 		// The record lacks no grant, but a successor may be waiting for the VM's resume.
-		return kindVerdict, evidence.ListClaimants(key.Gateway)
+		return kindVerdict, evidence.ListClaimants(key)
 	}
 	return kindVerdict, evidence.ListPossibleHolders(key.Gateway, value.incarnation)
 }
