@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,6 +70,7 @@ func TestGuest(t *testing.T) {
 		{"agent crashes during migration", s.testAgentCrashesDuringMigration},
 		{"empty disk", s.testEmptyDisk},
 		{"gateway loss", s.testGatewayLoss},
+		{"successor loss", s.testSuccessorLoss},
 		{"deletion", s.testRollbackAndDeletion},
 	})
 }
@@ -374,6 +376,37 @@ func (s *scenario) testGatewayLoss(t *testing.T) {
 		t.Errorf("the guest has %s connections from gateways that were killed %s ago", count, maxResetDelay)
 	}
 	s.startGateways(t)
+}
+
+// testSuccessorLoss checks promise P3 at the guest for an active and an idle session that have moved, after a migration.
+func (s *scenario) testSuccessorLoss(t *testing.T) {
+	waitForSuccess(t, func() *exec.Cmd { return s.newSSHCommand("true") })
+	harness.StartProcess(s.owner, s.newSSHCommand("echo started; sleep 1000"))
+	s.session = s.startEchoSession(t, s.newSSHCommand("cat"))
+	harness.WaitUntil(t, waitTimeout, func() error {
+		if count := s.countGatewayConnections(t); count != "2" {
+			return fmt.Errorf("the guest has %s connections from gateways, expected 2", count)
+		}
+		return nil
+	})
+	// Both sessions end up on gateway-0, and no previous holder remains to reset the guest.
+	for index, pid := range s.gatewayPIDs {
+		endProcess(t, pid, syscall.SIGTERM)
+		s.startGateway(t, index)
+	}
+	s.testMigration(t, faultNone, 0)
+	if count := s.countGatewayConnections(t); count != "2" {
+		t.Fatalf("the guest has %s connections from gateways after the migration, expected 2", count)
+	}
+	killProcess(t, s.gatewayPIDs[0])
+	time.Sleep(maxResetDelay)
+	if count := s.countGatewayConnections(t); count != "0" {
+		t.Errorf("the guest has %s connections from a successor that was killed %s ago", count, maxResetDelay)
+	}
+	if s.session.getError() == nil {
+		t.Errorf("the client still runs %s after its gateway was killed", maxResetDelay)
+	}
+	s.startGateway(t, 0)
 }
 
 // testRollbackAndDeletion continues the source's copy after the destination's has run and exited.
