@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -109,7 +108,7 @@ func (s *site) requireNoAgentFrame(t *testing.T, device *os.File) {
 			return
 		}
 		requireNoError(t, err)
-		if bytes.Equal(frame[virtioHeaderSize:][6:12], tap.RedirectMAC[:]) {
+		if source := [6]byte(frame[virtioHeaderSize:][6:12]); source == tap.RedirectMAC || source == tap.RouterMAC {
 			t.Fatalf("the next holder of the device got the agent's frame %x", frame[:size])
 		}
 	}
