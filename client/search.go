@@ -72,10 +72,11 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 			ids         []uint64
 		)
 		monitor.mutex.Lock()
-		startedAt, lastWitness := readClock(), watch.lastWitness
+		startedAt, lastWitness, isRecentCrash := readClock(), watch.lastWitness, watch.hasCrashed
 		for c, silence := range watch.sessions {
 			if silence.isSearchDue(startedAt) {
 				silence.search.startedAt = startedAt
+				isRecentCrash = isRecentCrash && !silence.wasAbsent() && !silence.isReplaced
 				connections, silences, ids = append(connections, c), append(silences, silence), append(ids, c.session.id)
 				search.recordTerm(c.session.id, c.session.holder.Load().term)
 			}
@@ -88,6 +89,10 @@ func (monitor *monitor) searchSessions(ctx context.Context, watch *watch) {
 		seeds := connections[0].session.listSeeds()
 		if roundCount++; roundCount%2 == 1 && lastWitness != "" {
 			seeds = append([]string{lastWitness}, seeds...)
+		}
+		if isRecentCrash {
+			// Nothing answers there, and an empty list would wait for it until queryInterval.
+			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == watch.endpoint })
 		}
 		denied := search.runRound(ctx, watch.incarnation, seeds, ids, func(index int, gateway *ovgatev1.GatewayAddress) {
 			monitor.mutex.Lock()

@@ -36,3 +36,15 @@ The last row needed no further rule, since a moved session is claimed again afte
 ## Not done
 
 A session that has never moved makes no claim, so its record keeps a gap after a restart or a QEMU migration. Its reset waits for a silent gateway that has stored another session of that address. A gateway that has committed any transfer could claim all its legs after each gap. But each of those would then have a fence, which drops its packets for a round trip after every later gap and fails on an agent of 19bcf43. That was not built or measured.
+
+## The client's search after a crash
+
+With one gateway, the search for a successor delayed the client's reset. The control node's list was empty, and an empty list waits up to 250 ms for the other nodes, here the dead gateway itself. A client that was present at a crash now leaves that endpoint out, unless a new process has answered there. One that was away still asks it, since the machine may have rebooted.
+
+| Client's reset in `TestGatewayLossResetsBothEnds/1_gateways`, frozen or lost | Quiet | One core with 16 busy loops |
+| --- | --- | --- |
+| Before searches | 3.12 to 3.30 s | 3.50 to 3.71 s |
+| With the wait | 3.32 to 3.51 s | 3.67 to 4.42 s |
+| Without it | 3.23 to 3.26 s, in one run | 3.60 to 4.00 s |
+
+The first two rows are three alternating runs each, and the last was measured afterwards. A silent second gateway still costs the search's timeout of 500 ms.
