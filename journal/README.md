@@ -74,6 +74,7 @@ Each entry has one design decision, with the options that were tried and their f
 | [packet-loss.md](packet-loss.md) | Stalls under packet loss |
 | [path-mtu.md](path-mtu.md) | Finding a path's MTU |
 | [path-window.md](path-window.md) | One window and one scheduler for each path |
+| [pending-claims.md](pending-claims.md) | Whom an agent asks before it resets a moved session |
 | [performance-runs.md](performance-runs.md) | Runs of the benchmark and of the storm |
 | [public-address-takeover.md](public-address-takeover.md) | Resetting clients that have no heartbeat |
 | [publication-authority.md](publication-authority.md) | Who confirms a gateway's published settings |
