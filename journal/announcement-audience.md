@@ -55,6 +55,7 @@ So the second table misses the goal of 2 s. Before the wave, with four gateways,
 - **That what the directory lacks is little, and can go to a new gateway at once.** In that wave it took a fifth of the hosts' time. Now only subscribers and chain holders get it. The wave collapses all the same.
 - **That a higher priority for those processes would correct this.** With a niceness of -10 the gateways starved instead, and got 63 verdicts. The fleet then sent 144 Mbit/s without any migration. By the code, each observer asks 9 nodes about each suspect four times a second, which is quadratic in the silent gateways; the traffic was not classified. A bound on the suspects that an observer asks about at once is the next thing to try, against the time limit for a zone's verdicts.
 - **That the answers to an attachment name all subscribers.** An agent with an empty disk attaches its VMs before it knows the gateways. With the control plane killed just before a move, idle sessions then stalled for over 2 s in half of the loaded runs. Such a stay now notifies all gateways of each location.
+- **That notices from such a stay suffice.** Without a control plane, the agent learns of each gateway only from its next heartbeat, and may hand the VM over before. With seven gateways, an exchange on each idle session then took 0.9 s in all, or 2.1 s if that agent also exited, against 5 ms with the broadcast. The handoff now carries the flag, and the destination notifies all gateways of its resume.
 - **That the new failures of `TestSimulation` came from this change.** The previous code failed 4 of 250 other seeds in the same way. Its agents loaded connections from an old disk without the registrations that a state file has, and so never asked for the verdicts.
 
 ## What still follows the fleet

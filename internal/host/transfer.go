@@ -61,6 +61,7 @@ func (agent *Agent) buildTransfer(vm VM, ownership placement.Transfer, destinati
 		Gateways:           agent.encodeGateways(),
 		Connections:        connections,
 		Fences:             fences,
+		LacksSubscribers:   ownership.LacksSubscribers,
 	}
 }
 
@@ -81,7 +82,10 @@ func decodeTransfer(data []byte) (*transfer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode offer or handoff: %w: %w", err, ErrInvalid)
 	}
-	ownership := placement.Transfer{VM: vm.ID, Generation: model.Generation(message.Generation), Epoch: model.Epoch(message.Epoch), Grants: grants}
+	ownership := placement.Transfer{
+		VM: vm.ID, Generation: model.Generation(message.Generation), Epoch: model.Epoch(message.Epoch),
+		Grants: grants, LacksSubscribers: message.LacksSubscribers,
+	}
 	decoded := &transfer{vm: vm, ownership: ownership, source: wire.DecodeHost(message.Source), destination: wire.DecodeHost(message.Destination), message: message}
 	addConnections := decoded.connections.Decode
 	if message.ReservedEpoch != 0 {

@@ -1242,9 +1242,11 @@ type Transfer struct {
 	// The VM's chain of signed Grants, oldest first. The last one is the destination's. Absent without a destination.
 	Grants []*Signed `protobuf:"bytes,21,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The holders of the connections that have had a claim. Package conntrack defines the encoding.
-	Fences        []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fences []byte `protobuf:"bytes,70,opt,name=fences,proto3" json:"fences,omitempty"`
+	// Set if the source attached the VM while it ran, so that connections may omit idle ones.
+	LacksSubscribers bool `protobuf:"varint,71,opt,name=lacks_subscribers,json=lacksSubscribers,proto3" json:"lacks_subscribers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -1366,6 +1368,13 @@ func (x *Transfer) GetFences() []byte {
 		return x.Fences
 	}
 	return nil
+}
+
+func (x *Transfer) GetLacksSubscribers() bool {
+	if x != nil {
+		return x.LacksSubscribers
+	}
+	return false
 }
 
 // GatewayDocuments holds what a host knows about gateway incarnations.
@@ -1638,7 +1647,7 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"qemu_state\x18\b \x01(\tR\tqemuState\"\x0e\n" +
 	"\fWatchRequest\"\x0f\n" +
-	"\rWatchResponse\"\xa1\x04\n" +
+	"\rWatchResponse\"\xce\x04\n" +
 	"\bTransfer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x02vm\x18\x02 \x01(\v2\x15.ovgate.v1.VMIdentityR\x02vm\x12\x14\n" +
@@ -1654,7 +1663,8 @@ const file_ovgate_v1_host_proto_rawDesc = "" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x06grants\x18\x15 \x03(\v2\x11.ovgate.v1.SignedR\x06grants\x12\x16\n" +
-	"\x06fences\x18F \x01(\fR\x06fences\"z\n" +
+	"\x06fences\x18F \x01(\fR\x06fences\x12+\n" +
+	"\x11lacks_subscribers\x18G \x01(\bR\x10lacksSubscribers\"z\n" +
 	"\x10GatewayDocuments\x127\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x11.ovgate.v1.SignedR\rregistrations\x12-\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x11.ovgate.v1.SignedR\bverdicts\"v\n" +

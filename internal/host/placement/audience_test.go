@@ -68,7 +68,7 @@ func TestPauseGoesOnlyToGatewaysThatNeedIt(t *testing.T) {
 
 func TestResumeAfterAnOfferNotifiesEveryGateway(t *testing.T) {
 	table, _ := newWideTable()
-	requireResult(t, table.Resume(startTime, Transfer{VM: testVM, Epoch: 5, IsOffer: true}), nil)
+	requireResult(t, table.Resume(startTime, Transfer{VM: testVM, Epoch: 5, LacksSubscribers: true}), nil)
 	updates := table.TakeUpdates()
 	total := len(updates)
 	if mandatory := slices.DeleteFunc(updates, func(update Update) bool { return update.IsOptional }); total != wideGatewayCount || len(mandatory) != chainHolderCount {
@@ -169,5 +169,24 @@ func TestPauseAfterAnAttachNotifiesEveryGateway(t *testing.T) {
 	requireResult(t, table.Pause(startTime, testVM, newTestHost(1), 0), nil)
 	if count := len(table.TakeUpdates()); count != wideGatewayCount {
 		t.Errorf("the pause causes %d updates, expected %d", count, wideGatewayCount)
+	}
+}
+
+// The source may hand the VM over before it knows the gateways of idle connections.
+func TestResumeNotifiesEveryGatewayOnlyIfTheSourceLacksSubscribers(t *testing.T) {
+	for attachEpoch, expectedCount := range map[model.Epoch]int{0: chainHolderCount, 5: wideGatewayCount} {
+		source := NewTable(newTestHost(1), skipSignature)
+		requireResult(t, source.Attach(startTime, testVM, attachEpoch), nil)
+		requireResult(t, source.Pause(startTime, testVM, newTestHost(0), 0), nil)
+		destination, _ := newWideTable()
+		requireResult(t, destination.Resume(startTime, source.GetHandoff(testVM)), nil)
+		recipients := map[model.IncarnationID]bool{}
+		for _, update := range destination.TakeUpdates() {
+			recipients[update.Gateway] = true
+		}
+		if len(recipients) != expectedCount || destination.GetHandoff(testVM).LacksSubscribers {
+			t.Errorf("after an attachment at epoch %d, %d gateways get the resume, expected %d and no LacksSubscribers in the next handoff",
+				attachEpoch, len(recipients), expectedCount)
+		}
 	}
 }

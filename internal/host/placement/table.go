@@ -141,8 +141,9 @@ type Transfer struct {
 	// Epoch is the one at which the VM runs on the destination.
 	Epoch  model.Epoch
 	Grants []model.Grant
-	// IsOffer is set if the guest has run on since the Transfer, so that it may have connections to further gateways.
-	IsOffer bool
+	// LacksSubscribers is set if the guest may have connections that the Transfer omits: it has run on
+	// since, or the source attached it while it ran.
+	LacksSubscribers bool
 }
 
 // NewTable returns the empty Table of the host self.
@@ -349,7 +350,7 @@ func (table *Table) signGrant(record *record, destination model.Host, epoch mode
 // GetTransfer returns the VM's generation and chain, for a destination that runs it at epoch.
 func (table *Table) GetTransfer(id model.VMID, epoch model.Epoch) Transfer {
 	record := table.getRecord(id)
-	return Transfer{VM: id, Generation: record.generation, Epoch: epoch, Grants: record.chain}
+	return Transfer{VM: id, Generation: record.generation, Epoch: epoch, Grants: record.chain, LacksSubscribers: record.lacksSubscribers}
 }
 
 // GetHandoff is GetTransfer at the epoch of the last Pause, which the hypervisor passes to Detach.
@@ -370,7 +371,7 @@ func (table *Table) Resume(now time.Time, handoff Transfer) error {
 	}
 	record.offeredEpoch, record.lacksSubscribers = 0, false
 	table.runHandoff(now, record, handoff, handoff.Epoch)
-	if handoff.IsOffer {
+	if handoff.LacksSubscribers {
 		table.notifyAll(record)
 	}
 	return nil

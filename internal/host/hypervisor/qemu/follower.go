@@ -210,7 +210,7 @@ func (f *Follower) activateLocked(trigger string) error {
 			return cmp.Or(table.Attach(now, f.ID, epoch), f.reserveLocked(table, now))
 		}
 		// Sessions may be waiting, and Resume repeats its announcement quickly.
-		return cmp.Or(table.Resume(now, placement.Transfer{VM: f.ID, Epoch: epoch, IsOffer: true}), f.reserveLocked(table, now))
+		return cmp.Or(table.Resume(now, placement.Transfer{VM: f.ID, Epoch: epoch, LacksSubscribers: true}), f.reserveLocked(table, now))
 	}); err != nil {
 		return err
 	}
