@@ -8,8 +8,8 @@ import (
 	"github.com/ovgate/ovgate/test/harness"
 )
 
-// wideGatewayCount leaves three gateways that hold no chain of the VM.
-const wideGatewayCount = 6
+// wideGatewayCount leaves four gateways that hold no chain of the VM.
+const wideGatewayCount = 7
 
 // startWideFleet opens a session through each gateway.
 func startWideFleet(t *testing.T, flags ...string) *fleet {
