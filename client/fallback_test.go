@@ -62,6 +62,23 @@ func TestSilentFallbackGatewayIsAbandonedBeforeTheHandshakeTimeout(t *testing.T)
 	}
 }
 
+func TestFallbackTicketIsUsedOnASlowLink(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.broker.tickets.Fallback = cluster.startGateway(admission.Config{})
+	cluster.broker.tickets.Fallback.Incarnation++
+	client := cluster.newClient(Options{ConnectTimeout: testTimeout, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(minHedgeDelay + 100*time.Millisecond)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	fallback := client.holdFallback(testTarget, cluster.broker.tickets, cluster.offer)
+	fallback.handshakeTime = time.Second
+	fallback.storeTicket(0)
+	cluster.openSession(client)
+	if count := cluster.broker.ticketCount.Load(); count != 0 {
+		t.Errorf("the broker got %d requests, expected 0", count)
+	}
+}
+
 func TestEarlyDataIsRepeatedOnlyIfDiscarded(t *testing.T) {
 	cluster := newFakeCluster(t)
 	client, results := cluster.newClient(Options{}), make(chan error, 1)

@@ -118,6 +118,25 @@ func TestWaitEndsWithAChange(t *testing.T) {
 	}
 }
 
+// A wait that the broker holds would show that the VM exists and that its host is unreachable.
+func TestWaitForAnotherTenantsVMEndsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1000)
+		f.setHeardHosts()
+		request := &ovgatev1.WaitForHostRequest{Refused: &ovgatev1.IssueTicketsRequest{Tenant: "red", Target: "web", Port: 22}}
+		for token, expected := range map[string]time.Duration{"red": maxHostWait, "blue": 0} {
+			ctx, call := connect.NewClientContext(t.Context())
+			call.RequestHeader().Set("Authorization", "Bearer "+f.secrets[token])
+			start := time.Now()
+			_, err := ovgatev1connect.NewBrokerServiceClient(f, "http://broker").WaitForHost(ctx, request)
+			if elapsed := time.Since(start); err != nil || elapsed != expected {
+				t.Errorf("the wait of tenant %s ended after %v with error %v, expected %v", token, elapsed, err, expected)
+			}
+		}
+		time.Sleep(maxHostWait)
+	})
+}
+
 func TestWaitersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1000)
