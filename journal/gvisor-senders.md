@@ -8,12 +8,22 @@ gVisor has Linux's SYN-ACK options, but its IP identification is always 0. Both 
 
 ## After a lost flight
 
-[The cause](connections-after-a-cut.md#downloads-at-two-segments-for-each-timeout) was known: the ACK for the first retransmission makes RACK begin a fast recovery, which counts the lost flight as in transit. An older echo, which RACK ignores, had been rejected, since the guest would take the outage for a round trip. But the echo need not be a value that the guest has sent. One tick less suffices, and adds 1 ms to its samples.
+[The cause](connections-after-a-cut.md#downloads-at-two-segments-for-each-timeout) was known: the ACK for the first retransmission makes RACK begin a fast recovery, which counts the lost flight as in transit. An older echo, which RACK ignores, had been rejected, since the guest would take the outage for a round trip. But the echo need not be a value that the guest has sent. It only has to be older than the segment's transmit time.
 
 | After a cut of 1 s that loses a window of 256 KiB, three runs | Time for 512 KiB |
 | --- | --- |
 | Before | Over 8 s |
 | Each echo is one tick old | 0.55 to 0.56 s |
+
+One tick looked sufficient, but the test then failed on busy cores, with the same two segments for each timeout. gVisor reads its clock twice for a segment, and TSval is the later reading. If the guest is descheduled in between, an echo of one tick less is not older than the transmit time, and one such ACK in the whole lost window starts the recovery.
+
+| Age of the echo | Failures of the test, with 15 processes on one core and the race detector |
+| --- | --- |
+| 1 ms | 3 of 30 |
+| 2 ms | 2 of 30 |
+| **10 ms** | 0 of 30 |
+
+The age is added to each of the guest's round-trip samples, so its tail loss probe comes about 20 ms later. A guest that is descheduled for longer than 10 ms at that point can still meet the fault. Only the previous packet's TSval is certain to be older, and after an outage that would be the whole outage.
 
 Limiting the rule to a repair was rejected, because the guest's own retransmission can precede the resume. The cost, by reading: RACK gets no evidence from the ACK of any retransmission, so a lost one waits for later data, the agent's copy or the timeout.
 

@@ -10,9 +10,13 @@ import (
 //
 //   - After a timeout, the ACK for the first retransmission makes RACK begin a fast recovery, which counts the lost
 //     flight as in transit and sends two segments for each further timeout. RACK ignores the ACK for a
-//     retransmission if its echo is older than that segment, so each echo is one tick old.
+//     retransmission if its echo is older than that segment, so each echo is echoAge old.
 //   - It takes reordering for loss, and never undoes that reduction of its window. So a gap is reported only
 //     once it has outlasted the reordering that the connection has seen.
+
+// echoAge, in milliseconds, covers the time between gVisor's two readings of its clock for one segment:
+// first for the transmit time, which RACK compares with the echo, and then for TSval.
+const echoAge = 10
 
 // maxReorderingDelay bounds the wait for a late segment. It is half of the guest's shortest timeout.
 const maxReorderingDelay = minGuestTimeout / 2
@@ -54,7 +58,7 @@ func (c *Conn) observeSender(in *incoming) {
 // getEcho returns the TSecr of the next packet.
 func (c *Conn) getEcho() uint32 {
 	if c.gvisor.isDetected {
-		return c.timestamps.recent - 1
+		return c.timestamps.recent - echoAge
 	}
 	return c.timestamps.recent
 }
