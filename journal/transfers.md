@@ -131,3 +131,7 @@ Three faults were fixed:
 - **The grace period of 3 s equaled one freeze timeout and the first retry delay.** A drain's short client timeout then applied to sessions that were about to move. This was found by reading, and has only a unit test, since the short timeout is 10 minutes.
 
 One was not. The claimants of an address are not "usually none": after an upgrade, every successor is one. So a gateway that is silent at a host delays the resets there for another successor's crash, and a second crash 2.3 s after the first delayed them to 5.4 s. Asking only the gateways with an ungranted claim would end that, but needs a record for each such claim, and drops the protection of a transfer whose first claim has not arrived. [pending-claims.md](pending-claims.md) does that.
+
+## The steady state beside 19bcf43
+
+Three alternating runs on a virtual machine with 32 cores, with reattachment and transfers together. `session_mix` took 44.4, 49.1 and 52.3 µs of gateway CPU time for a message, after 45.0, 44.0 and 53.1 with 19bcf43. So the pairs differ by -1%, +12% and -1%, and the medians by +9%. HAProxy's own figure varied from 44 to 60 µs in those runs, which therefore cannot resolve the goal of 5%. Uploads were level or faster in each pair, and downloads 3 and 7% slower in two.
