@@ -135,3 +135,5 @@ One was not. The claimants of an address are not "usually none": after an upgrad
 ## The steady state beside 19bcf43
 
 Three alternating runs on a virtual machine with 32 cores, with reattachment and transfers together. `session_mix` took 44.4, 49.1 and 52.3 µs of gateway CPU time for a message, after 45.0, 44.0 and 53.1 with 19bcf43. So the pairs differ by -1%, +12% and -1%, and the medians by +9%. HAProxy's own figure varied from 44 to 60 µs in those runs, which therefore cannot resolve the goal of 5%. Uploads were level or faster in each pair, and downloads 3 and 7% slower in two.
+
+`storm.yaml` varies less. In three alternating runs a message took 79.5, 74.8 and 76.7 µs, after 85.3, 75.2 and 75.8, so the medians differ by 1%. The stall's p99 at 2,000 migrations a minute was 5.4, 5.1 and 6.7 ms, after 14.0, 6.4 and 7.4, and its maximum 47, 39 and 71 ms, after 75, 46 and 48. The first run of 19bcf43 was short of CPU time.
