@@ -187,6 +187,10 @@ func (test streamCase) checkDelivery(user clientEnd, server *net.TCPConn, downlo
 	}
 	if err = errors.Join(err, stream.receiveRest(size)); err == nil && (test.receiver == closesLast || test.receiver == greetsBeforeReading) {
 		err = stream.receiver.CloseWrite()
+		// A closed socket does not read the greeting, so a RST follows the stream's last ACK, and may precede this call.
+		if _, isSenderClosed := stream.sender.(*net.TCPConn); isSenderClosed && test.receiver == greetsBeforeReading && errors.Is(err, syscall.ENOTCONN) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err
