@@ -13,8 +13,8 @@ import (
 // maxAbortBackoff separates the attempts to tell an unreachable gateway of an abort.
 const maxAbortBackoff = 30 * time.Second
 
-// confirmAbort follows the End frame of an aborted session. A gateway that has not closed the connection after
-// silenceThreshold has probably missed that frame, and would hold the guest's connection until its client timeout.
+// confirmAbort follows the End frame of an aborted session. Only the gateway's result confirms that frame, since anyone
+// can end the connection. A gateway that has missed it would hold the guest's connection until its client timeout.
 func (c *connection) confirmAbort(isSent bool) {
 	conn := c.session
 	delay := silenceThreshold
@@ -23,7 +23,7 @@ func (c *connection) confirmAbort(isSent bool) {
 	}
 	time.AfterFunc(delay, func() {
 		conn.mutex.Lock()
-		isConfirmed := isSent && c.hasReceiverEnded && !c.isRedirected
+		isConfirmed := c.hasResult
 		conn.mutex.Unlock()
 		if c.transport.Close(); !isConfirmed {
 			conn.deliverAbort()

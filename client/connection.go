@@ -73,10 +73,10 @@ type connection struct {
 	state   connectionState
 	flusher flusher
 	// isSilent is set while the monitor watches the connection. Input does not clear it before distrustedUntil.
-	isSilent, hasReceiverEnded bool
-	distrustedUntil            time.Duration
-	// isRedirected is set once the gateway has named its successor, so its close confirms nothing.
-	isRedirected bool
+	isSilent        bool
+	distrustedUntil time.Duration
+	// hasResult is set once the gateway has sent Reset or End, also after the session's abort.
+	hasResult bool
 	// ackedOffset is the offset in the last Ack frame, and statedLimit the credit limit in the Attach frame.
 	ackedOffset, statedLimit frame.Offset
 	unsent                   *[]byte // TLS records; nil when there are none

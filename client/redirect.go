@@ -170,7 +170,6 @@ func (c *connection) handleRedirect(payload []byte) error {
 		return c.abandonAttach(c.getPeerIncarnation())
 	}
 	conn.holder.Store(successor)
-	c.isRedirected = true
 	c.markLost()
 	conn.mutex.Unlock()
 	conn.monitor.leaveSubscription(conn)

@@ -145,6 +145,17 @@ func TestAbortFollowsTheSession(t *testing.T) {
 	}
 }
 
+// A middlebox can reset the connection, or a proxy close it, while the End frame is on its way.
+func TestOnlyTheGatewaysResultConfirmsAnAbort(t *testing.T) {
+	t.Parallel()
+	fleet := newFakeFleet(t, 1)
+	fleet.conn.Abort()
+	fleet.leg.waitForFrame(frame.TypeEnd)
+	check(t, fleet.leg.NetConn().Close())
+	leg, _ := fleet.gateways[0].acceptAttach()
+	leg.waitForFrame(frame.TypeEnd)
+}
+
 func FuzzDecodeRedirect(f *testing.F) {
 	f.Add([]byte("\x0a\x01a\x11\x01\x00\x00\x00\x00\x00\x00\x00\x1a\x03a:1"))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -58,6 +58,7 @@ The client of a killed gateway used to get `gateway_lost` from the kernel's RST,
 - **A slow network hid the refusal.** The query to the gateway gave up after 1 s, and a dial after 4 s. A client of the independent check needs 1.2 s for each connection, so it learned of a killed gateway only from the verdict, up to 8.6 s late among other faults. That failed one of three runs. Both timeouts are now 4 s.
 - **The refusal is still a guess.** A firewall that rejects everything for a second looks like a killed gateway, and ends an active session, as it did before. Waiting for the verdict instead would end that, at the price of 3.4 s for each killed gateway, and of no reset at all without a quorum.
 - **An older gateway.** The deleted guesses also reset a session that cannot reattach. With a gateway of 19bcf43, a new address now hangs it, where the old client reset it after 8 s.
+- **A RST confirmed an abort.** The client took the end of its connection for the gateway's answer to End. A middlebox's RST at that moment lost the abort, in two of three full test runs and in none of 36 isolated repeats. Accepting only EOF would have cost a handshake for each abort, since the gateway closes with a RST. The gateway now answers End with a Reset frame, and only a result confirms. If the RST discards that frame, the cost is one handshake.
 
 ## Cost
 

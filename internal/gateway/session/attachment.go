@@ -163,6 +163,13 @@ func (s *Session) sendResultIfDue() {
 	}
 }
 
+// confirmEnd answers the End frame of a client that has no result, which would otherwise repeat it on a new connection.
+func (s *Session) confirmEnd() {
+	if state := &s.attachment; state.isEnabled && !s.isDetached && (!state.hasResult || state.isResultDue) {
+		s.client.End(NewReset("aborted by the client"), 0)
+	}
+}
+
 // confirmAbort closes the connection of a client that resets the session after its bytes, and waits to learn that they have arrived.
 func (s *Session) confirmAbort() {
 	if s.attachment.isEnabled {

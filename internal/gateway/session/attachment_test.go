@@ -38,7 +38,7 @@ func TestReattachmentScripts(t *testing.T) {
 		"output waits for the next attach":   {open + "rst guest-data guest-fin => Open", "attach => data fin"},
 		"a lost FIN is sent again":           {open + "guest-fin rst => fin Open", "attach => fin", "ack rst attach-with-all =>"},
 		"an attach replaces a live one":      {open + "guest-data attach => data data Open"},
-		"End resets the guest at once":       {open + "end => guest-rst release:client_reset Closed"},
+		"End resets the guest at once":       {open + "end => connection_reset guest-rst release:client_reset Closed"},
 		"a wrong final offset is no EOF":     {open + "data short-fin => guest-data guest-rst connection_reset Failed"},
 		"a gap resets the session":           {open + "guest-data ack attach-at-start => data keep:connection_reset connection_reset guest-rst release:client_reset Closed"},
 		"a RST waits for ReattachTimeout":    {open + "rst 9900ms => Open", "100ms => keep:client_timeout guest-rst release:client_reset Closed", "attach => refused"},
