@@ -31,7 +31,7 @@ func (app *application) newTenantCommand() *cobra.Command {
 	remove := newDeleteCommand(app, "tenant", "Delete a tenant that has no overlays, with its tokens", "acme", listTenants, func(ctx context.Context, name string) (proto.Message, error) {
 		return callAdmin(ctx, app, adminClient.DeleteTenant, &ovgatev1.DeleteTenantRequest{Name: name})
 	})
-	return newParentCommand("tenant", "Manage tenants", create, newListCommand(app, "tenant", listTenants, "name", "id"), remove)
+	return newParentCommand("tenant", "Manage tenants", create, newListCommand(app, "tenant", listTenants, tenantColumns...), app.newTenantUpdateCommand(), remove)
 }
 
 func listOverlays(ctx context.Context, app *application) ([]*ovgatev1.Overlay, error) {

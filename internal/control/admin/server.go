@@ -41,6 +41,7 @@ var requiredRoles = map[string]string{
 	ovgatev1connect.AdminServiceListOverlaysProcedure:          directory.RoleMember,
 	ovgatev1connect.AdminServiceListVMsProcedure:               directory.RoleMember,
 	ovgatev1connect.AdminServiceListServicesProcedure:          directory.RoleMember,
+	ovgatev1connect.AdminServiceUpdateTenantProcedure:          directory.RoleAdmin,
 	ovgatev1connect.AdminServiceCreateOverlayProcedure:         directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteOverlayProcedure:         directory.RoleAdmin,
 	ovgatev1connect.AdminServiceCreateTokenProcedure:           directory.RoleAdmin,

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
@@ -32,6 +33,26 @@ func (server *Server) ListTenants(ctx context.Context, _ *ovgatev1.ListTenantsRe
 	})
 	slices.SortFunc(response.Tenants, func(a, b *ovgatev1.Tenant) int { return cmp.Compare(a.Name, b.Name) })
 	return response, err
+}
+
+// UpdateTenant implements AdminService.
+func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.UpdateTenantRequest) (*ovgatev1.UpdateTenantResponse, error) {
+	caller := getCaller(ctx)
+	_, err := caller.SelectTenant(request.Name)
+	if err == nil && (request.MaxSessions != nil || request.MaxMbit != nil || request.Suspended != nil) {
+		err = caller.RequireRole(directory.RoleOperator)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &ovgatev1.UpdateTenantResponse{}
+	return response, server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
+		err := transaction.UpdateTenant(request)
+		tenant := transaction.DescribeTenant(request.Name)
+		response.Tenant = tenant
+		return describeChange(request.Name, request.Name, slog.Uint64("max_sessions", uint64(tenant.GetMaxSessions())),
+			slog.Uint64("max_mbit", uint64(tenant.GetMaxMbit())), slog.Bool("suspended", tenant.GetSuspended())), err
+	})
 }
 
 // DeleteTenant implements AdminService.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 )
@@ -39,9 +40,32 @@ func (state *State) GetTenantID(name string) string {
 	return hex.EncodeToString(digest[:tenantIDSize])
 }
 
-// DescribeTenant returns the API's form of the named tenant.
+// DescribeTenant returns the API's form of the named tenant, or nil.
 func (state *State) DescribeTenant(name string) *ovgatev1.Tenant {
-	return &ovgatev1.Tenant{Name: name, Id: state.GetTenantID(name)}
+	tenant := proto.CloneOf(state.Tenants[name])
+	if tenant != nil {
+		tenant.Id = state.GetTenantID(name)
+	}
+	return tenant
+}
+
+// UpdateTenant stores the settings that request has, and keeps the others.
+func (transaction *Transaction) UpdateTenant(request *ovgatev1.UpdateTenantRequest) error {
+	if err := transaction.CheckTenant(request.Name); err != nil {
+		return err
+	}
+	tenant := transaction.DescribeTenant(request.Name)
+	if request.MaxSessions != nil {
+		tenant.MaxSessions = *request.MaxSessions
+	}
+	if request.MaxMbit != nil {
+		tenant.MaxMbit = *request.MaxMbit
+	}
+	if request.Suspended != nil {
+		tenant.Suspended = *request.Suspended
+	}
+	transaction.setRecord(tenantKey+tenant.Name, &ovgatev1.Record{Body: &ovgatev1.Record_Tenant{Tenant: tenant}})
+	return nil
 }
 
 // CheckTenant fails unless the named tenant exists.
