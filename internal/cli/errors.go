@@ -21,7 +21,7 @@ const (
 
 var nextSteps = map[client.Code]string{
 	client.CodeIngressUnavailable: "try again, or run 'ovgate doctor TARGET PORT'",
-	client.CodeUnauthenticated:    "get a new token and run 'ovgate login --token-stdin'",
+	client.CodeUnauthenticated:    "run 'ovgate login', or get a new token and run 'ovgate login --token-stdin'",
 	client.CodeNotFound:           "check the name with the matching list command, such as 'ovgate vm list'",
 	client.CodeConnectionRefused:  "check that a program in the guest listens on that port",
 	client.CodeResourceExhausted:  "try again later",

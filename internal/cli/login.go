@@ -15,6 +15,7 @@ import (
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/internal/cli/sshconfig"
+	"github.com/ovgate/ovgate/internal/cli/sso"
 	"github.com/ovgate/ovgate/internal/util/atomicfile"
 	"github.com/ovgate/ovgate/internal/util/sizelimit"
 )
@@ -24,44 +25,56 @@ const (
 	byteOrderMark = "\uFEFF"
 )
 
-func (app *application) newLoginCommand() *cobra.Command {
-	var brokers []string
-	var caFile string
-	command := &cobra.Command{
-		Use:   "login --broker URL --token-stdin",
-		Short: "Check a token and write the configuration file",
-		Long: `Read a token from stdin, check it with a broker, and write the configuration file with the
-cluster's CA and all its brokers. Without --broker, the brokers of the existing file are used.
+type loginOptions struct {
+	brokers                    []string
+	caFile, caPin, idTokenFile string
+	readsToken, usesDevice     bool
+	callbackPort               uint16
+}
 
-The token names the cluster's CA, which the broker proves before the token is sent. Only a token
-of version 0.1.0 needs --ca-file. A file that is replaced is kept as FILE.bak.`,
-		Example: `  ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
+func (app *application) newLoginCommand() *cobra.Command {
+	var options loginOptions
+	command := &cobra.Command{
+		Use:   "login --broker URL {--tenant TENANT | --token-stdin}",
+		Short: "Log in, and write the configuration file",
+		Long: `Log in with the tenant's identity provider, or with a token from stdin, and write the configuration
+file with the cluster's CA and all its brokers. Without --broker, the brokers and the tenant of the
+existing file are used. A file that is replaced is kept as FILE.bak.
+
+Single sign-on opens a browser. Its token lasts an hour, and later commands renew it. The first
+login trusts the broker's CA, unless --ca-pin or --ca-file names it.
+
+A token names the cluster's CA, which the broker proves before the token is sent. Only a token
+of version 0.1.0 needs --ca-file.`,
+		Example: `  ovgate login --broker https://ovgate.example.com:7443 --tenant acme
+  ovgate login --broker https://ovgate.example.com:7443 --token-stdin < token.txt
   pbpaste | ovgate login --token-stdin`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.runLogin(command.Context(), brokers, caFile)
+			for _, name := range []string{"ca-pin", "id-token-file"} {
+				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+					return newUsageError("--%s is empty", name)
+				}
+			}
+			return app.runLogin(command.Context(), options)
 		},
 	}
-	command.Flags().StringSliceVar(&brokers, "broker", nil, "`URL` or HOST:PORT of a broker")
-	command.Flags().StringVar(&caFile, "ca-file", "", "trust the CA in this `FILE` instead of asking the broker for it")
-	command.Flags().Bool("token-stdin", false, "read the token from stdin, which keeps it out of the process list and the shell history")
-	mustSucceed(command.MarkFlagRequired("token-stdin"))
+	flags := command.Flags()
+	flags.StringSliceVar(&options.brokers, "broker", nil, "`URL` or HOST:PORT of a broker")
+	flags.StringVar(&options.caFile, "ca-file", "", "trust the CA in this `FILE` instead of asking the broker for it")
+	flags.StringVar(&options.caPin, "ca-pin", "", "trust only the CA with this `PIN`, which 'tenant update' prints")
+	flags.BoolVar(&options.readsToken, "token-stdin", false, "read a token from stdin, which keeps it out of the process list and the shell history")
+	flags.BoolVar(&options.usesDevice, "device", false, "approve the login on another device, for a machine without a browser")
+	flags.StringVar(&options.idTokenFile, "id-token-file", "", "log in with the ID token in this `FILE`, as a build job does; renewals read it again")
+	flags.Uint16Var(&options.callbackPort, "callback-port", 0, "local `PORT` for the browser's redirect (default: a free one)")
+	command.MarkFlagsMutuallyExclusive("token-stdin", "device", "id-token-file", "callback-port")
+	command.MarkFlagsMutuallyExclusive("token-stdin", "ca-pin")
+	command.MarkFlagsMutuallyExclusive("ca-file", "ca-pin")
 	return command
 }
 
-func (app *application) runLogin(ctx context.Context, brokers []string, caFile string) error {
-	path, err := app.getConfigPath()
-	if err != nil {
-		return err
-	}
-	config := client.Config{Brokers: brokers, Tenant: app.tenant}
-	if len(brokers) == 0 {
-		previous, err := client.LoadConfig(path)
-		if err != nil {
-			return newUsageError("--broker is required, because the configuration file cannot be used: %w", err)
-		}
-		config.Brokers, config.Tenant = previous.Brokers, cmp.Or(app.tenant, previous.Tenant)
-	}
+// readToken sets config's token from stdin, and its CA.
+func (app *application) readToken(ctx context.Context, config *client.Config, caFile string) error {
 	input, err := io.ReadAll(io.LimitReader(app.In, maxTokenSize))
 	if err != nil {
 		return fmt.Errorf("read the token from stdin: %w", err)
@@ -70,7 +83,30 @@ func (app *application) runLogin(ctx context.Context, brokers []string, caFile s
 	if err := checkToken(config.Token); err != nil {
 		return err
 	}
-	if config.CA, err = app.obtainCA(ctx, config, caFile); err != nil {
+	config.CA, err = app.obtainCA(ctx, *config, caFile)
+	return err
+}
+
+func (app *application) runLogin(ctx context.Context, options loginOptions) error {
+	path, err := app.getConfigPath()
+	if err != nil {
+		return err
+	}
+	config := client.Config{Brokers: options.brokers, Tenant: app.tenant}
+	previous, err := client.LoadConfig(path)
+	if len(config.Brokers) == 0 {
+		if err != nil {
+			return newUsageError("--broker is required, because the configuration file cannot be used: %w", err)
+		}
+		config.Brokers, config.Tenant = previous.Brokers, cmp.Or(app.tenant, previous.Tenant)
+	}
+	var login *sso.Login
+	if options.readsToken {
+		err = app.readToken(ctx, &config, options.caFile)
+	} else {
+		login, err = app.signOn(ctx, &config, previous, options)
+	}
+	if err != nil {
 		return err
 	}
 	dialer, err := client.New(config, app.getClientOptions())
@@ -94,6 +130,9 @@ func (app *application) runLogin(ctx context.Context, brokers []string, caFile s
 		return err
 	}
 	if err := config.Save(path); err != nil {
+		return err
+	}
+	if err := sso.GetFile(path).Replace(ctx, login); err != nil {
 		return err
 	}
 	if err := sshconfig.RemoveControlSockets(getSSHHome(), app.getSSHScope().ConfigPath); err != nil {

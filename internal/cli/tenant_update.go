@@ -15,6 +15,7 @@ func (app *application) newTenantUpdateCommand() *cobra.Command {
 	request := &ovgatev1.UpdateTenantRequest{}
 	var maxSessions, maxMbit uint32
 	var suspends, resumes bool
+	var getProviderUpdate func() *ovgatev1.IdentityProviderUpdate
 	command := &cobra.Command{
 		Use:   "update NAME",
 		Short: "Change a tenant's settings",
@@ -22,7 +23,8 @@ func (app *application) newTenantUpdateCommand() *cobra.Command {
 suspends a tenant. The limits cover all of the tenant's sessions in the fleet, also those of
 published services.`,
 		Example: `  ovgate tenant update acme --max-sessions 500 --max-mbit 1000
-  ovgate tenant update acme --suspend`,
+  ovgate tenant update acme --suspend
+  ovgate tenant update acme --oidc-issuer https://id.example.com --oidc-client-id ovgate --oidc-group dev=member`,
 		Args:              expectArguments("NAME"),
 		ValidArgsFunction: completeFirstName(app, listTenants),
 		PreRunE: func(command *cobra.Command, _ []string) error {
@@ -37,6 +39,7 @@ published services.`,
 			} else if suspends || resumes {
 				request.Suspended = &suspends
 			}
+			request.IdentityProvider = getProviderUpdate()
 			if proto.Size(request) == 0 {
 				return newUsageError("no flag names a setting to change")
 			}
@@ -48,12 +51,13 @@ published services.`,
 			if err != nil {
 				return err
 			}
-			return app.printResult(response.Tenant, "updated tenant %s", request.Name)
+			return app.printResult(response.Tenant, "updated tenant %s%s", request.Name, app.describeSignOn(request.IdentityProvider, response))
 		}),
 	}
 	command.Flags().Uint32Var(&maxSessions, "max-sessions", 0, "allow `N` open sessions, or any number with 0")
 	command.Flags().Uint32Var(&maxMbit, "max-mbit", 0, "allow `N` Mbit/s in each direction, or any rate with 0")
 	command.Flags().BoolVar(&suspends, "suspend", false, "end the tenant's sessions, and refuse new ones and its admins' changes")
 	command.Flags().BoolVar(&resumes, "resume", false, "end a suspension")
+	getProviderUpdate = addProviderFlags(command)
 	return command
 }

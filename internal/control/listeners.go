@@ -95,7 +95,7 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 		TLSHandshakeTimeout: requestReadTimeout, DisableKeepAlives: true, DisableCompression: true,
 	}
 	adminServer := &admin.Server{
-		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin,
+		CheckControlRemoval: n.checkControlRemoval, Sign: n.credentials.Sign, GetAuthorityPin: n.credentials.GetIssuerPin, GetCA: n.credentials.CAPEM,
 		Mesh: n.mesh, RebootQueries: &n.rebootQueries, Inventory: n.inventory, KnowsAllGateways: n.knowsAllGateways,
 		WaitForHostReports: n.waitForHostReports, ListUnreportedHosts: n.listUnreportedHosts, ListRetainers: n.listRetainers,
 		Mirror: n.mirror, Fleet: n.fleet, IngressRanges: n.ingressRanges, PublicationPolicy: n.publicationPolicy, GetReleaseTime: n.getReleaseTime,
@@ -107,6 +107,8 @@ func (n *node) servePublicAPI(ctx context.Context, listener net.Listener) {
 	mux.Handle(brokerPath, http.MaxBytesHandler(brokerHandler, 2*maxBrokerRequestBytes))
 	adminPath, adminHandler := adminServer.NewHandler(withoutCompression, withAdminCodecs)
 	mux.Handle(adminPath, n.refuseOnSlowDisk(adminHandler))
+	loginPath, loginHandler := adminServer.NewLoginHandler(withoutCompression)
+	mux.Handle(loginPath, n.refuseOnSlowDisk(loginHandler))
 
 	countRefusal := n.newReasonCounter("ovgate_broker_refused_handshakes_total", "Client connections that were evicted or did not complete the TLS handshake.")
 	controller := admission.New(admission.Config{

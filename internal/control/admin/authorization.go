@@ -54,14 +54,18 @@ func (presented authorization) addToContext(ctx context.Context) context.Context
 	return context.WithValue(ctx, authorizationKey{}, presented)
 }
 
-// checkCaller fails unless the request's token is valid in state. A token's role and tenant never change.
+// checkCaller fails unless the request's token is valid in state. A token's tenant never changes.
 func checkCaller(ctx context.Context, state *directory.State) error {
 	// A restore revives deleted tokens, and only an operator can correct that.
 	if err := state.CheckFence(connect.CodeUnavailable); err != nil && getCaller(ctx).Role != directory.RoleOperator {
 		return err
 	}
-	_, err := state.Authenticate(getAuthorization(ctx).header, time.Now())
-	return err
+	current, err := state.Authenticate(getAuthorization(ctx).header, time.Now())
+	if err != nil {
+		return err
+	}
+	// The renewal of a login can lower its role.
+	return current.RequireRole(getCaller(ctx).Role)
 }
 
 // confirmCaller makes the following reads linearizable, and fails unless the request's token is still valid.

@@ -84,8 +84,10 @@ type Server struct {
 	Mesh          *mesh.Mesh
 	RebootQueries *RebootQueries
 	Inventory     *Inventory
-	Logger        *slog.Logger
-	AuditLog      *audit.Log
+	// GetCA returns the cluster's CA certificates.
+	GetCA    func() []byte
+	Logger   *slog.Logger
+	AuditLog *audit.Log
 }
 
 // NewHandler returns the service's path and handler. The handler authorizes a request before it reads the body.

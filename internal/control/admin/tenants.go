@@ -42,16 +42,23 @@ func (server *Server) UpdateTenant(ctx context.Context, request *ovgatev1.Update
 	if err == nil && (request.MaxSessions != nil || request.MaxMbit != nil || request.Suspended != nil) {
 		err = caller.RequireRole(directory.RoleOperator)
 	}
+	var internalEndpoints []string
+	if err == nil && request.IdentityProvider != nil {
+		internalEndpoints, err = server.checkProviderUpdate(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
-	response := &ovgatev1.UpdateTenantResponse{}
+	response := &ovgatev1.UpdateTenantResponse{CaPin: server.GetAuthorityPin()}
 	return response, server.writeChange(ctx, func(transaction *directory.Transaction) ([]audit.Record, error) {
 		err := transaction.UpdateTenant(request)
+		if err == nil && request.IdentityProvider != nil {
+			err = transaction.UpdateIdentityProvider(request.Name, request.IdentityProvider, internalEndpoints)
+		}
 		tenant := transaction.DescribeTenant(request.Name)
 		response.Tenant = tenant
 		return describeChange(request.Name, request.Name, slog.Uint64("max_sessions", uint64(tenant.GetMaxSessions())),
-			slog.Uint64("max_mbit", uint64(tenant.GetMaxMbit())), slog.Bool("suspended", tenant.GetSuspended())), err
+			slog.Uint64("max_mbit", uint64(tenant.GetMaxMbit())), slog.Bool("suspended", tenant.GetSuspended()), describeProvider(tenant.GetIdentityProvider())), err
 	})
 }
 

@@ -19,7 +19,7 @@ func computeDigest(fields ...string) feed.AccessDigest {
 	return feed.AccessDigest(hash[:])
 }
 
-// ComputeTokenDigest identifies a token. Its name determines its other fields, which never change.
+// ComputeTokenDigest identifies a token. Its name determines what it may reach.
 func ComputeTokenDigest(token *ovgatev1.Token) feed.AccessDigest {
 	return computeDigest(tokenKey, token.GetName())
 }

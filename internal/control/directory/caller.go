@@ -22,15 +22,24 @@ func (state *State) Authenticate(authorization string, now time.Time) (Caller, e
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return Caller{}, NewError(connect.CodeUnauthenticated, "the request has no bearer token")
 	}
-	hash := sha256.Sum256([]byte(secret))
-	stored := state.Tokens[hex.EncodeToString(hash[:tokenNameSize])]
-	if subtle.ConstantTimeCompare(stored.GetSecretSha256(), hash[:]) != 1 {
-		return Caller{}, NewError(connect.CodeUnauthenticated, "the token is unknown or revoked")
+	stored, err := state.findSecret(secret)
+	if err != nil {
+		return Caller{}, err
 	}
 	if expiry := stored.Token.ExpiresAt; expiry != nil && !now.Before(expiry.AsTime()) {
 		return Caller{}, NewError(connect.CodeUnauthenticated, "the token expired at %s", expiry.AsTime().Format(time.RFC3339))
 	}
 	return Caller{stored.Token}, nil
+}
+
+// findSecret also returns an expired token.
+func (state *State) findSecret(secret string) (*ovgatev1.StoredToken, error) {
+	hash := sha256.Sum256([]byte(secret))
+	stored := state.Tokens[hex.EncodeToString(hash[:tokenNameSize])]
+	if subtle.ConstantTimeCompare(stored.GetSecretSha256(), hash[:]) != 1 {
+		return nil, NewError(connect.CodeUnauthenticated, "the token is unknown or revoked")
+	}
+	return stored, nil
 }
 
 // RequireRole fails unless the caller has the rights of role.

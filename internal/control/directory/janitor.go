@@ -70,7 +70,7 @@ func (janitor *Janitor) FindExpired(state *State, now time.Time) (mutations []Mu
 	for name, stored := range state.Tokens {
 		if expiry := stored.Token.ExpiresAt; expiry != nil && now.After(expiry.AsTime()) {
 			expiredSince[name] = getFirstObservation(janitor.expiredSince, name, now)
-			if now.Sub(expiredSince[name]) >= expiredTokenRetention {
+			if now.Sub(expiredSince[name]) >= getExpiredRetention(stored.Token) {
 				mutations = append(mutations, newDeletion(state, tokenKey+name))
 			}
 		}

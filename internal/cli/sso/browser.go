@@ -1,0 +1,64 @@
+package sso
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"golang.org/x/oauth2"
+)
+
+const (
+	callbackPath   = "/auth/callback"
+	browserTimeout = 10 * time.Minute
+)
+
+// AuthorizeInBrowser runs the authorization code flow with PKCE. It calls open with the provider's page,
+// and waits for the browser's redirect to port on the loopback address. Port 0 selects a free one.
+func (provider *Provider) AuthorizeInBrowser(ctx context.Context, port uint16, open func(location string)) (Grant, error) {
+	config := provider.config
+	if err := checkURL("authorization endpoint", config.Endpoint.AuthURL); err != nil {
+		return Grant{}, err
+	}
+	listener, err := net.Listen("tcp4", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
+	if err != nil {
+		return Grant{}, err
+	}
+	config.RedirectURL = "http://" + listener.Addr().String() + callbackPath
+	state, verifier, answers := rand.Text(), oauth2.GenerateVerifier(), make(chan url.Values, 1)
+	server := &http.Server{ReadHeaderTimeout: requestTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Any page in the browser can send a request to this port.
+		query := request.URL.Query()
+		if request.URL.Path != callbackPath || query.Get("state") != state {
+			http.NotFound(writer, request)
+			return
+		}
+		const page = "You can close this page. The terminal shows the result of the login.\n"
+		writer.Header().Set("Content-Length", strconv.Itoa(len(page)))
+		fmt.Fprint(writer, page)
+		_ = http.NewResponseController(writer).Flush() // It fails only if the browser has gone.
+		select {
+		case answers <- query:
+		default:
+		}
+	})}
+	go server.Serve(listener) //nolint:errcheck // It ends with Close.
+	defer server.Close()
+	open(config.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier)))
+	select {
+	case query := <-answers:
+		if query.Has("error") {
+			return Grant{}, newRefusal("the provider refused the login: %.80s %.300s", query.Get("error"), query.Get("error_description"))
+		}
+		return newGrant(config.Exchange(withTimeout(ctx), query.Get("code"), oauth2.VerifierOption(verifier)))
+	case <-time.After(browserTimeout):
+		return Grant{}, newRefusal("the browser did not complete the login within %v", browserTimeout)
+	case <-ctx.Done():
+		return Grant{}, ctx.Err()
+	}
+}
