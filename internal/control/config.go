@@ -110,7 +110,7 @@ func (config *Config) parseSettings() (settings, error) {
 	require, clusterAddress := validator.Require, parsed.clusterListen.Addr()
 	require(config.Credentials != "", "credentials", "", `the node's directory from "ovgated init"`)
 	validator.RequireZone(config.Zone)
-	require(parsed.listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port, such as 0.0.0.0:7443")
+	require(parsed.listen.IsValid() && parsed.listen.Addr().Zone() == "", "listen", config.Listen, "an IP address and a port, such as 0.0.0.0:7443")
 	require(clusterAddress.Is4() && !clusterAddress.IsUnspecified(), "cluster-listen", config.ClusterListen,
 		"the IPv4 address and port at which other nodes reach this one, such as 192.0.2.11:7444")
 	require(config.Advertise == "" || daemon.IsHostPort(config.Advertise), "advertise", config.Advertise, "HOST:PORT")

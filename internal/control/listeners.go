@@ -23,6 +23,7 @@ import (
 	"github.com/ovgate/ovgate/internal/control/broker"
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/net/admission"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
@@ -48,7 +49,7 @@ var (
 // withoutCompression saves more CPU time than gzip saves in transfer, for tickets and snapshots alike.
 var withoutCompression = connect.WithCompression("gzip", nil, nil)
 
-// listeners are a TCP and a UDP socket with the same address.
+// listeners are a TCP and a UDP socket with the same address. An unspecified one stands for IPv4 and IPv6.
 type listeners struct {
 	tcp net.Listener
 	udp *tunnel.Socket
@@ -58,12 +59,11 @@ func listenOnBoth(parameter string, endpoint netip.AddrPort, interceptor tunnel.
 	// The HTTP servers have their own timeouts and pings, so TCP keepalive would only cost system calls.
 	config := net.ListenConfig{KeepAlive: -1, Control: deferAccept}
 	config.SetMultipathTCP(false)
-	tcp, err := config.Listen(context.Background(), "tcp4", endpoint.String())
+	tcp, err := config.Listen(context.Background(), "tcp", endpoint.String())
 	if err != nil {
 		return listeners{}, daemon.WrapSettingError(parameter, err)
 	}
-	endpoint = netip.AddrPortFrom(endpoint.Addr(), uint16(tcp.Addr().(*net.TCPAddr).Port))
-	udp, err := tunnel.Listen(endpoint, tunnel.SocketOptions{Interceptor: interceptor})
+	udp, err := tunnel.Listen(rawsocket.GetTCPEndpoint(tcp.Addr()), tunnel.SocketOptions{Interceptor: interceptor})
 	if err != nil {
 		tcp.Close()
 		return listeners{}, daemon.WrapSettingError(parameter, err)

@@ -101,7 +101,7 @@ func (config *Config) validate() error {
 	require(config.Credentials != "", "credentials", "", "a directory")
 	validator.RequireControls(config.Controls)
 	validator.RequireZone(config.Zone)
-	require(listenErr == nil && listen.Addr().Is4(), "listen", config.Listen, "an IPv4 address and a port")
+	require(listenErr == nil && listen.Addr().Zone() == "", "listen", config.Listen, "an IP address and a port, such as 0.0.0.0:7446")
 	require(clusterErr == nil && cluster.Addr().Is4() && !cluster.Addr().IsUnspecified(), "cluster-listen", config.ClusterListen, "this machine's underlay IPv4 address and a port")
 	require(config.Engine == engineName, "engine", config.Engine, "native, the only engine since netstack was removed; delete this setting")
 	require(config.Loops >= 0 && config.Loops <= loop.MaxLoopCount, "loops", fmt.Sprint(config.Loops), fmt.Sprint("at most ", loop.MaxLoopCount))

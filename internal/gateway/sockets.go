@@ -14,6 +14,7 @@ import (
 
 	"github.com/ovgate/ovgate/internal/daemon"
 	"github.com/ovgate/ovgate/internal/gateway/clientleg"
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
 
@@ -59,15 +60,15 @@ func (p *process) openSockets() (_ *sockets, err error) {
 	return s, nil
 }
 
-// listenOnPair binds the same port number for TCP and UDP.
+// listenOnPair binds the same port number for TCP and UDP. An unspecified address stands for IPv4 and IPv6.
 func (s *sockets) listenOnPair(config net.ListenConfig, endpoint netip.AddrPort, options tunnel.SocketOptions) (*net.TCPListener, *tunnel.Socket, error) {
 	config.SetMultipathTCP(false)
 	for attempt := 1; ; attempt++ {
-		listener, err := config.Listen(context.Background(), "tcp4", endpoint.String())
+		listener, err := config.Listen(context.Background(), "tcp", endpoint.String())
 		if err != nil {
 			return nil, nil, err
 		}
-		socket, err := tunnel.Listen(netip.AddrPortFrom(endpoint.Addr(), uint16(listener.Addr().(*net.TCPAddr).Port)), options)
+		socket, err := tunnel.Listen(rawsocket.GetTCPEndpoint(listener.Addr()), options)
 		if err == nil {
 			s.opened = append(s.opened, listener, socket)
 			return listener.(*net.TCPListener), socket, nil

@@ -28,8 +28,8 @@ func (mesh *Mesh) ServeVerdictQueries(socket *tunnel.Socket, cookieKey *frame.Co
 		}
 		answer := mesh.buildVerdictAnswer(subject)
 		answer.ClientAddress = source.Addr().String()
-		// A client takes the cookie for a heartbeat.
-		if cookieKey != nil && subject == mesh.identity.Incarnation && !mesh.MayBeSuspected() {
+		// A client takes the cookie for a heartbeat. It has no room for an IPv6 address.
+		if cookieKey != nil && source.Addr().Is4() && subject == mesh.identity.Incarnation && !mesh.MayBeSuspected() {
 			cookie := cookieKey.IssueCookie(source)
 			answer.HeartbeatCookie = cookie[:]
 		}

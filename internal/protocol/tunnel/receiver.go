@@ -89,7 +89,7 @@ func (receiver *Receiver) dispatchBatch(count int, handle DatagramHandler) {
 	for index := range count {
 		message, slot := &receiver.headers[index], &receiver.slots[index]
 		data := receiver.buffers[index*receiveBufferSize:][:message.length]
-		source := netip.AddrPortFrom(netip.AddrFrom4(slot.address.Addr), binary.BigEndian.Uint16(getPortBytes(&slot.address)))
+		source := slot.address.decodeEndpoint()
 		segmentSize := len(data)
 		if message.header.Controllen > 0 && slot.control.Level == unix.SOL_UDP && slot.control.Type == unix.UDP_GRO {
 			segmentSize = max(1, int(binary.NativeEndian.Uint32(slot.segmentSize[:])))

@@ -35,7 +35,7 @@ type messageHeader struct {
 
 // messageSlot holds what one messageHeader points to.
 type messageSlot struct {
-	address unix.RawSockaddrInet4
+	address socketAddress
 	vector  unix.Iovec
 	control unix.Cmsghdr
 	// segmentSize is the data of control: a uint16 for UDP_SEGMENT, an int32 for UDP_GRO.
@@ -47,7 +47,7 @@ const controlSize = int(unsafe.Sizeof(unix.Cmsghdr{})) + len(messageSlot{}.segme
 func linkSlot(message *messageHeader, slot *messageSlot) {
 	message.header = unix.Msghdr{
 		Name:    (*byte)(unsafe.Pointer(&slot.address)),
-		Namelen: unix.SizeofSockaddrInet4,
+		Namelen: unix.SizeofSockaddrInet6,
 		Iov:     &slot.vector,
 		Iovlen:  1,
 		Control: (*byte)(unsafe.Pointer(&slot.control)),
@@ -69,17 +69,6 @@ func fillSendSlot(message *messageHeader, slot *messageSlot, destination netip.A
 		binary.NativeEndian.PutUint16(slot.segmentSize[:], uint16(segmentSize))
 		message.header.SetControllen(controlSize)
 	}
-}
-
-// getPortBytes returns the port of address, which is in network byte order.
-func getPortBytes(address *unix.RawSockaddrInet4) []byte {
-	return (*[2]byte)(unsafe.Pointer(&address.Port))[:]
-}
-
-func encodeAddress(endpoint netip.AddrPort) unix.RawSockaddrInet4 {
-	address := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: endpoint.Addr().As4()}
-	binary.BigEndian.PutUint16(getPortBytes(&address), endpoint.Port())
-	return address
 }
 
 // pendingMessage is a run of datagrams of equal size for one destination.

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ovgate/ovgate/internal/net/rawsocket"
 )
 
 // socketBufferSize holds the burst that follows the resume of a VM with thousands of sessions.
@@ -36,7 +38,7 @@ type SocketOptions struct {
 	MostlySends bool
 }
 
-// Socket is an IPv4 UDP socket with segmentation offload in both directions. Its methods are
+// Socket is a UDP socket with segmentation offload in both directions. Its methods are
 // safe for concurrent use. No send blocks: as on any network, an overflow is a lost datagram.
 type Socket struct {
 	file        *os.File
@@ -54,16 +56,18 @@ type Socket struct {
 	silentRaw  syscall.RawConn
 }
 
-// Listen opens a socket at endpoint. Port 0 selects a free port.
+// Listen opens a socket at endpoint. Port 0 selects a free port. The address :: includes IPv4.
+// An IPv6 socket, which only serves clients, does not support SetSilentAddresses.
 func Listen(endpoint netip.AddrPort, options SocketOptions) (*Socket, error) {
-	if !endpoint.Addr().Is4() {
-		return nil, fmt.Errorf("listen on UDP %s: the underlay needs an IPv4 address", endpoint)
+	family := unix.AF_INET6
+	if endpoint.Addr().Is4() {
+		family = unix.AF_INET
 	}
 	flags := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
 	if !options.ExternalPoll && !options.MostlySends {
 		flags |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors with the poller.
 	}
-	descriptor, err := unix.Socket(unix.AF_INET, flags, 0)
+	descriptor, err := unix.Socket(family, flags, 0)
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %s: %w", endpoint, err)
 	}
@@ -96,7 +100,16 @@ func (socket *Socket) bindEndpoint(endpoint netip.AddrPort) (err error) {
 	}
 	// With CAP_NET_ADMIN, the buffer may exceed net.core.rmem_max. Without it, the limited size stays.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
-	return socket.bindDescriptors(endpoint)
+	if endpoint.Addr().Is4() {
+		return socket.bindDescriptors(endpoint)
+	}
+	err = errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_V6ONLY, 0),
+		unix.Bind(descriptor, &unix.SockaddrInet6{Addr: endpoint.Addr().As16(), Port: int(endpoint.Port())}),
+	)
+	bound, _ := unix.Getsockname(descriptor) // It cannot fail on an open socket.
+	socket.endpoint = rawsocket.DecodeEndpoint(bound)
+	return err
 }
 
 func setSendOptions(descriptor int) error {
@@ -142,7 +155,7 @@ func (socket *Socket) Send(destination netip.AddrPort, datagram []byte) {
 }
 
 func (socket *Socket) sendDirectly(destination netip.AddrPort, message []byte, segmentSize int) {
-	if !destination.Addr().Is4() {
+	if !destination.IsValid() {
 		return
 	}
 	var (
