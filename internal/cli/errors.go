@@ -23,7 +23,7 @@ var nextSteps = map[client.Code]string{
 	client.CodeIngressUnavailable: "try again, or run 'ovgate doctor TARGET PORT'",
 	client.CodeUnauthenticated:    "run 'ovgate login', or get a new token and run 'ovgate login --token-stdin'",
 	client.CodeNotFound:           "check the name with the matching list command, such as 'ovgate vm list'",
-	client.CodeConnectionRefused:  "check that a program in the guest listens on that port",
+	client.CodeConnectionRefused:  "check that a program in the guest listens on that port, or add --wait-for-port 1m while the VM boots",
 	client.CodeResourceExhausted:  "try again later",
 	client.CodeVMStopped:          "start the VM and try again",
 	client.CodeGatewayLost:        "connect again",

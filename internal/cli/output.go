@@ -104,6 +104,9 @@ func formatField(row proto.Message, name string) string {
 	if strings.HasSuffix(name, "_ms") {
 		return formatMilliseconds(value.Uint())
 	}
+	if strings.HasSuffix(name, "_us") {
+		return formatMicroseconds(value.Uint())
+	}
 	if !field.IsList() {
 		return cmp.Or(flattenText(formatValue(field, value)), "-")
 	}
@@ -112,6 +115,17 @@ func formatField(row proto.Message, name string) string {
 		elements[index] = formatValue(field, value.List().Get(index))
 	}
 	return cmp.Or(flattenText(strings.Join(elements, ",")), "-")
+}
+
+// trimUnit returns the label for a field whose cells have their own unit.
+func trimUnit(name string) string { return strings.TrimSuffix(strings.TrimSuffix(name, "_ms"), "_us") }
+
+// formatMicroseconds takes zero for no measurement.
+func formatMicroseconds(microseconds uint64) string {
+	if microseconds == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2fms", float64(microseconds)/1000)
 }
 
 func formatMilliseconds(milliseconds uint64) string {
@@ -156,7 +170,7 @@ func printRows[Row proto.Message](app *application, rows []Row, columns []string
 	var lines bytes.Buffer
 	cells := make([]string, len(columns))
 	for index, name := range columns {
-		cells[index] = strings.ToUpper(strings.TrimSuffix(name, "_ms"))
+		cells[index] = strings.ToUpper(trimUnit(name))
 	}
 	fmt.Fprintln(&lines, strings.Join(cells, "\t"))
 	for _, row := range rows {

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	ovgatev1 "github.com/ovgate/ovgate/api/ovgate/v1"
 	"github.com/ovgate/ovgate/client"
+	"github.com/ovgate/ovgate/internal/util/wait"
 )
 
 // findSessions warns about gateways whose sessions are missing from the result.
@@ -50,18 +52,15 @@ func (app *application) newSessionCommand() *cobra.Command {
 
 	describe := &cobra.Command{
 		Use:     "describe ID",
-		Short:   "Show a session with the progress of each direction",
+		Short:   "Show a session with each direction's progress, round trip, rate and loss",
 		Example: "  ovgate session describe 9c41d2e07a5b3f18",
 		Args:    expectArguments("ID"),
 		RunE: app.runAdmin(func(ctx context.Context, arguments []string) error {
-			sessions, err := app.findSessions(ctx, &ovgatev1.ListSessionsRequest{Id: arguments[0]})
+			session, err := app.measureSession(ctx, arguments[0])
 			if err != nil {
 				return err
 			}
-			if len(sessions) == 0 {
-				return newFailure(string(client.CodeNotFound), "check the ID with 'ovgate session list'", "no gateway reported session %q", arguments[0])
-			}
-			return app.printSession(sessions[0])
+			return app.printSession(session)
 		}),
 	}
 	remove := &cobra.Command{
@@ -80,17 +79,50 @@ func (app *application) newSessionCommand() *cobra.Command {
 	return newParentCommand("session", "Inspect and end sessions", list, describe, remove)
 }
 
+// measureSession lists a session twice, and derives its rates. They stay zero if it ends or moves meanwhile.
+func (app *application) measureSession(ctx context.Context, id string) (*ovgatev1.Session, error) {
+	const interval = 500 * time.Millisecond
+	earlier, err := app.findSessions(ctx, &ovgatev1.ListSessionsRequest{Id: id})
+	if err != nil {
+		return nil, err
+	}
+	if len(earlier) == 0 {
+		return nil, newFailure(string(client.CodeNotFound), "check the ID with 'ovgate session list'", "no gateway reported session %q", id)
+	}
+	if err := wait.SleepOrFail(ctx, interval); err != nil {
+		return nil, err
+	}
+	first := earlier[0]
+	later, err := app.findSessions(ctx, &ovgatev1.ListSessionsRequest{Id: id, Gateway: first.Gateway})
+	if err != nil || len(later) == 0 || later[0].TransferCount != first.TransferCount || later[0].AgeMs <= first.AgeMs {
+		return first, err
+	}
+	last := later[0]
+	for before, after := range map[*ovgatev1.SessionLeg]*ovgatev1.SessionLeg{first.ToGuest: last.ToGuest, first.ToClient: last.ToClient} {
+		after.BytesPerSecond = (after.ByteCount - before.ByteCount) * 1000 / (last.AgeMs - first.AgeMs)
+	}
+	return last, nil
+}
+
+func formatLoss(leg *ovgatev1.SessionLeg) string {
+	if leg.GetPacketCount() == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f%%", 100*float64(leg.RetransmissionCount)/float64(leg.PacketCount))
+}
+
 func (app *application) printSession(session *ovgatev1.Session) error {
 	if app.isJSON() {
 		return app.printJSON(jsonMessage{session})
 	}
 	var lines bytes.Buffer
 	for _, name := range []string{"id", "state", "stall_reason", "age_ms", "tenant", "user", "token", "service", "vm", "port", "host", "epoch", "migration_count", "transfer_count", "gateway", "client_endpoint", "ingress_endpoint"} {
-		fmt.Fprintf(&lines, "%s\t%s\n", strings.TrimSuffix(name, "_ms"), formatField(session, name))
+		fmt.Fprintf(&lines, "%s\t%s\n", trimUnit(name), formatField(session, name))
 	}
 	fmt.Fprint(&lines, "\n\tTO_GUEST\tTO_CLIENT\n")
-	for _, name := range []string{"byte_count", "idle_ms", "queued_bytes", "window_bytes", "retransmission_count"} {
-		fmt.Fprintf(&lines, "%s\t%s\t%s\n", strings.TrimSuffix(name, "_ms"), formatField(session.ToGuest, name), formatField(session.ToClient, name))
+	for _, name := range []string{"byte_count", "idle_ms", "queued_bytes", "window_bytes", "retransmission_count", "round_trip_us", "bytes_per_second"} {
+		fmt.Fprintf(&lines, "%s\t%s\t%s\n", trimUnit(name), formatField(session.ToGuest, name), formatField(session.ToClient, name))
 	}
+	fmt.Fprintf(&lines, "loss\t%s\t%s\n", formatLoss(session.ToGuest), formatLoss(session.ToClient))
 	return app.printTable(lines.Bytes())
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -85,7 +86,12 @@ func (app *application) buildSSHArguments(destination string, extra []string) ([
 	if !vmNamePattern.MatchString(vm) || separator == 0 {
 		return nil, newUsageError("destination is %q, expected VM or USER@VM", destination)
 	}
-	command, err := app.formatConnectCommand()
+	var flags []string
+	// ssh does not apply ConnectionAttempts to a ProxyCommand. It waits a second between attempts.
+	if count := sshconfig.CountAttempts(vm, extra); count > 1 && !app.globalFlags.Changed("wait-for-port") {
+		flags = []string{"--wait-for-port", fmt.Sprint(count-1, "s")}
+	}
+	command, err := app.formatConnectCommand(flags...)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +171,7 @@ func (app *application) formatConnectCommand(extraFlags ...string) (sshconfig.Co
 		}
 		words = append(words, "--tenant", app.tenant)
 	}
-	for _, name := range []string{"connect-timeout", "client-timeout", "log-level"} {
+	for _, name := range []string{"connect-timeout", "client-timeout", "wait-for-port", "log-level"} {
 		if flag := app.globalFlags.Lookup(name); flag.Changed {
 			words = append(words, "--"+name, flag.Value.String())
 		}

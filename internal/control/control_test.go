@@ -132,7 +132,8 @@ func TestRolesAndTenantIsolation(t *testing.T) {
 
 	for description, err := range map[string]error{
 		"member creates a token":     getError(member.CreateToken(ctx, &ovgatev1.CreateTokenRequest{})),
-		"member lists sessions":      getError(member.ListSessions(ctx, &ovgatev1.ListSessionsRequest{})),
+		"member lists another user":  getError(member.ListSessions(ctx, &ovgatev1.ListSessionsRequest{User: "another"})),
+		"member deletes a session":   getError(member.DeleteSession(ctx, &ovgatev1.DeleteSessionRequest{})),
 		"admin creates an operator":  getError(admin.CreateToken(ctx, &ovgatev1.CreateTokenRequest{Role: "operator"})),
 		"admin creates a tenant":     getError(admin.CreateTenant(ctx, &ovgatev1.CreateTenantRequest{Name: "blue"})),
 		"admin registers a VM":       getError(admin.CreateVMs(ctx, &ovgatev1.CreateVMsRequest{})),

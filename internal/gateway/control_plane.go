@@ -79,7 +79,7 @@ func (inc *incarnation) buildReport() *ovgatev1.ReportGatewayRequest {
 		OverlayRevision:     inc.subscription.OverlayRevision(),
 		PublicPorts:         inc.getPublicPorts(),
 		TicketIssuers:       inc.mesh.ListTicketIssuers(),
-		StalledSessionCount: inc.stalledCount.Load(),
+		StalledSessionCount: inc.abnormalCount.Load(),
 		MayHaveVerdict:      inc.mesh.MayBeSuspected(),
 		CongestionRate:      inc.congestionRate.Load(),
 		TransferStatus:      inc.describeTransfers(),

@@ -50,11 +50,13 @@ func (inc *incarnation) runMaintenance(ctx context.Context) {
 func (inc *incarnation) countStalledSessions() {
 	var watched []model.VMID
 	inc.locations.updateTable(func(table *locator.Table, _ time.Duration) { watched = table.ListWatched() })
-	count := 0
+	count, abnormalCount := 0, 0
 	for _, eventLoop := range inc.loops {
-		count += eventLoop.CountStalledSessions(watched)
+		stalled, abnormal := eventLoop.CountStalledSessions(watched)
+		count, abnormalCount = count+stalled, abnormalCount+abnormal
 	}
 	inc.stalledCount.Store(uint32(count))
+	inc.abnormalCount.Store(uint32(abnormalCount))
 }
 
 // drainDeadline spreads the resets of a drain, so that the clients do not all reconnect at once.

@@ -49,8 +49,8 @@ func TestIPv6OnlyClientReachesAnIPv4Fleet(t *testing.T) {
 
 	s.run("laptop", leaveIPv4Script+`; ip route add default via 2001:db8::60
 echo nameserver 2001:db8::60 > /etc/resolv.conf`)
-	s.run("laptop", "ovgate --config mobile.yaml login --broker 192.0.2.12:7443 --token-stdin < alice.token")
-	sessions = append(sessions, s.openSession("mobile"))
+	s.run("laptop", "ovgate --config alice.yaml login --broker 192.0.2.12:7443 --token-stdin < alice.token")
+	sessions = append(sessions, s.openSession("alice"))
 	s.requireClientAddresses(addresses["proxy"], 1)
 	s.checkMainJob(sessions)
 	closeSessions(sessions)
@@ -71,8 +71,8 @@ func TestIPv6OnlyClientReachesNamedNodes(t *testing.T) {
 	s.addLaptop()
 	s.clientMachine = "laptop"
 	s.run("laptop", leaveIPv4Script+"; "+hostsScript)
-	s.run("laptop", "ovgate --config mobile.yaml login --broker '[2001:db8::12]:7443' --token-stdin < alice.token")
-	sessions := s.openSessionsOnAllGateways("mobile")
+	s.run("laptop", "ovgate --config alice.yaml login --broker '[2001:db8::12]:7443' --token-stdin < alice.token")
+	sessions := s.openSessionsOnAllGateways("alice")
 	s.requireClientAddresses("[2001:db8::200]", len(sessions))
 	s.run("laptop", `ip address delete 2001:db8::200/64 dev eth0; ip address add 2001:db8::201/64 dev eth0 nodad`)
 	s.checkMainJob(sessions)

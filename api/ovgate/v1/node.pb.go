@@ -1854,7 +1854,7 @@ var File_ovgate_v1_node_proto protoreflect.FileDescriptor
 
 const file_ovgate_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x14ovgate/v1/host.proto\"U\n" +
+	"\x14ovgate/v1/node.proto\x12\tovgate.v1\x1a\x16ovgate/v1/common.proto\x1a\x15ovgate/v1/admin.proto\x1a\x1bovgate/v1/diagnostics.proto\x1a\x14ovgate/v1/host.proto\"U\n" +
 	"\x16RegisterGatewayRequest\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.ovgate.v1.RegistrationR\fregistration\"P\n" +
 	"\x17RegisterGatewayResponse\x125\n" +
@@ -1988,11 +1988,13 @@ const file_ovgate_v1_node_proto_rawDesc = "" +
 	"ReportStop\x12\x1c.ovgate.v1.ReportStopRequest\x1a\x1d.ovgate.v1.ReportStopResponse\x12X\n" +
 	"\x0fLookupLocations\x12!.ovgate.v1.LookupLocationsRequest\x1a\".ovgate.v1.LookupLocationsResponse\x12R\n" +
 	"\rReportVerdict\x12\x1f.ovgate.v1.ReportVerdictRequest\x1a .ovgate.v1.ReportVerdictResponse\x12^\n" +
-	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\xae\x03\n" +
+	"\x11ReportRevocations\x12#.ovgate.v1.ReportRevocationsRequest\x1a$.ovgate.v1.ReportRevocationsResponse2\xd3\x04\n" +
 	"\x0eGatewayService\x12O\n" +
 	"\fListSessions\x12\x1e.ovgate.v1.ListSessionsRequest\x1a\x1f.ovgate.v1.ListSessionsResponse\x12R\n" +
 	"\rDeleteSession\x12\x1f.ovgate.v1.DeleteSessionRequest\x1a .ovgate.v1.DeleteSessionResponse\x12X\n" +
-	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponse\x12@\n" +
+	"\x0fCountHostRoutes\x12!.ovgate.v1.CountHostRoutesRequest\x1a\".ovgate.v1.CountHostRoutesResponse\x12F\n" +
+	"\tProbeHost\x12\x1b.ovgate.v1.ProbeHostRequest\x1a\x1c.ovgate.v1.ProbeHostResponse\x12[\n" +
+	"\x10ListVMMigrations\x12\".ovgate.v1.ListVMMigrationsRequest\x1a#.ovgate.v1.ListVMMigrationsResponse\x12@\n" +
 	"\aGetLoad\x12\x19.ovgate.v1.GetLoadRequest\x1a\x1a.ovgate.v1.GetLoadResponse\x12[\n" +
 	"\x10TransferSessions\x12\".ovgate.v1.TransferSessionsRequest\x1a#.ovgate.v1.TransferSessionsResponseB1Z/github.com/ovgate/ovgate/api/ovgate/v1;ovgatev1b\x06proto3"
 
@@ -2049,8 +2051,12 @@ var file_ovgate_v1_node_proto_goTypes = []any{
 	(*VMIdentity)(nil),                // 36: ovgate.v1.VMIdentity
 	(*ListSessionsRequest)(nil),       // 37: ovgate.v1.ListSessionsRequest
 	(*DeleteSessionRequest)(nil),      // 38: ovgate.v1.DeleteSessionRequest
-	(*ListSessionsResponse)(nil),      // 39: ovgate.v1.ListSessionsResponse
-	(*DeleteSessionResponse)(nil),     // 40: ovgate.v1.DeleteSessionResponse
+	(*ProbeHostRequest)(nil),          // 39: ovgate.v1.ProbeHostRequest
+	(*ListVMMigrationsRequest)(nil),   // 40: ovgate.v1.ListVMMigrationsRequest
+	(*ListSessionsResponse)(nil),      // 41: ovgate.v1.ListSessionsResponse
+	(*DeleteSessionResponse)(nil),     // 42: ovgate.v1.DeleteSessionResponse
+	(*ProbeHostResponse)(nil),         // 43: ovgate.v1.ProbeHostResponse
+	(*ListVMMigrationsResponse)(nil),  // 44: ovgate.v1.ListVMMigrationsResponse
 }
 var file_ovgate_v1_node_proto_depIdxs = []int32{
 	32, // 0: ovgate.v1.RegisterGatewayRequest.registration:type_name -> ovgate.v1.Registration
@@ -2088,24 +2094,28 @@ var file_ovgate_v1_node_proto_depIdxs = []int32{
 	37, // 32: ovgate.v1.GatewayService.ListSessions:input_type -> ovgate.v1.ListSessionsRequest
 	38, // 33: ovgate.v1.GatewayService.DeleteSession:input_type -> ovgate.v1.DeleteSessionRequest
 	25, // 34: ovgate.v1.GatewayService.CountHostRoutes:input_type -> ovgate.v1.CountHostRoutesRequest
-	27, // 35: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
-	29, // 36: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
-	1,  // 37: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
-	3,  // 38: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
-	10, // 39: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
-	13, // 40: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
-	16, // 41: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
-	18, // 42: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
-	20, // 43: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
-	22, // 44: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
-	24, // 45: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
-	39, // 46: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
-	40, // 47: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
-	26, // 48: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
-	28, // 49: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
-	30, // 50: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
-	37, // [37:51] is the sub-list for method output_type
-	23, // [23:37] is the sub-list for method input_type
+	39, // 35: ovgate.v1.GatewayService.ProbeHost:input_type -> ovgate.v1.ProbeHostRequest
+	40, // 36: ovgate.v1.GatewayService.ListVMMigrations:input_type -> ovgate.v1.ListVMMigrationsRequest
+	27, // 37: ovgate.v1.GatewayService.GetLoad:input_type -> ovgate.v1.GetLoadRequest
+	29, // 38: ovgate.v1.GatewayService.TransferSessions:input_type -> ovgate.v1.TransferSessionsRequest
+	1,  // 39: ovgate.v1.NodeService.RegisterGateway:output_type -> ovgate.v1.RegisterGatewayResponse
+	3,  // 40: ovgate.v1.NodeService.RegisterHost:output_type -> ovgate.v1.RegisterHostResponse
+	10, // 41: ovgate.v1.NodeService.ReportGateway:output_type -> ovgate.v1.ReportGatewayResponse
+	13, // 42: ovgate.v1.NodeService.ReportLocations:output_type -> ovgate.v1.ReportLocationsResponse
+	16, // 43: ovgate.v1.NodeService.ReportDomain:output_type -> ovgate.v1.ReportDomainResponse
+	18, // 44: ovgate.v1.NodeService.ReportStop:output_type -> ovgate.v1.ReportStopResponse
+	20, // 45: ovgate.v1.NodeService.LookupLocations:output_type -> ovgate.v1.LookupLocationsResponse
+	22, // 46: ovgate.v1.NodeService.ReportVerdict:output_type -> ovgate.v1.ReportVerdictResponse
+	24, // 47: ovgate.v1.NodeService.ReportRevocations:output_type -> ovgate.v1.ReportRevocationsResponse
+	41, // 48: ovgate.v1.GatewayService.ListSessions:output_type -> ovgate.v1.ListSessionsResponse
+	42, // 49: ovgate.v1.GatewayService.DeleteSession:output_type -> ovgate.v1.DeleteSessionResponse
+	26, // 50: ovgate.v1.GatewayService.CountHostRoutes:output_type -> ovgate.v1.CountHostRoutesResponse
+	43, // 51: ovgate.v1.GatewayService.ProbeHost:output_type -> ovgate.v1.ProbeHostResponse
+	44, // 52: ovgate.v1.GatewayService.ListVMMigrations:output_type -> ovgate.v1.ListVMMigrationsResponse
+	28, // 53: ovgate.v1.GatewayService.GetLoad:output_type -> ovgate.v1.GetLoadResponse
+	30, // 54: ovgate.v1.GatewayService.TransferSessions:output_type -> ovgate.v1.TransferSessionsResponse
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2118,6 +2128,7 @@ func file_ovgate_v1_node_proto_init() {
 	}
 	file_ovgate_v1_common_proto_init()
 	file_ovgate_v1_admin_proto_init()
+	file_ovgate_v1_diagnostics_proto_init()
 	file_ovgate_v1_host_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

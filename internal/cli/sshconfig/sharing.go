@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 )
 
@@ -70,6 +71,14 @@ func (scope Scope) ListSharingOptions(arguments []string, vm string) []string {
 		path = "none"
 	}
 	return []string{"-o", `ControlPath="` + strings.NewReplacer(`%`, `%%`, `\`, `\\`, `"`, `\"`).Replace(path) + `"`}
+}
+
+// CountAttempts returns the option ConnectionAttempts if the arguments that follow vm name it, or else 0.
+func CountAttempts(vm string, arguments []string) (count int) {
+	if strings.Contains(strings.ToLower(strings.Join(arguments, " ")), "connectionattempts") {
+		count, _ = strconv.Atoi(querySettings(append([]string{vm + HostSuffix}, arguments...)...)["connectionattempts"]) // ssh reports an invalid value.
+	}
+	return count
 }
 
 // querySettings returns the settings that ssh would use with arguments. If ssh refuses the arguments

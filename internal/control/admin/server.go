@@ -39,6 +39,9 @@ var requiredRoles = map[string]string{
 	ovgatev1connect.AdminServiceGetIdentityProcedure:           directory.RoleMember,
 	ovgatev1connect.AdminServiceListTenantsProcedure:           directory.RoleMember,
 	ovgatev1connect.AdminServiceListOverlaysProcedure:          directory.RoleMember,
+	ovgatev1connect.AdminServiceListSessionsProcedure:          directory.RoleMember,
+	ovgatev1connect.AdminServiceListMigrationsProcedure:        directory.RoleMember,
+	ovgatev1connect.AdminServiceCheckHostPathProcedure:         directory.RoleMember,
 	ovgatev1connect.AdminServiceListVMsProcedure:               directory.RoleMember,
 	ovgatev1connect.AdminServiceListServicesProcedure:          directory.RoleMember,
 	ovgatev1connect.AdminServiceUpdateTenantProcedure:          directory.RoleAdmin,
@@ -53,7 +56,6 @@ var requiredRoles = map[string]string{
 	ovgatev1connect.AdminServicePublishServiceProcedure:        directory.RoleAdmin,
 	ovgatev1connect.AdminServiceUnpublishServiceProcedure:      directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteServiceProcedure:         directory.RoleAdmin,
-	ovgatev1connect.AdminServiceListSessionsProcedure:          directory.RoleAdmin,
 	ovgatev1connect.AdminServiceDeleteSessionProcedure:         directory.RoleAdmin,
 }
 

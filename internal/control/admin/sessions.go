@@ -86,11 +86,18 @@ func (server *Server) addRelayingGateways(ctx context.Context, name string, fail
 	}
 }
 
-// ListSessions implements AdminService.
+// ListSessions implements AdminService. A member sees the sessions of its user, or of its token if that names no user.
 func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSessionsRequest) (*ovgatev1.ListSessionsResponse, error) {
 	filter := proto.CloneOf(request)
 	if err := server.readTenant(ctx, request.Tenant, func(_ *directory.State, tenant string) { filter.Tenant = tenant }); err != nil {
 		return nil, err
+	}
+	caller := getCaller(ctx)
+	if caller.Role == directory.RoleMember {
+		if !directory.MatchesFilter(filter.User, caller.User) {
+			return nil, caller.RequireRole(directory.RoleAdmin)
+		}
+		filter.User = caller.User
 	}
 	if filter.User != "" && filter.Tenant == "" {
 		return nil, directory.NewError(connect.CodeInvalidArgument, "user %.80q needs its tenant, since other tenants may have a user of that name: select one with --tenant", filter.User)
@@ -107,6 +114,9 @@ func (server *Server) ListSessions(ctx context.Context, request *ovgatev1.ListSe
 	})
 	response.Sessions = slices.CompactFunc(response.Sessions, func(a, b *ovgatev1.Session) bool { return a.Id == b.Id })
 	cutSessionPage(request, response)
+	if caller.Role == directory.RoleMember && caller.User == "" {
+		response.Sessions = slices.DeleteFunc(response.Sessions, func(session *ovgatev1.Session) bool { return session.Token != caller.Name })
+	}
 	slices.SortFunc(response.Sessions, func(a, b *ovgatev1.Session) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Id, b.Id))
 	})

@@ -50,6 +50,7 @@ func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovg
 			// The kernel retransmits on the client leg. The call fails if that socket has closed.
 			if info, err := unix.GetsockoptTCPInfo(s.client.Descriptor(), unix.SOL_TCP, unix.TCP_INFO); err == nil {
 				description.ToClient.RetransmissionCount = uint64(info.Total_retrans)
+				description.ToClient.PacketCount, description.ToClient.RoundTripUs = uint64(info.Segs_out), uint64(info.Rtt)
 			}
 			descriptions = append(descriptions, description)
 		}
@@ -57,10 +58,14 @@ func (loop *Loop) ListSessions(matches func(*Request) bool) (descriptions []*ovg
 	return descriptions
 }
 
+// maxOrdinaryPause exceeds the pause of a live migration.
+const maxOrdinaryPause = 10 * time.Second
+
 // CountStalledSessions returns the number of sessions to those of vms that are paused or whose host is silent.
-func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
+// abnormalCount omits those in an ordinary pause.
+func (loop *Loop) CountStalledSessions(vms []model.VMID) (count, abnormalCount int) {
 	if len(vms) == 0 {
-		return 0
+		return 0, 0
 	}
 	loop.runTaskAndWait(func() {
 		for _, vm := range vms {
@@ -68,14 +73,13 @@ func (loop *Loop) CountStalledSessions(vms []model.VMID) (count int) {
 			if r == nil || loop.getRouteStallReason(r) == "" {
 				continue
 			}
-			for _, leg := range r.legs {
-				if leg.isRelaying() {
-					count++
-				}
+			sessionCount := r.countSessions()
+			if count += sessionCount; !r.isPaused() || loop.now-r.pausedAt > maxOrdinaryPause {
+				abnormalCount += sessionCount
 			}
 		}
 	})
-	return count
+	return count, abnormalCount
 }
 
 // evictionLinger covers the 2.5 s of silence after which a client asks for the cause of a RST, and the
@@ -184,6 +188,7 @@ func (s *relay) buildSummary() *ovgatev1.Session {
 		statistics := leg.conn.GetStatistics()
 		description.ToGuest.WindowBytes = uint64(statistics.SendWindow)
 		description.ToGuest.RetransmissionCount = statistics.RetransmissionCount
+		description.ToGuest.PacketCount, description.ToGuest.RoundTripUs = leg.packetCount, uint64(statistics.RoundTrip.Microseconds())
 		description.Epoch, description.Host = uint64(leg.route.location.Epoch), leg.route.location.Host.Name
 	}
 	return description

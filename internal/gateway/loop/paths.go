@@ -20,6 +20,8 @@ type hostPath struct {
 	routes   map[*route]struct{}
 	// silentAt is the time of the latest OnSilence, or zero.
 	silentAt time.Duration
+	// measurements wait for a receipt.
+	measurements []*measurement
 }
 
 // hasNoticedOutage reports whether the path decides on the resume after an outage that heartbeats have
@@ -115,6 +117,7 @@ func (loop *Loop) handleReceipt(source netip.AddrPort, datagram []byte) {
 		if probe.SentAt <= loop.now {
 			loop.tunnelReadUntil = max(loop.tunnelReadUntil, probe.SentAt)
 		}
+		p.completeMeasurements(probe.SentAt)
 		p.HandleReceipt(path.Receipt{Position: probe.Position, SentAt: probe.SentAt, BusyTime: probe.BusyTime + loop.receiver.GetBusyTime()})
 	}
 }

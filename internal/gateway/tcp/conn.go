@@ -183,7 +183,7 @@ func (c *Conn) finishConnection(final state, err error) {
 
 // GetStatistics describes the connection for an operator.
 func (c *Conn) GetStatistics() Statistics {
-	return Statistics{SendWindow: int(c.send.window), RetransmissionCount: uint64(c.send.retransmissionCount)}
+	return Statistics{SendWindow: int(c.send.window), RetransmissionCount: uint64(c.send.retransmissionCount), RoundTrip: c.send.roundTrip.smoothed}
 }
 
 // GetDeadline returns the time at which RunTimers and Flush are due, or zero.

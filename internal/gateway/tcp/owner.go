@@ -30,6 +30,7 @@ type Statistics struct {
 	// SendWindow is the guest's receive window in bytes.
 	SendWindow          int
 	RetransmissionCount uint64
+	RoundTrip           time.Duration
 }
 
 // Owner receives the packets and events of a Conn. It checks each packet's identity, decides when the

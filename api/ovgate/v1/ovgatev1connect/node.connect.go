@@ -70,6 +70,12 @@ const (
 	// GatewayServiceCountHostRoutesProcedure is the fully-qualified name of the GatewayService's
 	// CountHostRoutes RPC.
 	GatewayServiceCountHostRoutesProcedure = "/ovgate.v1.GatewayService/CountHostRoutes"
+	// GatewayServiceProbeHostProcedure is the fully-qualified name of the GatewayService's ProbeHost
+	// RPC.
+	GatewayServiceProbeHostProcedure = "/ovgate.v1.GatewayService/ProbeHost"
+	// GatewayServiceListVMMigrationsProcedure is the fully-qualified name of the GatewayService's
+	// ListVMMigrations RPC.
+	GatewayServiceListVMMigrationsProcedure = "/ovgate.v1.GatewayService/ListVMMigrations"
 	// GatewayServiceGetLoadProcedure is the fully-qualified name of the GatewayService's GetLoad RPC.
 	GatewayServiceGetLoadProcedure = "/ovgate.v1.GatewayService/GetLoad"
 	// GatewayServiceTransferSessionsProcedure is the fully-qualified name of the GatewayService's
@@ -415,6 +421,10 @@ type GatewayServiceClient interface {
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
+	// ProbeHost measures one round trip on the data path.
+	ProbeHost(context.Context, *v1.ProbeHostRequest) (*v1.ProbeHostResponse, error)
+	// ListVMMigrations returns what each event loop remembers of a VM.
+	ListVMMigrations(context.Context, *v1.ListVMMigrationsRequest) (*v1.ListVMMigrationsResponse, error)
 	// GetLoad returns the current values of what a report states with a delay.
 	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
@@ -450,6 +460,18 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
 			connect.WithClientOptions(opts...),
 		),
+		probeHost: connect.NewClient[v1.ProbeHostRequest, v1.ProbeHostResponse](
+			httpClient,
+			baseURL+GatewayServiceProbeHostProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ProbeHost")),
+			connect.WithClientOptions(opts...),
+		),
+		listVMMigrations: connect.NewClient[v1.ListVMMigrationsRequest, v1.ListVMMigrationsResponse](
+			httpClient,
+			baseURL+GatewayServiceListVMMigrationsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ListVMMigrations")),
+			connect.WithClientOptions(opts...),
+		),
 		getLoad: connect.NewClient[v1.GetLoadRequest, v1.GetLoadResponse](
 			httpClient,
 			baseURL+GatewayServiceGetLoadProcedure,
@@ -470,6 +492,8 @@ type gatewayServiceClient struct {
 	listSessions     *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	deleteSession    *connect.Client[v1.DeleteSessionRequest, v1.DeleteSessionResponse]
 	countHostRoutes  *connect.Client[v1.CountHostRoutesRequest, v1.CountHostRoutesResponse]
+	probeHost        *connect.Client[v1.ProbeHostRequest, v1.ProbeHostResponse]
+	listVMMigrations *connect.Client[v1.ListVMMigrationsRequest, v1.ListVMMigrationsResponse]
 	getLoad          *connect.Client[v1.GetLoadRequest, v1.GetLoadResponse]
 	transferSessions *connect.Client[v1.TransferSessionsRequest, v1.TransferSessionsResponse]
 }
@@ -501,6 +525,24 @@ func (c *gatewayServiceClient) CountHostRoutes(ctx context.Context, req *v1.Coun
 	return nil, err
 }
 
+// ProbeHost calls ovgate.v1.GatewayService.ProbeHost.
+func (c *gatewayServiceClient) ProbeHost(ctx context.Context, req *v1.ProbeHostRequest) (*v1.ProbeHostResponse, error) {
+	response, err := c.probeHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListVMMigrations calls ovgate.v1.GatewayService.ListVMMigrations.
+func (c *gatewayServiceClient) ListVMMigrations(ctx context.Context, req *v1.ListVMMigrationsRequest) (*v1.ListVMMigrationsResponse, error) {
+	response, err := c.listVMMigrations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetLoad calls ovgate.v1.GatewayService.GetLoad.
 func (c *gatewayServiceClient) GetLoad(ctx context.Context, req *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
 	response, err := c.getLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -525,6 +567,10 @@ type GatewayServiceHandler interface {
 	DeleteSession(context.Context, *v1.DeleteSessionRequest) (*v1.DeleteSessionResponse, error)
 	// CountHostRoutes counts the VMs whose newest location at the gateway depends on a host.
 	CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error)
+	// ProbeHost measures one round trip on the data path.
+	ProbeHost(context.Context, *v1.ProbeHostRequest) (*v1.ProbeHostResponse, error)
+	// ListVMMigrations returns what each event loop remembers of a VM.
+	ListVMMigrations(context.Context, *v1.ListVMMigrationsRequest) (*v1.ListVMMigrationsResponse, error)
 	// GetLoad returns the current values of what a report states with a delay.
 	GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error)
 	// TransferSessions replaces the gateway's quotas. They end when they are used up, or no transfer succeeds.
@@ -556,6 +602,18 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("CountHostRoutes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceProbeHostHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceProbeHostProcedure,
+		svc.ProbeHost,
+		connect.WithSchema(gatewayServiceMethods.ByName("ProbeHost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceListVMMigrationsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceListVMMigrationsProcedure,
+		svc.ListVMMigrations,
+		connect.WithSchema(gatewayServiceMethods.ByName("ListVMMigrations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetLoadHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetLoadProcedure,
 		svc.GetLoad,
@@ -576,6 +634,10 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceDeleteSessionHandler.ServeHTTP(w, r)
 		case GatewayServiceCountHostRoutesProcedure:
 			gatewayServiceCountHostRoutesHandler.ServeHTTP(w, r)
+		case GatewayServiceProbeHostProcedure:
+			gatewayServiceProbeHostHandler.ServeHTTP(w, r)
+		case GatewayServiceListVMMigrationsProcedure:
+			gatewayServiceListVMMigrationsHandler.ServeHTTP(w, r)
 		case GatewayServiceGetLoadProcedure:
 			gatewayServiceGetLoadHandler.ServeHTTP(w, r)
 		case GatewayServiceTransferSessionsProcedure:
@@ -599,6 +661,14 @@ func (UnimplementedGatewayServiceHandler) DeleteSession(context.Context, *v1.Del
 
 func (UnimplementedGatewayServiceHandler) CountHostRoutes(context.Context, *v1.CountHostRoutesRequest) (*v1.CountHostRoutesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.CountHostRoutes is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ProbeHost(context.Context, *v1.ProbeHostRequest) (*v1.ProbeHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.ProbeHost is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ListVMMigrations(context.Context, *v1.ListVMMigrationsRequest) (*v1.ListVMMigrationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ovgate.v1.GatewayService.ListVMMigrations is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetLoad(context.Context, *v1.GetLoadRequest) (*v1.GetLoadResponse, error) {
