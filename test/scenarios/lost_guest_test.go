@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ovgate/ovgate/client"
 	"github.com/ovgate/ovgate/test/harness"
 	"github.com/ovgate/ovgate/test/testenv"
@@ -38,13 +40,18 @@ func TestGuestsLossReachesAClientThatDoesNotRead(t *testing.T) {
 				return conn.Err()
 			}
 			connect := startConnect(t, c.NewOvgateCommand("connect", "--half-close-timeout=0", name, strconv.Itoa(guestPort)))
+			// The capacity of a larger pipe, and the credit that it returns, depend on how the bytes are divided into writes.
+			controlSocket(t, connect.endpoint.(pipePair).output, func(descriptor int) error {
+				_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, 4096)
+				return err
+			})
 			sessions := []struct {
 				user   clientEnd
 				server *net.TCPConn
-				// size exceeds the client's buffers, so the gateway holds a part.
+				// size exceeds the client's buffers, so the gateway holds a part. It fits the initial windows of both legs.
 				size     int64
 				download *transfer
-			}{{library, libraryServer, 80_000, nil}, {connect, g.accept(t), 140_000, nil}}
+			}{{library, libraryServer, 80_000, nil}, {connect, g.accept(t), 110_000, nil}}
 			for index := range sessions {
 				session := &sessions[index]
 				_, session.download = newTransfers(session.user, session.server)

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strconv"
@@ -31,7 +32,7 @@ func waitUntilAcknowledged(t *testing.T, server *net.TCPConn) {
 		controlSocket(t, server, func(descriptor int) error {
 			size, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
 			if size > 0 {
-				pendingErr = errors.New("the gateway has not acknowledged the download")
+				pendingErr = fmt.Errorf("the gateway has not acknowledged the last %d bytes", size)
 			}
 			return err
 		})
@@ -209,7 +210,9 @@ func TestLateGuestGetsTheBytesBeforeAPublishedClientsReset(t *testing.T) {
 	c := startCluster(t, "--publish")
 	g := createGuest(t, c, "box")
 	user, server := publishGuest(t, c, g.name)(), g.accept(t)
-	upload := &transfer{sender: user, receiver: server}
+	upload, greeting := &transfer{sender: user, receiver: server}, &transfer{sender: server, receiver: user}
+	// Accept can return before the gateway's probe arrives. Without a segment from the socket, the gateway repeats the handshake after 2 s.
+	require(t, errors.Join(greeting.send(1), greeting.receive(1)))
 	dropInput(t, server)
 	require(t, upload.send(size))
 	abortAfterAcknowledgment(t, user)
