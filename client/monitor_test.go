@@ -221,9 +221,14 @@ func TestResetsDoNotWaitForEachOther(t *testing.T) {
 
 func waitUntilWatched(t *testing.T, client *Client, sessionCount int) {
 	t.Helper()
+	waitUntilWatchedAt(t, client, testIncarnation, sessionCount)
+}
+
+func waitUntilWatchedAt(t *testing.T, client *Client, incarnation uint64, sessionCount int) {
+	t.Helper()
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		client.monitor.mutex.Lock()
-		current := client.monitor.watches[testIncarnation]
+		current := client.monitor.watches[incarnation]
 		isComplete := current != nil && len(current.sessions) == sessionCount
 		client.monitor.mutex.Unlock()
 		if isComplete {
