@@ -289,6 +289,12 @@ func (c *checker) checkStalls(s sessionRecord, losses []faultRecord) {
 	for _, fault := range slices.Concat(losses, c.findFaults(s.Gateway, c.Run, gatewayShortFreeze), c.findFaults("", c.Run, networkLoss, networkClientAddress)) {
 		outages = append(outages, fault.Outer)
 	}
+	if s.Result == string(client.CodeGatewayLost) {
+		// A restart ends its fault, but not the loss of the incarnation. No byte is due while the client awaits its reset.
+		for _, loss := range losses {
+			outages = append(outages, span{loss.Inner.Start, c.findQuorumSilence(s.Gateway, loss.Inner.Start).Add(resetLimit)})
+		}
+	}
 	outages = sortSpans(outages)
 	for _, stall := range stalls {
 		remainder := findLongestRemainder(stall, outages)
