@@ -92,11 +92,12 @@ func (c *checker) report(t *testing.T, requiredRules ...string) {
 	t.Logf("%d sessions began without a broker, and %d of separate users had heartbeat datagrams",
 		c.countSessions(func(s sessionRecord) bool { return s.HasSkippedBroker }), c.countSessions(func(s sessionRecord) bool { return s.HasDatagrams }))
 	t.Logf("timers were up to %s late; by over %s during %v", c.MaxSchedulingDelay.Round(time.Millisecond), minStall, c.LateTimers)
+	for _, rule := range slices.Sorted(maps.Keys(c.violations)) {
+		found := c.violations[rule]
+		t.Errorf("%d violations of %q:\n%s", len(found), rule, strings.Join(found[:min(len(found), maxReportedViolations)], "\n"))
+	}
 	for _, rule := range slices.Sorted(maps.Keys(c.caseCounts)) {
 		t.Logf("%7d cases: %s", c.caseCounts[rule], rule)
-		if found := c.violations[rule]; len(found) > 0 {
-			t.Errorf("%d violations of %q:\n%s", len(found), rule, strings.Join(found[:min(len(found), maxReportedViolations)], "\n"))
-		}
 	}
 	for _, rule := range requiredRules {
 		if c.caseCounts[rule] == 0 {

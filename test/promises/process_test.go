@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -15,6 +16,9 @@ import (
 
 // guestProgramVariable is set in the process of one test, and names the guest program that its parent has built.
 const guestProgramVariable = "OVGATE_TEST_GUEST_PROGRAM"
+
+// violationPattern matches each failure of checker.report, up to the start of its first violation.
+var violationPattern = regexp.MustCompile(`\d+ violations of ".*\n.{0,500}|the history has no case of .*`)
 
 // runInOwnProcess runs the test again in a new process, beside other tests, and returns true in that copy.
 //
@@ -55,7 +59,8 @@ func runInProgram(t *testing.T, getProgram func() (string, error)) (isOwnProcess
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()
 	if t.Logf("%s", output); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
-		t.Fatalf("the test's process reported no pass, and ended with error %v", err)
+		// A truncated log may keep only the end, which the nodes' logs would otherwise fill.
+		t.Fatalf("the test's process reported no pass, and ended with error %v\n%s", err, strings.Join(violationPattern.FindAllString(string(output), -1), "\n"))
 	}
 	return false
 }
