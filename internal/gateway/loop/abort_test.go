@@ -19,8 +19,7 @@ func (loop fuzzLoop) takeSegments() (segments []header.TCP) {
 			segments = append(segments, slices.Clone(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()))
 		}
 	}
-	for loop.receiver.Poll(collectSegment) {
-	}
+	loop.receiveDatagrams(collectSegment)
 	return segments
 }
 

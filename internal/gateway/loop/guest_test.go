@@ -2,12 +2,32 @@ package loop
 
 import (
 	"net/netip"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 	"github.com/ovgate/ovgate/internal/protocol/tunnel"
 )
+
+// receiveDatagrams passes handle every datagram that the loop has sent so far. A busy kernel
+// delivers on loopback after the send has returned, so an empty socket does not show the end.
+func (loop fuzzLoop) receiveDatagrams(handle tunnel.DatagramHandler) {
+	const marker = "end"
+	loop.config.Socket.Send(loop.config.Socket.Endpoint(), []byte(marker))
+	for hasMarker, deadline := false, time.Now().Add(time.Minute); !hasMarker; {
+		if time.Now().After(deadline) {
+			panic("the marker datagram has not arrived within a minute")
+		}
+		loop.receiver.Poll(func(source netip.AddrPort, datagram []byte) {
+			if string(datagram) == marker {
+				hasMarker = true
+			} else {
+				handle(source, datagram)
+			}
+		})
+	}
+}
 
 // answerPackets acts as the agent and the guest until the loop sends nothing more. It accepts every
 // connection, and acknowledges and records the bytes of the latest one.
@@ -25,8 +45,7 @@ func (loop fuzzLoop) answerPackets() {
 				answers = append(answers, answer)
 			}
 		}
-		for loop.receiver.Poll(collectAnswer) {
-		}
+		loop.receiveDatagrams(collectAnswer)
 		if len(answers) == 0 {
 			return
 		}

@@ -120,7 +120,7 @@ func (loop *transferLoop) advanceTime(duration time.Duration) {
 func (loop *transferLoop) takeSegments() (segments []header.TCP) {
 	var receipts [][]byte
 	loop.flushTunnel()
-	for loop.receiver.Poll(func(_ netip.AddrPort, datagram []byte) {
+	loop.receiveDatagrams(func(_ netip.AddrPort, datagram []byte) {
 		if probe, isProbe := tunnel.ParseProbe(datagram); isProbe {
 			probe.IsReceipt = true
 			receipts = append(receipts, make([]byte, probe.Size))
@@ -128,8 +128,7 @@ func (loop *transferLoop) takeSegments() (segments []header.TCP) {
 		} else {
 			segments = append(segments, slices.Clone(header.IPv4(datagram[tunnel.HeaderSize:]).Payload()))
 		}
-	}) {
-	}
+	})
 	for _, receipt := range receipts {
 		loop.handleDatagram(loop.config.Socket.Endpoint(), receipt)
 	}
