@@ -14,7 +14,11 @@ import (
 	"github.com/ovgate/ovgate/internal/protocol/packet"
 )
 
-const testTimeout = 3 * time.Minute
+const (
+	testTimeout = 3 * time.Minute
+	// maxIdleStep is the longest wait of runUntil on a machine with a free CPU.
+	maxIdleStep = 2 * time.Millisecond
+)
 
 // impairment holds the fractions of packets that are affected, in each direction.
 type impairment struct{ loss, duplication, reordering float64 }
@@ -40,6 +44,8 @@ type driver struct {
 	received                      []byte
 	acknowledged                  int
 	pacingDelay                   time.Duration
+	// idleTime is the time for which both ends have waited for a timer, without the waits for a CPU.
+	idleTime time.Duration
 }
 
 func (d *driver) OnConnected()                      { d.isConnected = true }
@@ -93,12 +99,14 @@ func (d *driver) runUntil(isDone func() bool) {
 			d.transmit(0, data, d.peer.deliver)
 		}
 		d.outgoing = nil
+		waitStart := time.Now()
 		select {
 		case data := <-d.incoming:
 			if packet.Parse(data, &packet.Packet{}) == nil {
 				d.transmit(1, data, d.conn.Input)
 			}
 		case <-time.After(time.Millisecond):
+			d.idleTime += min(time.Since(waitStart), maxIdleStep)
 		}
 	}
 }

@@ -74,8 +74,7 @@ func TestRequestReachesAListenerThatDefersItsAccept(t *testing.T) {
 	if err := errors.Join(controlErr, err); err != nil {
 		t.Fatal(err)
 	}
-	start := d.now
-	if d.requireGreetingAndEcho(""); d.now-start > 500*time.Millisecond {
-		t.Errorf("the echo took %s, expected at most 500 ms", d.now-start)
+	if d.requireGreetingAndEcho(""); d.idleTime > 450*time.Millisecond {
+		t.Errorf("the echo waited %s for timers, expected at most 450 ms", d.idleTime)
 	}
 }
