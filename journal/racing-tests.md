@@ -1,0 +1,14 @@
+# Four tests that failed by chance
+
+None of the four was a defect of the product. Each cause was confirmed before its test changed.
+
+| Test | Cause | Evidence | Change |
+| --- | --- | --- | --- |
+| `TestLateGuestGetsTheBytesBeforeAPublishedClientsReset` | `accept` can return before the gateway's confirmation probe arrives. The test's filter then dropped that too, and after 2 s the gateway repeated the handshake, so the bytes went to a second connection. | 2 of 64 runs failed, and 2 of 2 with a filter for the probe alone. | The guest first sends a byte. None of 200 failed, nor 2 with that filter. |
+| `TestGuestsLossReachesAClientThatDoesNotRead` | 140,000 bytes exceed the two initial windows of 64 KiB. They were acknowledged only if the gateway's window grew or `connect` returned credit, and a write that blocks in the pipe returns none. | 4 of 203 runs failed. In the two that printed it, about 127,300 bytes were acknowledged. | A pipe of one page and 110,000 bytes, of which the gateway always holds 44,464. None of 200 failed. |
+| `TestFrozenSessionStandsStillUntilItsTimeout` | The loop's tests took an empty socket for the end of the output. A kernel may deliver on loopback after the send has returned. | None of 8,000 plain runs failed. With receive packet steering on `lo`, the test failed at once, with the reported symptom. | The tests read up to a marker datagram. None of 200 failed with steering. |
+| `TestRequestReachesAListenerThatDefersItsAccept` | Its limit of 500 ms included the time without a CPU. | 1 of 60 runs failed in a process that was stopped for 600 ms at a time. | It counts only waits for timers, up to 450 ms. None of 60 failed. |
+
+Stopping `connect` during the download did not force the second failure, although the missing credit was the first guess. The gateway's window then doubled, so both conditions must hold.
+
+Steering is a quick way to find tests that expect loopback to be synchronous. In a new network and mount namespace, mount `sysfs`, write `1` to `/sys/class/net/lo/queues/rx-0/rps_cpus`, and run the test on other CPUs.
