@@ -13,7 +13,8 @@ import (
 // unlimitedMemory takes no other event.
 type unlimitedMemory struct{ Handler }
 
-func (unlimitedMemory) ReserveInputMemory(size int) int { return size }
+func (unlimitedMemory) ReserveInputMemory(size int) int  { return size }
+func (unlimitedMemory) ReserveWindowMemory(size int) int { return size }
 
 // A window that the kernel has opened cannot be taken back when the account is spent.
 func TestUploadLeavesNoLargeWindowOpen(t *testing.T) {
@@ -56,7 +57,7 @@ func TestUploadLeavesNoLargeWindowOpen(t *testing.T) {
 		leg.reviewBuffer(false)
 	}
 	info, err := unix.GetsockoptTCPInfo(leg.Descriptor(), unix.SOL_TCP, unix.TCP_INFO)
-	if requireSuccess(err); info.Rcv_wnd > maxReceiveWindow {
-		t.Errorf("the kernel's window is %d bytes, expected at most %d", info.Rcv_wnd, maxReceiveWindow)
+	if requireSuccess(err); info.Rcv_wnd > initialReceiveWindow {
+		t.Errorf("the kernel's window is %d bytes, expected at most %d", info.Rcv_wnd, initialReceiveWindow)
 	}
 }

@@ -27,10 +27,10 @@ type Limits struct {
 	// CountFreeSessions returns the number of further sessions that the incarnation can admit.
 	CountFreeSessions func() int
 
-	// reserved is the sum of all accounts.
-	reserved atomic.Int64
-	mutex    sync.Mutex
-	accounts map[string]*Account
+	// reserved is the sum of all accounts, and windowReserved that of their windowReserved.
+	reserved, windowReserved atomic.Int64
+	mutex                    sync.Mutex
+	accounts                 map[string]*Account
 }
 
 // Account holds one tenant's reservations from the growth budget. A tenant may reserve as much as
@@ -38,6 +38,8 @@ type Limits struct {
 type Account struct {
 	limits   *Limits
 	reserved atomic.Int64
+	// windowReserved is the part of reserved that backs the receive windows of published clients.
+	windowReserved atomic.Int64
 	// overdueCount is the number of the tenant's published sessions that connect beyond ConnectTimeout.
 	overdueCount atomic.Int64
 }

@@ -36,6 +36,19 @@ func (s *streams) ReserveInputMemory(size int) int {
 	return size
 }
 
+// ReserveWindowMemory implements clientleg.PlainHandler. An idle client keeps its window for as long as it is connected. So
+// all windows together get half of the budget at most, and a tenant's get as much of that half as then remains free.
+func (s *streams) ReserveWindowMemory(size int) int {
+	account, limits := s.account, s.account.limits
+	free := limits.GrowthBudget/2 - limits.windowReserved.Load()
+	size = min(size, account.getAvailable(), int(max(0, free-account.windowReserved.Load())/2))
+	account.addReservation(size)
+	account.windowReserved.Add(int64(size))
+	limits.windowReserved.Add(int64(size))
+	s.windowReservation += int32(size)
+	return size
+}
+
 // consumeWindow is frame.Window.Consume within the account.
 func (s *streams) consumeWindow(window *frame.Window, count, maxSize int, now time.Duration) int {
 	size := window.Size()
@@ -155,6 +168,7 @@ func (s *streams) restoreGuestWindow() int {
 
 func (s *streams) releaseMemory() {
 	s.ReserveInputMemory(-int(s.inputReservation))
+	s.ReserveWindowMemory(-int(s.windowReservation))
 	if hasOpened := s.ToClient.LastProgress != 0; hasOpened {
 		s.account.addReservation(-s.countReservedBytes())
 	}

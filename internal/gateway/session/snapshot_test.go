@@ -22,7 +22,7 @@ func TestSnapshotCoversEveryField(t *testing.T) {
 	rebuilt := `takenCount isClientUnreachable hasRequestedCredit attachment.isResultDue
 		streams.client streams.owner streams.account streams.isDetached streams.isAckRequested streams.output.nextIndex streams.output.isFinLost`
 	// These are zero in a session that can move.
-	const unused = `connectDeadline waitStart isEvicted hasSilentTarget isOverdue streams.inputReservation`
+	const unused = `connectDeadline waitStart isEvicted hasSilentTarget isOverdue streams.inputReservation streams.windowReservation`
 	for _, direction := range []string{" streams.ToGuest.", " streams.ToClient."} {
 		for _, name := range []string{"ByteCount", "LastProgress", "Receiver.offset", "Receiver.hasFin", "Receiver.Window.growth", "Receiver.Window.buffered", "Receiver.Window.unreturned"} {
 			exported += direction + name

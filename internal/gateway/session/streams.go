@@ -43,6 +43,8 @@ type streams struct {
 	withheldWindow int32
 	// inputReservation is the part of the account that covers the overhead of a plain leg's receive buffer.
 	inputReservation int32
+	// windowReservation is the sum of the results of ReserveWindowMemory.
+	windowReservation int32
 	// isDetached is set while the session waits for the client's next connection.
 	isDetached bool
 	// isAckRequested is set from an AckRequest frame until the next Ack.
